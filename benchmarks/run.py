@@ -36,11 +36,11 @@ from forerun import Client, Report
 from forerun.atomic import open_atomically
 from forerun.cli.progress import show_progress
 from forerun.client.commits import iterate_batches
-from forerun.cluster.config import load_cluster_config
 from forerun.cluster.local import LocalCluster, run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.state import NodeRecord
-from forerun.store.sink import SinkClient
+from forerun.config import load_cluster_config
+from forerun.sink.client import SinkClient
 from forerun.workloads import check_ledger, generate
 from forerun.workloads.generate import Workload
 

@@ -21,8 +21,8 @@ from forerun.job.compiler import compile_tasks
 from forerun.net.messages import FromWorker, Hello, ToWorker
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.partition import Partition
-from forerun.store.records import Assignment, Assignments, Counters, JobRecord, Ownership
-from forerun.store.schema import BATCH_FORMAT
+from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
+from forerun.sink.schema import BATCH_FORMAT
 from forerun.worker.slots import WorkerSlots
 from forerun.workloads.generate import Workload
 

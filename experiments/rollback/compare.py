@@ -15,7 +15,7 @@ from forerun import Client
 from forerun.client.api import PreparedJob
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.report import Rollback, merge_rollbacks
-from forerun.cluster.config import load_cluster_config
+from forerun.config import load_cluster_config
 from forerun.job.compiler import compile_tasks
 from forerun.lineage.tags import MAX_HUBS
 from forerun.net.status import GetStatus, SchedulerStatus

@@ -15,7 +15,7 @@ from forerun.client.monitor import ClusterStatus, SchedulerSummary
 from forerun.client.report import build_report
 from forerun.dashboard.server import run_dashboard
 from forerun.net.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
-from forerun.store.records import Counters, JobRecord, PartitionSummary, StoreStatus
+from forerun.sink.records import Counters, JobRecord, PartitionSummary, StoreStatus
 from tests.cluster.support import TIMEOUT_S
 
 CHROMIUM_FLAGS = [

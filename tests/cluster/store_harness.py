@@ -16,18 +16,18 @@ import uvloop
 
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.server import register_blob_handlers
-from forerun.cluster.config import load_cluster_config
 from forerun.cluster.ports import is_port_free, reserve_ports
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
+from forerun.config import load_cluster_config
 from forerun.job.compiler import compile_tasks
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role
+from forerun.sink.client import SinkClient
+from forerun.sink.protocol import BlobSet, StoreBlobs
+from forerun.sink.records import CommitBatch, Ownership, PartitionSummary
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.etcd.process import set_parent_death_signal
-from forerun.store.protocol import BlobSet, StoreBlobs
-from forerun.store.records import CommitBatch, Ownership, PartitionSummary
-from forerun.store.sink import SinkClient
 
 TIMEOUT_S = 120
 

@@ -13,11 +13,11 @@ from contextlib import ExitStack, suppress
 import psutil
 import pytest
 
-from forerun.cluster.config import load_cluster_config
 from forerun.cluster.local import LocalCluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.readiness import wait_for_stores
+from forerun.config import load_cluster_config
 from forerun.net.address import parse_address
 from tests.cluster.support import TIMEOUT_S, find_violations, run_forerun, start_forerun, wait_until, write_job_file
 

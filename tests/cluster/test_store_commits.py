@@ -14,9 +14,9 @@ from forerun.errors import BlobUnavailableError, FencedError, InvalidInputError
 from forerun.job.compiler import compile_tasks
 from forerun.net.rpc import AccessDeniedError
 from forerun.net.tls import Role, create_context
-from forerun.store import protocol
-from forerun.store.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
-from forerun.store.sink import MAX_INLINE_BLOB_BYTES
+from forerun.sink import protocol
+from forerun.sink.client import MAX_INLINE_BLOB_BYTES
+from forerun.sink.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
 

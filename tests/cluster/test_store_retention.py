@@ -9,9 +9,9 @@ from pathlib import Path
 import pytest
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
+from forerun.sink.protocol import AppendBatch, BlobSet, LogEntry
+from forerun.sink.records import PartitionSummary
 from forerun.store.metadata import Metadata
-from forerun.store.protocol import AppendBatch, BlobSet, LogEntry
-from forerun.store.records import PartitionSummary
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
 

@@ -7,7 +7,7 @@ import subprocess
 import sys
 from contextlib import suppress
 
-from forerun.cluster.config import load_cluster_config
+from forerun.config import load_cluster_config
 from forerun.net.address import parse_address
 from forerun.net.framing import MAX_FRAME_BYTES, encode_frame
 from forerun.net.handshake import GREETING

@@ -4,7 +4,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from forerun.store.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
 from tests.simulation.sink_checks import check_append, check_outcome
 
 SINK_NAME = "sink"

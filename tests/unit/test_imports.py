@@ -9,10 +9,12 @@ import forerun
 # Lowest first. A module imports only from its own entry and from lower layers. The longest matching name applies.
 LAYERS = [
     ["atomic", "blocking", "errors", "machine", "outputs", "text"],
-    ["formats", "programs", "store.records", "workloads"],
+    ["formats", "programs", "sink.records", "workloads"],
     ["job"],
     ["lineage", "net"],
+    ["config", "metrics"],
     ["blobs", "cluster"],
+    ["sink"],
     ["store", "worker"],
     ["scheduler", "cluster.readiness"],
     ["cluster.local"],

@@ -7,11 +7,11 @@ from typing import Annotated
 import typer
 
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
-from forerun.cluster.config import load_cluster_config
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.provision import create_cluster_files, issue_certificates
 from forerun.cluster.readiness import wait_for_rejoin
+from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.net.tls import Role
 

@@ -8,7 +8,7 @@ import typer
 
 from forerun.cli.options import ClusterOption
 from forerun.client.monitor import ClusterMonitor
-from forerun.cluster.config import load_cluster_config
+from forerun.config import load_cluster_config
 from forerun.dashboard.server import run_dashboard
 
 

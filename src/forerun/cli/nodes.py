@@ -9,9 +9,9 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from forerun.cluster.config import ClusterConfig, NodeConfig, check_stand_ins, load_cluster_config
 from forerun.cluster.node import run_node
 from forerun.cluster.options import MAX_SLOTS
+from forerun.config import ClusterConfig, NodeConfig, check_stand_ins, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import get_core_count, get_task_memory_mb
 from forerun.net.address import format_address, get_address_family, parse_address

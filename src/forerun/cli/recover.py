@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 
 from forerun.cli.options import ClusterOption
-from forerun.cluster.config import ClusterConfig, load_cluster_config
-from forerun.store.sink import SinkClient
+from forerun.config import ClusterConfig, load_cluster_config
+from forerun.sink.client import SinkClient
 
 _RECOVERY_TIMEOUT_S = 120.0
 

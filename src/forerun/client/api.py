@@ -17,12 +17,12 @@ from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor, ClusterStatus
 from forerun.client.report import Report
 from forerun.client.waiting import watch_job
-from forerun.cluster.config import load_cluster_config
 from forerun.cluster.options import ClusterOptions
+from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.outputs import OutputFile
-from forerun.store.records import JobState
-from forerun.store.schema import check_job_id
+from forerun.sink.records import JobState
+from forerun.sink.schema import check_job_id
 
 if TYPE_CHECKING:
     from forerun.job.builder import Job

@@ -12,8 +12,8 @@ from forerun.errors import InvalidInputError
 from forerun.job.codec import decode_graph, decode_manifest, decode_names
 from forerun.job.graph import PartitionNames
 from forerun.job.manifest import JobManifest
-from forerun.store.records import JobRecord
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord
 
 
 @dataclass(frozen=True)

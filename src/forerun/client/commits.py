@@ -14,8 +14,8 @@ from forerun.client.retry import add_outage_retries, retry_during_outage
 from forerun.errors import InvalidInputError
 from forerun.job.graph import COMMAND_FLAG, PUBLISH_FLAG, PartitionNames
 from forerun.outputs import DIGEST_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
-from forerun.store.records import CommitBatch, JobRecord
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import CommitBatch, JobRecord
 
 BATCHES_PER_READ = 32
 FOLLOW_INTERVAL_S = 0.2

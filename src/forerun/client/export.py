@@ -11,8 +11,8 @@ from forerun.client.commits import Commits, iterate_commits
 from forerun.client.files import check_output_file, lock_exclusively, open_file_exporter
 from forerun.client.ledger import LINE_PREFIX, LedgerEntry, encode_entries
 from forerun.errors import InvalidInputError
-from forerun.store.records import JobRecord
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord
 
 MAX_BUFFERED_BYTES = 32 << 20
 

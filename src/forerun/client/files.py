@@ -18,7 +18,7 @@ from forerun.client.verify import has_digest
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.job.paths import STAGING_DIRECTORY_NAME, find_path_violation, iterate_ancestors
 from forerun.outputs import OutputFile
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
 
 MAX_CONCURRENT_DOWNLOADS = 8
 MAX_STAGED_FILES = 10_000

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from forerun.client.catalog import JobCatalog
 from forerun.client.commits import iterate_batches
 from forerun.client.report import Failure, Report, build_report
-from forerun.cluster.config import ClusterConfig
+from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.net.rpc import RpcClient
 from forerun.net.status import GetStatus, SchedulerStatus, WorkerState, WorkerStatus
 from forerun.net.tls import Role
-from forerun.store.records import JobRecord, PartitionSummary, StoreStatus, TaskFailure
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord, PartitionSummary, StoreStatus, TaskFailure
 
 T = TypeVar("T")
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 
 from forerun.net.status import PartitionStatus, SchedulerStatus
-from forerun.store.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
+from forerun.sink.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
 
 
 class TagBytes(Struct, frozen=True):

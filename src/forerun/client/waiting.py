@@ -11,7 +11,7 @@ from forerun.client.monitor import ClusterMonitor, describe_store_outage
 from forerun.client.report import Report, build_report
 from forerun.client.retry import retry_during_outage
 from forerun.errors import ClusterUnavailableError
-from forerun.store.tasks import discard_tasks
+from forerun.sink.tasks import discard_tasks
 
 MIN_FIRST_REPLY_TIMEOUT_S = 3.0  # So that timeout_s=0 still returns the report of a job that has ended.
 

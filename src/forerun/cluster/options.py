@@ -6,7 +6,7 @@ from typing import Self
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forerun.cluster.config import check_member_counts, check_stand_ins
+from forerun.config import check_member_counts, check_stand_ins
 from forerun.errors import InvalidInputError
 from forerun.machine import get_core_count, get_task_memory_mb
 

@@ -7,7 +7,7 @@ from msgspec import Struct, json
 
 from forerun.atomic import open_atomically
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS, Authority, create_authority, issue_credentials
-from forerun.cluster.config import (
+from forerun.config import (
     FORMAT_VERSION,
     ClusterConfig,
     EtcdCredentials,

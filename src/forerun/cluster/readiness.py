@@ -5,13 +5,13 @@ import time
 from collections.abc import Callable
 from contextlib import closing
 
-from forerun.cluster.config import ClusterConfig
+from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import RpcClient
 from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.net.tls import Role
-from forerun.store.records import StoreStatus
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import StoreStatus
 
 _POLL_INTERVAL_S = 0.03
 _CALL_TIMEOUT_S = 2.0

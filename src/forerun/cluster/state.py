@@ -8,8 +8,8 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from forerun.cluster.config import FORMAT_VERSION, read_json_file
 from forerun.cluster.options import ClusterSize
+from forerun.config import FORMAT_VERSION, read_json_file
 from forerun.errors import InvalidInputError
 from forerun.net.tls import Role
 

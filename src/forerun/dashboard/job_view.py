@@ -14,7 +14,7 @@ from forerun.client.report import Failure, Report, Rollback, build_report, merge
 from forerun.dashboard.history import History, Point
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.net.status import GetStatus, LevelCounts, PartitionStatus, SchedulerStatus
-from forerun.store.records import Counters, JobRecord
+from forerun.sink.records import Counters, JobRecord
 
 REFRESH_INTERVAL_S = 1.0
 CATALOG_IDLE_TIMEOUT_S = 60.0

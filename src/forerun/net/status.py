@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from forerun.store.records import Counters
+from forerun.sink.records import Counters
 
 WorkerState = Literal["healthy", "unresponsive", "quarantined", "probation", "draining"]
 TaskState = Literal[

@@ -11,7 +11,7 @@ from forerun.scheduler.effects import Append, Claim, SchedulerEffects
 from forerun.scheduler.exports import Exports
 from forerun.scheduler.output_table import OutputTable
 from forerun.scheduler.replay import ReplayedLog
-from forerun.store.records import CommitBatch, Counters, PartitionSummary, TaskFailure
+from forerun.sink.records import CommitBatch, Counters, PartitionSummary, TaskFailure
 
 MAX_BATCH_TASKS = 8192
 MAX_UNCOMMITTED_TASKS = 200_000  # Launches pause above this, which bounds memory while the stores are unavailable.

@@ -4,7 +4,7 @@ from forerun.net.peer_messages import EdgeMessage, Envelope, PeerMessage
 from forerun.scheduler.backlog import Backlog
 from forerun.scheduler.effects import Claim, SchedulerEffects
 from forerun.scheduler.workers import WorkerPool
-from forerun.store.records import Ownership
+from forerun.sink.records import Ownership
 
 
 class SchedulerContext:

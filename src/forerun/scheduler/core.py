@@ -32,7 +32,7 @@ from forerun.scheduler.preemption import Preemptor
 from forerun.scheduler.rebalancing import Rebalancer
 from forerun.scheduler.shares import ShareAllocator, is_significant_change, sum_remaining_counts
 from forerun.scheduler.workers import LIVENESS_INTERVAL_S, Worker
-from forerun.store.records import Assignments, Heartbeat
+from forerun.sink.records import Assignments, Heartbeat
 
 logger = logging.getLogger(__name__)
 

@@ -19,7 +19,7 @@ from forerun.net.peer_messages import (
 from forerun.outputs import FileSet
 from forerun.scheduler.imports import Subscription, SubscriptionState
 from forerun.scheduler.partition import Partition
-from forerun.store.records import Ownership
+from forerun.sink.records import Ownership
 
 
 def apply_envelope(partition: Partition, scheduler: str, envelope: Envelope, now: float) -> bool:

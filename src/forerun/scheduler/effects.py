@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from forerun.net.messages import ToWorker
 from forerun.net.peer_messages import PeerMessage
-from forerun.store.records import CommitBatch, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
 
 
 class Claim(Struct, frozen=True):

@@ -16,7 +16,7 @@ from forerun.scheduler.recovery import Recovery
 from forerun.scheduler.retries import Retries
 from forerun.scheduler.rollbacks import Rollbacks
 from forerun.scheduler.workers import Worker
-from forerun.store.records import TaskFailure
+from forerun.sink.records import TaskFailure
 
 logger = logging.getLogger(__name__)
 

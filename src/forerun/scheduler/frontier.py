@@ -12,7 +12,7 @@ from forerun.scheduler.effects import Claim, SchedulerEffects
 from forerun.scheduler.output_table import OutputTable
 from forerun.scheduler.retries import Retries
 from forerun.scheduler.rollbacks import Rollbacks
-from forerun.store.records import Counters
+from forerun.sink.records import Counters
 
 logger = logging.getLogger(__name__)
 

@@ -11,7 +11,7 @@ from forerun.net.peer_messages import Consumed, EdgeMessage, Missing, Subscribe
 from forerun.scheduler.context import SchedulerContext
 from forerun.scheduler.effects import Claim
 from forerun.scheduler.output_table import OutputTable
-from forerun.store.records import Ownership
+from forerun.sink.records import Ownership
 
 
 class SubscriptionState(Enum):

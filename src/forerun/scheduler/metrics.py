@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import get_args
 
-from forerun.cluster.metrics import Sample
+from forerun.metrics import Sample
 from forerun.net.status import GetStatus, WorkerState
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from forerun.scheduler.effects import Claim
-from forerun.store.records import Assignments, Heartbeat, Ownership
+from forerun.sink.records import Assignments, Heartbeat, Ownership
 
 HEARTBEAT_INTERVAL_S = 0.25
 MIN_WORKER_COUNT = 2

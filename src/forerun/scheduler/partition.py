@@ -23,7 +23,7 @@ from forerun.scheduler.replay import replay_log
 from forerun.scheduler.retries import Retries
 from forerun.scheduler.rollbacks import Rollbacks
 from forerun.scheduler.workers import Worker
-from forerun.store.records import CommitBatch, Counters
+from forerun.sink.records import CommitBatch, Counters
 
 
 class Partition:

@@ -11,7 +11,7 @@ from forerun.job.graph import PartitionGraph
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
 from forerun.outputs import DIGEST_BYTES, Output
 from forerun.scheduler.effects import Claim
-from forerun.store.records import CommitBatch
+from forerun.sink.records import CommitBatch
 
 
 @dataclass(frozen=True)

@@ -10,7 +10,7 @@ from forerun.scheduler.context import SchedulerContext
 from forerun.scheduler.exports import Exports
 from forerun.scheduler.output_table import OutputTable
 from forerun.scheduler.workers import Worker
-from forerun.store.records import Counters, RollbackStats
+from forerun.sink.records import Counters, RollbackStats
 
 RETAINED_ROLLBACK_COUNT = 8
 

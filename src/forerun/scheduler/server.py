@@ -12,13 +12,13 @@ from typing import ParamSpec
 
 from msgspec import msgpack
 
-from forerun.cluster.config import ClusterConfig, NodeConfig
-from forerun.cluster.metrics import serve_metrics
+from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
 from forerun.job.codec import decode_graph, decode_manifest
 from forerun.job.graph import PartitionGraph
 from forerun.job.manifest import JobManifest
 from forerun.machine import fix_mmap_threshold
+from forerun.metrics import serve_metrics
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
 from forerun.net.listener import Listener
@@ -34,8 +34,8 @@ from forerun.scheduler.introspection import build_status, explain_tasks
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.partition import Partition
-from forerun.store.records import CommitBatch, Counters
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import CommitBatch, Counters
 
 P = ParamSpec("P")
 

@@ -7,11 +7,11 @@ from collections.abc import Callable
 from contextlib import aclosing, suppress
 from typing import NoReturn
 
-from forerun.store import schema
+from forerun.sink import schema
+from forerun.sink.pool import RETRY_INTERVAL_S
+from forerun.sink.protocol import MAX_POLL_S
+from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership
 from forerun.store.etcd.client import EtcdClient, EtcdError, Event, get_key, get_range
-from forerun.store.pool import RETRY_INTERVAL_S
-from forerun.store.protocol import MAX_POLL_S
-from forerun.store.records import Assignment, Assignments, JobRecord, Ownership
 
 logger = logging.getLogger(__name__)
 

@@ -6,12 +6,12 @@ import time
 from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, FencedError, InvalidInputError
+from forerun.sink.pool import StorePool
+from forerun.sink.protocol import AppendBatch, BlobSet, StoreBlobs, SubmitJob
+from forerun.sink.records import JobRecord
+from forerun.sink.tasks import BackgroundTasks
 from forerun.store.metadata import Acknowledgements, Metadata
-from forerun.store.pool import StorePool
-from forerun.store.protocol import AppendBatch, BlobSet, StoreBlobs, SubmitJob
-from forerun.store.records import JobRecord
 from forerun.store.replica import Replica
-from forerun.store.tasks import BackgroundTasks
 
 logger = logging.getLogger(__name__)
 

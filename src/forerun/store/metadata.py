@@ -5,7 +5,9 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
-from forerun.store import schema
+from forerun.sink import schema
+from forerun.sink.protocol import AppendBatch, JobProgress, LogEntry
+from forerun.sink.records import JobRecord, Ownership, PartitionSummary
 from forerun.store.etcd.client import (
     Comparison,
     EtcdClient,
@@ -23,8 +25,6 @@ from forerun.store.etcd.client import (
     nest_transaction,
     put_key,
 )
-from forerun.store.protocol import AppendBatch, JobProgress, LogEntry
-from forerun.store.records import JobRecord, Ownership, PartitionSummary
 
 Acknowledgements = Mapping[str, int]  # Store name -> the incarnation under which it made a write's blobs durable.
 

@@ -10,24 +10,24 @@ from typing import NoReturn, TypeVar
 from msgspec import Struct
 
 from forerun.blobs.server import register_blob_handlers
-from forerun.cluster.config import ClusterConfig, NodeConfig
-from forerun.cluster.metrics import Sample, serve_metrics
+from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.metrics import Sample, serve_metrics
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
-from forerun.store import protocol
+from forerun.sink import protocol
+from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
+from forerun.sink.pool import StorePool
+from forerun.sink.records import StoreState, StoreStatus
+from forerun.sink.tasks import run_until_first
 from forerun.store.assignments import AssignmentMirror
 from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.client import EtcdClient, EtcdError
 from forerun.store.etcd.supervisor import Supervisor
-from forerun.store.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.store.maintenance import Maintenance
 from forerun.store.metadata import Metadata
-from forerun.store.pool import StorePool
-from forerun.store.records import StoreState, StoreStatus
 from forerun.store.replica import Replica
-from forerun.store.tasks import run_until_first
 
 RequestT = TypeVar("RequestT", bound=Struct)
 

@@ -12,7 +12,7 @@ from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import DiskFullError
 from forerun.blobs.server import register_blob_handlers
 from forerun.blocking import CHUNK_BYTES, run_blocking
-from forerun.cluster.config import ClusterConfig, NodeConfig, get_config_path
+from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
 from forerun.job.spec import CommandSpec, SyntheticSpec
 from forerun.net.listener import Listener

@@ -7,7 +7,7 @@ from hashlib import sha256
 
 from forerun.blobs.client import BlobClient
 from forerun.blocking import run_blocking
-from forerun.cluster.config import ClusterConfig
+from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError
 from forerun.net.messages import ErrorKind
 from forerun.net.tls import Role

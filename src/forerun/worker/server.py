@@ -11,7 +11,7 @@ from random import Random
 
 from msgspec import msgpack
 
-from forerun.cluster.config import ClusterConfig, NodeConfig
+from forerun.config import ClusterConfig, NodeConfig
 from forerun.lineage.attempt import COMPARE
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from forerun.client.commits import iterate_commits
 from forerun.errors import BlobUnavailableError
 from forerun.job.compiler import compile_tasks
-from forerun.store.records import CommitBatch, JobRecord
-from forerun.store.sink import SinkClient
+from forerun.sink.client import SinkClient
+from forerun.sink.records import CommitBatch, JobRecord
 
 
 @pytest.mark.parametrize("failing_method", ["read_blob", "read_batches"])

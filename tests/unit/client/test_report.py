@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from forerun.cli.progress import ProgressTracker
 from forerun.client.report import Rollback, TagBytes, build_report
 from forerun.net.status import PartitionStatus, SchedulerStatus
-from forerun.store.records import Counters, JobRecord, PartitionSummary, RollbackStats
+from forerun.sink.records import Counters, JobRecord, PartitionSummary, RollbackStats
 
 JOB = JobRecord("job", 7, "name", b"", b"", 1000, 2, True, "running", 1, submit_s=0.5, submitted_at=100.0)
 

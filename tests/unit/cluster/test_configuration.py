@@ -10,12 +10,12 @@ import aiohttp
 import pytest
 
 from forerun.cluster import logs, options
-from forerun.cluster.config import load_cluster_config
-from forerun.cluster.metrics import Sample, serve_metrics
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.provision import TLS_SERVER_NAME, create_cluster_files
+from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
+from forerun.metrics import Sample, serve_metrics
 from forerun.net.tls import Role
 
 STORES = ["a.invalid", "b.invalid:9000", "[::1]"]

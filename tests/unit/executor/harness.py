@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.server import register_blob_handlers
-from forerun.cluster.config import Member, NodeConfig, load_cluster_config
 from forerun.cluster.provision import create_cluster_files
+from forerun.config import Member, NodeConfig, load_cluster_config
 from forerun.job.spec import CommandSpec, ExternalFile, JobSettings
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer

@@ -12,7 +12,7 @@ from forerun.scheduler.core import Scheduler
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.introspection import build_status, explain_tasks
 from forerun.scheduler.partition import Partition
-from forerun.store.records import Assignment, Assignments, Counters, JobRecord, Ownership
+from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
 from tests.simulation.jobs import Job, make_synthetic
 
 JOB = JobRecord("job", 5, "job", b"", b"", 2, 1, True, "running", 1, 0, 0)

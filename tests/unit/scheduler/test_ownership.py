@@ -9,7 +9,7 @@ from forerun.scheduler.ownership import (
     UNREACHABLE_TIMEOUT_BEATS,
     OwnershipTracker,
 )
-from forerun.store.records import Assignment, Assignments, Heartbeat, Ownership
+from forerun.sink.records import Assignment, Assignments, Heartbeat, Ownership
 
 HEARTBEAT = Heartbeat(incarnation=2, sequence=1, worker_count=4)
 

@@ -6,10 +6,10 @@ from contextlib import asynccontextmanager
 import pytest
 import uvloop
 
-from forerun.cluster.config import NodeConfig, load_cluster_config
 from forerun.cluster.local import LocalCluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.readiness import wait_for_schedulers
+from forerun.config import NodeConfig, load_cluster_config
 from forerun.net.tls import Role
 from forerun.scheduler import server
 from forerun.scheduler.core import Scheduler

@@ -4,11 +4,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from forerun.cluster.config import Member
+from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
+from forerun.sink.pool import StorePool
+from forerun.sink.protocol import BlobSet
 from forerun.store.maintenance import Maintenance
-from forerun.store.pool import StorePool
-from forerun.store.protocol import BlobSet
 from forerun.store.replica import Replica
 from tests.cluster.store_harness import run_async, wait_until
 

@@ -2,6 +2,8 @@ from itertools import product
 
 import pytest
 
+from forerun.sink.heartbeats import merge_heartbeats
+from forerun.sink.records import Heartbeat
 from forerun.store.etcd.startup import (
     OVERRIDE_TERM_INCREMENT,
     RECOVERY_TERM_INCREMENT,
@@ -15,8 +17,6 @@ from forerun.store.etcd.startup import (
     should_stop,
 )
 from forerun.store.etcd.wal import LogPosition
-from forerun.store.heartbeats import merge_heartbeats
-from forerun.store.records import Heartbeat
 
 EMPTY = MemberReport("stopped")
 FOUNDER = MemberReport("stopped", may_bootstrap=True)

@@ -9,9 +9,9 @@ from typing import Any, TypeVar
 import aiohttp
 from msgspec import DecodeError, Struct, field, json
 
-from forerun.cluster.config import EtcdCredentials
+from forerun.config import EtcdCredentials
 from forerun.errors import ClusterUnavailableError
-from forerun.store.tasks import BackgroundTasks
+from forerun.sink.tasks import BackgroundTasks
 
 T = TypeVar("T")
 

@@ -9,11 +9,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
-from forerun.cluster.config import EtcdCredentials, Member
+from forerun.config import EtcdCredentials, Member
 from forerun.net.address import format_address
 from forerun.programs import find_program
+from forerun.sink.tasks import run_until_first
 from forerun.store.etcd.client import EtcdError
-from forerun.store.tasks import run_until_first
 
 T = TypeVar("T")
 

@@ -13,8 +13,8 @@ from typing import Literal
 
 from msgspec import Struct
 
+from forerun.sink.quorum import compute_majority
 from forerun.store.etcd.wal import LogPosition
-from forerun.store.quorum import compute_majority
 
 # Consecutive failed quorum probes, each of about 2 s, after which a member that should have a quorum restarts.
 STALLED_PROBE_COUNT = 8

@@ -12,18 +12,18 @@ from typing import Any, NoReturn
 
 from forerun.blobs.files import DiskFullError
 from forerun.blocking import run_blocking
-from forerun.cluster.config import ClusterConfig, EtcdCredentials, NodeConfig
+from forerun.config import ClusterConfig, EtcdCredentials, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.net.rpc import InternalError
+from forerun.sink.pool import StoreLink, StorePool
+from forerun.sink.protocol import AdmitMember, GetMemberReport, PromoteMember
+from forerun.sink.tasks import run_until_first
 from forerun.store.etcd import startup
 from forerun.store.etcd.client import ABSENT_KEY, EtcdClient, EtcdError, EtcdMember, delete_key, get_key
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import build_flags, find_etcd, get_peer_url, run_with_etcd
 from forerun.store.etcd.startup import Bootstrap, Join, MemberReport, Recover, Reports, Wait
 from forerun.store.etcd.wal import MemberLog, remove_other_members
-from forerun.store.pool import StoreLink, StorePool
-from forerun.store.protocol import AdmitMember, GetMemberReport, PromoteMember
-from forerun.store.tasks import run_until_first
 
 logger = logging.getLogger(__name__)
 

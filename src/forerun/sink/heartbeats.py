@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable
 
-from forerun.store.records import Heartbeat
+from forerun.sink.records import Heartbeat
 
 AgedHeartbeats = dict[str, tuple[Heartbeat, float]]  # Scheduler name -> (heartbeat, seconds since it arrived).
 

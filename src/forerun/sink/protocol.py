@@ -6,7 +6,7 @@ from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import Digest
 from forerun.errors import BlobUnavailableError
-from forerun.store.records import Heartbeat, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import Heartbeat, JobRecord, Ownership, PartitionSummary
 
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]

@@ -11,14 +11,14 @@ from typing import TYPE_CHECKING, TypeVar
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
-from forerun.cluster.config import ClusterConfig
+from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.net.tls import Role
-from forerun.store import protocol
-from forerun.store.heartbeats import AgedHeartbeats, merge_heartbeats
-from forerun.store.pool import OUTAGE_TIMEOUT_S, RETRY_INTERVAL_S, StoreLink, StorePool, is_transient
-from forerun.store.protocol import BlobSet, JobProgress, LogEntry, MissingUploadError
-from forerun.store.records import (
+from forerun.sink import protocol
+from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
+from forerun.sink.pool import OUTAGE_TIMEOUT_S, RETRY_INTERVAL_S, StoreLink, StorePool, is_transient
+from forerun.sink.protocol import BlobSet, JobProgress, LogEntry, MissingUploadError
+from forerun.sink.records import (
     Assignments,
     CommitBatch,
     Heartbeat,
@@ -27,8 +27,8 @@ from forerun.store.records import (
     PartitionSummary,
     StoreStatus,
 )
-from forerun.store.schema import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, check_job_id
-from forerun.store.tasks import run_until_all
+from forerun.sink.schema import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, check_job_id
+from forerun.sink.tasks import run_until_all
 
 if TYPE_CHECKING:
     from forerun.job.compiler import CompiledJob

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
-from forerun.store.protocol import LogEntry
-from forerun.store.records import CommitBatch, JobRecord, Ownership, PartitionSummary
+from forerun.sink.protocol import LogEntry
+from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
 
 MAX_JOB_ID_LENGTH = 200
 

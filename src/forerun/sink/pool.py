@@ -8,13 +8,13 @@ from typing import Any, TypeVar, overload
 
 from msgspec import Struct
 
-from forerun.cluster.config import ClusterConfig, Member
+from forerun.config import ClusterConfig, Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
-from forerun.store.protocol import ProbeStore
-from forerun.store.quorum import compute_majority
-from forerun.store.tasks import discard_tasks
+from forerun.sink.protocol import ProbeStore
+from forerun.sink.quorum import compute_majority
+from forerun.sink.tasks import discard_tasks
 
 T = TypeVar("T")
 
