@@ -73,6 +73,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     slots: int = 1
     memory_mb: int = 1024
     host: str = field(default_factory=socket.gethostname)  # The failure domain.
+    kernel_id: str = ""  # Workers with an equal, non-empty kernel_id are one failure domain, whatever their host.
     corrupt_rate: float = 0.0  # Stand-in for a faulty machine: the share of executions that it corrupts.
     slowdown: float = 1.0  # Stand-in for a slow machine: multiplies the duration of synthetic tasks.
 

@@ -124,6 +124,9 @@ class ErrorKind(IntEnum):
     INPUT_UNAVAILABLE = 3
     WORKER_FAULT = 4  # A full disk or another fault of the worker.
     OUT_OF_SPACE = 5  # The task filled a disk that has room without it.
+    MOUNT_CHANGED = 6  # A mount is missing, or differs from its pinned fingerprint.
+    BAD_IN_PLACE_FILE = 7  # An in-place file is unreadable here, or differs from its pinned digest.
+    TERMINATED = 8  # The command got a SIGTERM, SIGINT or SIGHUP that the worker did not send.
 
 
 class Failure(Struct, array_like=True):

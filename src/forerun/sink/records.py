@@ -56,6 +56,8 @@ class CommitBatch(Struct):
     auditors: list[str] = []
     outputs: list[Output | None] = []  # Set if published, a FileSet, or still needed by a consumer.
     failures: list[TaskFailure] = []
+    domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
+    mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
 
 
 class PartitionSummary(Struct):
@@ -99,6 +101,7 @@ class Assignment(Struct, frozen=True):
 
     job: JobRecord
     owners: list[Ownership]
+    mount_fingerprints: dict[str, bytes] = {}  # Mount path -> pinned fingerprint. Empty until they are pinned.
 
 
 class Assignments(Struct, frozen=True):

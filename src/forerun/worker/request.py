@@ -29,6 +29,7 @@ class ExecutionRequest(Struct):
     cpus: int
     memory_mb: int  # 0 means no limit.
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
+    mount_fingerprints: dict[str, bytes] = {}  # What each path of settings.mounts must hold.
 
 
 class ExecutionResult(Struct):
