@@ -18,6 +18,7 @@ from forerun.net.address import format_address, get_address_family, parse_addres
 from forerun.net.tls import Role
 
 DEFAULT_WORKER_PORT = 7500
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 ConfigOption = Annotated[Path, typer.Option("--config", help="This role's file from `cluster init`, or its directory.")]
 NameOption = Annotated[str, typer.Option(help="The node's name, as `cluster init` listed it.")]
@@ -70,7 +71,7 @@ def run_worker(
     ] = None,
     listen_host: ListenHostOption = None,
     failure_domain: Annotated[
-        str | None, typer.Option(help="Audits run in another domain if possible. Default: the hostname.")
+        str | None, typer.Option(help="An audit always runs in another domain. Default: this machine.")
     ] = None,
     corrupt_rate: Annotated[float, typer.Option(help="Stand-in: corrupt this share of executions.")] = 0.0,
     slowdown: Annotated[float, typer.Option(help="Stand-in: lengthen synthetic tasks by this factor.")] = 1.0,
@@ -91,6 +92,7 @@ def run_worker(
         slots=slots or get_core_count(),
         memory_mb=memory_mb or get_task_memory_mb(),
         host=failure_domain or socket.gethostname(),
+        kernel_id="" if failure_domain else _read_kernel_id(),
         corrupt_rate=corrupt_rate,
         slowdown=slowdown,
     )
@@ -113,6 +115,16 @@ def _create_member_node(
         listen_host=listen_host or _get_wildcard_host(member.address),
         metrics_address=metrics_address,
     )
+
+
+def _read_kernel_id() -> str:
+    """Return the boot id, which containers on one kernel share although their hostnames differ."""
+    try:
+        return _BOOT_ID_PATH.read_text().strip()
+    except OSError as error:
+        raise InvalidInputError(
+            f"cannot identify this machine: {error}; pass --failure-domain, with one name for each physical machine"
+        ) from error
 
 
 def _get_wildcard_host(address: str) -> str:

@@ -1,5 +1,6 @@
 """forerun verify."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -27,6 +28,8 @@ def print_verification(verification: Verification) -> None:
     scope = f"{verification.record_count:,} commit records and {verification.file_count:,} files"
     if verification.passed:
         print(f"verified {scope}")
+        if count := verification.unknown_domain_count:
+            print(f"{count:,} records have format_version 1, so their failure domains are unknown", file=sys.stderr)
         return
     counts = ", ".join(f"{kind}: {count:,}" for kind, count in verification.difference_counts.items())
     print_lines([*verification.differences, f"verification of {scope} FAILED ({counts})"])

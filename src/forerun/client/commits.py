@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.client.catalog import JobCatalog, PartitionInputs
-from forerun.client.ledger import LEDGER_VERSION, LedgerEntry
+from forerun.client.ledger import LEDGER_VERSION, VERSION_WITHOUT_DOMAINS, LedgerEntry, Tools
 from forerun.client.retry import add_outage_retries, retry_during_outage
 from forerun.errors import InvalidInputError
 from forerun.job.graph import COMMAND_FLAG, PUBLISH_FLAG, PartitionNames
@@ -147,14 +147,19 @@ class _LogMerger:
                 batch.input_digests.hex(" ", DIGEST_BYTES).split(" "),
                 repeat(job.id),
                 repeat(job.task_count),
-                repeat(LEDGER_VERSION),
+                repeat(LEDGER_VERSION if batch.domains else VERSION_WITHOUT_DOMAINS),
                 self._groups[head.tasks].tolist(),
+                map(batch.domains.get, batch.workers),
+                map(batch.domains.get, batch.auditors),
             )
         )
+        mounts = {path: fingerprint.hex() for path, fingerprint in sorted(batch.mount_fingerprints.items())}
         for row in np.flatnonzero(head.flags & COMMAND_FLAG).tolist():
-            files = _get_files(batch, row)
-            entries[row].files = {file.path: file.digest.hex() for file in files}
-            entries[row].executables = [file.path for file in files if file.executable] or None
+            entry, files = entries[row], _get_files(batch, row)
+            entry.files = {file.path: file.digest.hex() for file in files if not file.path.endswith("/")}
+            entry.executables = [file.path for file in files if file.executable] or None
+            entry.directories = [file.path[:-1] for file in files if file.path.endswith("/")] or None
+            entry.tools = Tools(mounts) if mounts else None
         published_files = {}
         for row in np.flatnonzero(head.flags & PUBLISH_FLAG).tolist():
             entries[row].published = True

@@ -5,8 +5,16 @@ from msgspec import DecodeError, Struct, json
 from forerun.errors import InvalidInputError
 from forerun.outputs import SYNTHETIC_FILE_NAME
 
-LEDGER_VERSION = 1
+LEDGER_VERSION = 2
+# A commit record without failure domains keeps the line that it has always had, so an existing ledger can be resumed.
+VERSION_WITHOUT_DOMAINS = 1
 LINE_PREFIX = b'{"id":"'
+
+
+class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What both executions of a command saw besides its inputs."""
+
+    mounts: dict[str, str] = {}  # Mount path -> fingerprint.
 
 
 class LedgerEntry(Struct, omit_defaults=True, gc=False):
@@ -25,9 +33,13 @@ class LedgerEntry(Struct, omit_defaults=True, gc=False):
     task_count: int
     format_version: int
     group: str | None = None
+    worker_domain: str | None = None
+    auditor_domain: str | None = None
     published: bool = False
     files: dict[str, str] | None = None  # Path -> digest, for a command task.
     executables: list[str] | None = None  # The paths in files that have the executable bit.
+    directories: list[str] | None = None  # The empty directories of a command's output.
+    tools: Tools | None = None
 
     def get_file_digests(self) -> dict[str, str]:
         return {SYNTHETIC_FILE_NAME: self.digest} if self.files is None else self.files
@@ -57,5 +69,5 @@ def decode_entry(line: bytes) -> LedgerEntry:
 
 
 def _check_version(version: int) -> None:
-    if version != LEDGER_VERSION:
-        raise InvalidInputError(f"found ledger format_version {version}; this release reads version {LEDGER_VERSION}")
+    if not 1 <= version <= LEDGER_VERSION:
+        raise InvalidInputError(f"found ledger format_version {version}; this release reads 1 to {LEDGER_VERSION}")

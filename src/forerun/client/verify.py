@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from forerun.client.ledger import LedgerEntry, decode_entry
+from forerun.client.ledger import VERSION_WITHOUT_DOMAINS, LedgerEntry, decode_entry
 from forerun.errors import InvalidInputError
 from forerun.outputs import combine_input_digests, compute_listing_digest
 
@@ -20,6 +20,7 @@ class Verification:
 
     record_count: int = 0
     file_count: int = 0  # Files whose content was compared with the ledger.
+    unknown_domain_count: int = 0  # Records of format_version 1, which name no failure domains.
     difference_counts: Counter[str] = field(default_factory=Counter)  # By kind.
     differences: list[str] = field(default_factory=list)  # The first MAX_EXAMPLES_PER_KIND of each kind.
 
@@ -94,8 +95,7 @@ class _LedgerChecker:
             add_difference("different job", f"job_id or task_count differs between {first.id!r} and {entry.id!r}")
         if entry.id in self._digests:
             add_difference("committed twice", f"task {entry.id!r}")
-        if entry.worker == entry.auditor:
-            add_difference("audited on the same worker", f"task {entry.id!r} on {entry.worker!r}")
+        self._check_audit(entry)
         try:
             self._check_input_digest(entry)
         except KeyError:
@@ -109,6 +109,18 @@ class _LedgerChecker:
         if entry.published:
             for path, file_digest in entry.get_file_digests().items():
                 self.published_digests[f"{entry.id}/{path}"] = file_digest
+
+    def _check_audit(self, entry: LedgerEntry) -> None:
+        add_difference = self.verification.add_difference
+        if entry.worker == entry.auditor:
+            add_difference("audited on the same worker", f"task {entry.id!r} on {entry.worker!r}")
+        elif entry.worker_domain and entry.auditor_domain:
+            if entry.worker_domain == entry.auditor_domain:
+                add_difference("audited in the same failure domain", f"task {entry.id!r} in {entry.worker_domain!r}")
+        elif entry.format_version == VERSION_WITHOUT_DOMAINS:
+            self.verification.unknown_domain_count += 1
+        else:
+            add_difference("missing failure domain", f"task {entry.id!r} lacks worker_domain or auditor_domain")
 
     def _check_input_digest(self, entry: LedgerEntry) -> None:
         """Raise KeyError if no line has been read for one of the inputs."""

@@ -236,6 +236,7 @@ def _create_node_config(state: ClusterState, node: NodeRecord) -> NodeConfig:
         bootstrap=not state.bootstrapped,
         slots=state.size.slots,
         memory_mb=state.size.memory_mb,
+        host=node.name,  # With one failure domain for the machine, no task could be audited.
         corrupt_rate=state.size.corrupt_rates.get(node.name, 0.0),
         slowdown=state.size.slowdowns.get(node.name, 1.0),
     )

@@ -14,7 +14,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from graphlib import TopologicalSorter
 from pathlib import Path
-from typing import Any, Self, TypedDict
+from typing import Any, NotRequired, Self, TypedDict
 
 import msgspec
 
@@ -48,6 +48,9 @@ class CheckedFields(TypedDict):
     digest: str
     worker: str
     auditor: str
+    worker_domain: NotRequired[str]
+    auditor_domain: NotRequired[str]
+    format_version: NotRequired[int]
 
 
 def read_json_lines(path: Path, record_type: Any = dict, skip_header: bool = False) -> Iterator[Any]:
@@ -126,6 +129,11 @@ def find_record_violations(expected: Expectation, ledger: Iterable[dict[str, Any
             yield "wrong digest", task_id
         if record["worker"] == record["auditor"]:
             yield "audited on the same worker", task_id
+        elif "worker_domain" in record and "auditor_domain" in record:
+            if record["worker_domain"] == record["auditor_domain"]:
+                yield "audited in the same failure domain", task_id
+        elif record.get("format_version", 1) > 1:
+            yield "missing failure domain", task_id
         if record["attempt"] <= expected.corrupt_attempts.get(task_id, 0):
             yield "corrupt attempt committed", task_id
     for task_id in uncommitted:

@@ -20,7 +20,9 @@ def create_record(task_id, content, inputs=(), **fields):
         "input_digest": sha256(bytes.fromhex("".join(record["digest"] for record in inputs))).hexdigest(),
         "job_id": "job",
         "task_count": 4,
-        "format_version": 1,
+        "format_version": 2,
+        "worker_domain": "host-0",
+        "auditor_domain": "host-1",
         **fields,
     }
 
@@ -56,6 +58,10 @@ def test_intact_ledger_passes_in_any_order(records, verify):
     ("index", "changes", "expected"),
     [
         (1, {"auditor": "worker-0"}, {"audited on the same worker"}),
+        (1, {"auditor_domain": "host-0"}, {"audited in the same failure domain"}),
+        (1, {"auditor_domain": "host-0", "format_version": 1}, {"audited in the same failure domain"}),
+        (1, {"auditor_domain": None}, {"missing failure domain"}),
+        (1, {"worker_domain": None, "auditor_domain": None, "format_version": 1}, set()),
         (1, {"digest": "00" * 32}, {"wrong input digest"}),
         (2, {"inputs": ["reference", "source"]}, {"wrong input digest"}),
         (2, {"files": {"d/calls": "00" * 32}}, {"wrong digest", "altered file"}),
@@ -93,8 +99,8 @@ def test_missing_extra_and_altered_files_are_found(records, verify, tmp_path):
 
 
 def test_unknown_version_and_missing_ledger_are_invalid_input(records, verify, tmp_path):
-    for record in (records[0] | {"format_version": 2}, {"format_version": 2}):
-        with pytest.raises(InvalidInputError, match="format_version 2"):
+    for record in (records[0] | {"format_version": 3}, {"format_version": 3}):
+        with pytest.raises(InvalidInputError, match="format_version 3"):
             verify([record])
     with pytest.raises(InvalidInputError, match="missing"):
         verify_ledger(tmp_path / "missing")

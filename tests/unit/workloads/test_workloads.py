@@ -40,4 +40,8 @@ def test_checker_finds_each_kind_of_violation(tmp_path):
     assert list_kinds(first | {"id": "c"}) == ["unknown task"]
     assert list_kinds(first | {"digest": second["digest"]}) == ["wrong digest"]
     assert list_kinds(first | {"auditor": "x"}) == ["audited on the same worker"]
+    domains = {"format_version": 2, "worker_domain": "a", "auditor_domain": "b"}
+    assert list_kinds(first | domains) == []
+    assert list_kinds(first | domains | {"auditor_domain": "a"}) == ["audited in the same failure domain"]
+    assert list_kinds(first | {"format_version": 2}) == ["missing failure domain"]
     assert list_kinds(first | {"attempt": 1}) == ["corrupt attempt committed"]
