@@ -11,13 +11,22 @@ SYNTHETIC_FILE_NAME = "output"
 
 
 class OutputFile(Struct, array_like=True, frozen=True, gc=False):
-    """One regular file of an output."""
+    """One regular file of an output, or an empty directory, whose path ends in "/" and whose data is empty."""
 
     path: str
     digest: bytes
     size: int
     executable: bool = False
     data: bytes | None = None  # The content if it travels inline; otherwise it is a blob addressed by digest.
+
+    @property
+    def is_directory(self) -> bool:
+        return self.path.endswith("/")
+
+
+def create_directory_entry(path: str) -> OutputFile:
+    """Return the entry of the empty directory at path, which is given without a final "/"."""
+    return OutputFile(f"{path}/", sha256().digest(), 0, data=b"")
 
 
 class FileSet(Struct, array_like=True, frozen=True):

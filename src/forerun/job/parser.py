@@ -3,6 +3,7 @@
 This module does not import numpy, so that a parser process starts quickly.
 """
 
+import re
 from array import array
 from collections import Counter
 from collections.abc import Collection, Sequence
@@ -20,13 +21,16 @@ from forerun.job.paths import (
     find_path_violation,
     normalize_output,
 )
-from forerun.job.schema import DECODE_ERRORS, FileSource, LineError, TaskLine, decode_line, quote_value
-from forerun.job.spec import CommandSpec, SyntheticSpec
+from forerun.job.schema import DECODE_ERRORS, FileSource, LineError, OutputEntry, TaskLine, decode_line, quote_value
+from forerun.job.spec import CommandSpec, OutputRule, SyntheticSpec, list_output_rules
 
 PUBLISH_UNSET = 2
 LINES_PER_BATCH = 256  # The objects of a batch stay in the L2 cache while each column makes its pass over them.
 
 FileDeclaration = tuple[tuple[str, FileSource], ...]  # The items of a task's "files" field.
+
+# What bash would expand: braces, extglob and character classes. An optional pattern would silently match nothing.
+_UNSUPPORTED_PATTERN_SYNTAX = re.compile(r"\{(?!])|[?*+@!]\(|\[:[a-z]+:]|/\Z")
 
 _decode_task = json.Decoder(TaskLine).decode
 _encode_spec = msgpack.Encoder().encode
@@ -238,18 +242,36 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
         raise ValueError(f"command {quote_value(command)} is empty or contains a NUL character")
     if (size := len(command.encode())) > limits.MAX_COMMAND_BYTES:
         raise ValueError(f"command has {size:,} bytes; the limit is {limits.MAX_COMMAND_BYTES:,}")
-    outputs = list(map(normalize_output, task.outputs or ()))
+    outputs = list(map(_parse_output, task.outputs or ()))
     _validate_working_directory(tuple(outputs), tuple(task.files or ()))
     return CommandSpec(task.id, task.audit_delay_ms or 0, task.corrupt_attempts, command, outputs, [], task.timeout_s)
 
 
+def _parse_output(entry: str | OutputEntry) -> str | OutputRule:
+    if isinstance(entry, str):
+        return normalize_output(entry)
+    if entry.path is not None and entry.pattern is None:
+        path = normalize_output(entry.path)
+        return OutputRule(path, is_optional=True) if entry.optional else path
+    if entry.path is not None or entry.pattern is None:
+        found = f"path {quote_value(entry.path)} and pattern {quote_value(entry.pattern)}"
+        raise ValueError(f"outputs: an entry needs exactly one of `path` and `pattern`; found {found}")
+    if match := _UNSUPPORTED_PATTERN_SYNTAX.search(entry.pattern):
+        raise ValueError(
+            f"outputs: pattern {quote_value(entry.pattern)} uses {quote_value(match[0])}; "
+            "a pattern may use only *, **, ? and [...], and does not end in /"
+        )
+    return OutputRule(entry.pattern, True, entry.optional)
+
+
 @lru_cache(maxsize=256)
-def _validate_working_directory(outputs: tuple[str, ...], file_names: tuple[str, ...]) -> None:
-    for field, paths in (("outputs", outputs), ("files", file_names)):
+def _validate_working_directory(outputs: tuple[str | OutputRule, ...], file_names: tuple[str, ...]) -> None:
+    rules = list_output_rules(outputs)
+    for field, paths in (("outputs", [rule.path for rule in rules]), ("files", file_names)):
         for path in paths:
             if violation := find_path_violation(path):
                 raise ValueError(f"{field}: {quote_value(path)} {violation}")
             if path.partition("/")[0] == INPUTS_DIRECTORY:
                 raise ValueError(f"{field}: {quote_value(path)} uses the reserved directory {INPUTS_DIRECTORY!r}")
-    if overlap := find_overlap(outputs + file_names):
+    if overlap := find_overlap([*(rule.path for rule in rules if not rule.is_pattern), *file_names]):
         raise ValueError(f"{quote_value(overlap[0])} and {quote_value(overlap[1])} overlap in `outputs` and `files`")

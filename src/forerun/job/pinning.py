@@ -19,7 +19,8 @@ from forerun.job.schema import LineError, quote_value
 from forerun.job.spec import CommandSpec, ExternalFile
 from forerun.job.table import TaskTable
 
-Listing = list[tuple[str, str]]  # For each regular file of a source: the suffix of its name, and its real path.
+# For each regular file and empty directory of a source: the suffix of its name, and its real path.
+Listing = list[tuple[str, str]]
 FileContent = tuple[bytes, int, bool]  # SHA-256, size, and whether the file is executable.
 
 HASH_BLOCK_BYTES = 1 << 20
@@ -40,8 +41,11 @@ def pin_files(table: TaskTable, base_directory: Path, executor: Executor) -> dic
         files = []
         for name, source in declaration:
             for suffix, path in listings[source.path]:
-                if suffix and (violation := find_path_violation(name + suffix)):
+                if suffix and (violation := find_path_violation(name + suffix.removesuffix("/"))):
                     raise table.create_error(rows[0], f"files: {quote_value(name + suffix)} {violation}")
+                if suffix.endswith("/"):
+                    files.append(ExternalFile(name + suffix, b"", 0))
+                    continue
                 digest, size, executable = contents[path]
                 files.append(ExternalFile(name + suffix, digest, size, executable, path if source.in_place else None))
                 if not source.in_place:
@@ -73,8 +77,9 @@ def _list_sources(table: TaskTable, base_directory: Path) -> tuple[dict[str, Lis
                     listings[source.path] = _list_source(base_directory, source.path)
                 except (OSError, ValueError) as error:
                     raise _create_file_error(table, rows[0], source.path, error) from error
-                for _, real_path in listings[source.path]:
-                    first_rows.setdefault(real_path, rows[0])
+                for suffix, real_path in listings[source.path]:
+                    if not suffix.endswith("/"):
+                        first_rows.setdefault(real_path, rows[0])
         file_count = sum(len(listings[source.path]) for _, source in declaration)
         total_count += file_count * len(rows)
         if file_count > limits.MAX_FILE_COUNT:
@@ -102,9 +107,9 @@ def _hash_files(table: TaskTable, first_rows: dict[str, int], executor: Executor
 def _list_source(base_directory: Path, path: str) -> Listing:
     if not path:
         raise ValueError("the path is empty")
-    real_path = os.path.realpath(os.path.join(base_directory, path), strict=True)
+    real_path = _resolve_path(os.path.join(base_directory, path))
     listing = list(islice(_walk_files("", real_path, ()), limits.MAX_FILE_COUNT + 1))
-    if not listing:
+    if all(suffix.endswith("/") for suffix, _ in listing):
         raise ValueError("the directory contains no files")
     for entry in listing:
         "".join(entry).encode()  # Raises for a file name that is not UTF-8.
@@ -118,12 +123,25 @@ def _walk_files(suffix: str, real_path: str, ancestors: tuple[str, ...]) -> Iter
         yield suffix, real_path
     elif not stat.S_ISDIR(mode):
         raise ValueError(f"{real_path!r} is neither a regular file nor a directory")
-    elif real_path in ancestors:
-        raise ValueError(f"a symbolic link to {real_path!r} forms a loop")
-    else:
-        for name in sorted(os.listdir(real_path)):
-            child = os.path.realpath(os.path.join(real_path, name), strict=True)
+    elif names := sorted(os.listdir(real_path)):
+        for name in names:
+            path = os.path.join(real_path, name)
+            if (child := _resolve_path(path)) in (*ancestors, real_path):
+                raise ValueError(f"{path!r} leads back to {child!r} and forms a loop")
             yield from _walk_files(f"{suffix}/{name}", child, (*ancestors, real_path))
+    else:
+        yield f"{suffix}/", real_path
+
+
+def _resolve_path(path: str) -> str:
+    try:
+        return os.path.realpath(path, strict=True)
+    except OSError as error:
+        if not os.path.islink(path):
+            raise
+        raise ValueError(
+            f"cannot follow the symbolic link {path!r} to {os.readlink(path)!r}: {error.strerror}"
+        ) from error
 
 
 def _hash_file(path: str, cancelled: threading.Event) -> FileContent:

@@ -50,6 +50,14 @@ class FileSource(Struct, forbid_unknown_fields=True, omit_defaults=True, frozen=
     in_place: bool = False
 
 
+class OutputEntry(Struct, forbid_unknown_fields=True, omit_defaults=True, frozen=True):
+    """The long form of an item of "outputs". It has either path or pattern."""
+
+    path: str | None = None
+    pattern: str | None = None
+    optional: bool = False
+
+
 class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     id: str
     inputs: Annotated[tuple[str, ...], Meta(max_length=limits.MAX_INPUT_COUNT)] = ()
@@ -57,7 +65,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     publish: bool | None = None
     synthetic: Synthetic | None = None
     command: str | None = None
-    outputs: Annotated[Sequence[str], Meta(max_length=limits.MAX_OUTPUT_COUNT)] | None = None
+    outputs: Annotated[Sequence[str | OutputEntry], Meta(max_length=limits.MAX_OUTPUT_COUNT)] | None = None
     files: Annotated[dict[str, str | FileSource], Meta(max_length=limits.MAX_FILE_COUNT)] | None = None
     cpus: Annotated[int, Meta(ge=1, le=limits.MAX_CPUS)] = 1
     memory_mb: Annotated[int, Meta(ge=1, le=limits.MAX_MEMORY_MB)] | None = None

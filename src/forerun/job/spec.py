@@ -1,5 +1,7 @@
 """What a worker needs to execute a task. Schedulers forward these as opaque MessagePack bytes."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
 
 
@@ -16,13 +18,34 @@ class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
 
 
 class ExternalFile(Struct, array_like=True, frozen=True):
-    """A file from outside the job, pinned by its SHA-256 at submission."""
+    """A file from outside the job, pinned by its SHA-256 at submission, or an empty directory."""
 
-    name: str  # Relative path in the working directory.
+    name: str  # Relative path in the working directory. That of an empty directory ends in "/".
     digest: bytes
     size: int
     executable: bool = False
     shared_path: str | None = None  # Read in place from this absolute path; None if the stores hold the content.
+
+    @property
+    def is_directory(self) -> bool:
+        return self.name.endswith("/")
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether the stores hold a blob with this digest."""
+        return self.shared_path is None and not self.is_directory
+
+
+class OutputRule(Struct, array_like=True, frozen=True):
+    """An output that is optional or a pattern. A required, literal output is a str."""
+
+    path: str
+    is_pattern: bool = False
+    is_optional: bool = False
+
+
+def list_output_rules(outputs: Iterable[str | OutputRule]) -> list[OutputRule]:
+    return [OutputRule(output) if isinstance(output, str) else output for output in outputs]
 
 
 class CommandSpec(Struct, array_like=True, tag=1):
@@ -32,7 +55,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     audit_delay_ms: float
     corrupt_attempts: int
     command: str
-    outputs: list[str]
+    outputs: list[str | OutputRule]
     files: list[ExternalFile]
     timeout_s: float | None
 

@@ -1,5 +1,6 @@
 """Merges parsed chunks into one table of tasks, with the checks that span lines."""
 
+from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass
 
@@ -12,9 +13,10 @@ from forerun.job import limits
 from forerun.job.arrays import Array, RaggedArray, join_buffers, rank_representatives
 from forerun.job.parser import FileDeclaration, PackedStrings, ParsedChunk, pack_strings
 from forerun.job.paths import iterate_ancestors
+from forerun.job.patterns import PathPattern
 from forerun.job.schema import LineError, quote_value
-from forerun.job.spec import CommandSpec, TaskSpec
-from forerun.job.strings import StringColumn, count_strings
+from forerun.job.spec import CommandSpec, TaskSpec, list_output_rules
+from forerun.job.strings import StringColumn, count_strings, unpack_strings
 from forerun.outputs import SYNTHETIC_FILE_NAME
 
 _SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
@@ -164,6 +166,7 @@ def _validate_nested_tasks(table: TaskTable, parent_rows: list[int], directories
     directories holds the ids of all rows, followed by their prefixes.
     """
     outputs = {path: row for row in parent_rows for path in _list_output_paths(table, row)}
+    _validate_parent_patterns(table, parent_rows)
     ancestors = list({ancestor for path in outputs for ancestor in iterate_ancestors(path)})
     directory_count = sum(map(count_strings, directories))
     strings = StringColumn.concatenate([*directories, pack_strings([*outputs, *ancestors])])
@@ -187,12 +190,43 @@ def _validate_nested_tasks(table: TaskTable, parent_rows: list[int], directories
         for ancestor in iterate_ancestors(path):
             if ancestor in owners:
                 raise _create_collision_error(table, row, owners[ancestor], ancestor)
+    rows_by_id = {table.ids.get_string(row): row for row in rows}
+    for path, row in outputs.items():
+        for ancestor in iterate_ancestors(path):
+            if (other_row := rows_by_id.get(ancestor, row)) != row:
+                _validate_patterns(table, other_row, [(path, row)])
+
+
+def _validate_parent_patterns(table: TaskTable, parent_rows: list[int]) -> None:
+    """Refuse a pattern that can match the directory of another task, or anything in it."""
+    if rows := [row for row in parent_rows if _list_patterns(table, row)]:
+        tasks = sorted(zip(unpack_strings(table.ids.rows.values.tobytes()), range(len(table)), strict=False))
+        for row in rows:
+            # "0" is the character after "/".
+            start, end = (bisect_left(tasks, (table.ids.get_string(row) + suffix, 0)) for suffix in "/0")
+            _validate_patterns(table, row, tasks[start:end])
+
+
+def _validate_patterns(table: TaskTable, row: int, other_paths: list[tuple[str, int]]) -> None:
+    """other_paths lie below the id of row. Each comes with the row that it belongs to."""
+    prefix = f"{table.ids.get_string(row)}/"
+    for text in _list_patterns(table, row):
+        pattern = PathPattern(text)
+        for path, other_row in other_paths:
+            if pattern.may_overlap(path.removeprefix(prefix)):
+                raise _create_collision_error(table, row, other_row, prefix + text)
+
+
+def _list_patterns(table: TaskTable, row: int) -> list[str]:
+    spec = table.decode_spec(row)
+    outputs = spec.outputs if isinstance(spec, CommandSpec) else []
+    return [rule.path for rule in list_output_rules(outputs) if rule.is_pattern]
 
 
 def _list_output_paths(table: TaskTable, row: int) -> list[str]:
     spec = table.decode_spec(row)
     outputs = spec.outputs if isinstance(spec, CommandSpec) else [SYNTHETIC_FILE_NAME]
-    return [f"{spec.id}/{output}" for output in outputs]
+    return [f"{spec.id}/{rule.path}" for rule in list_output_rules(outputs) if not rule.is_pattern]
 
 
 def _find_row_under(table: TaskTable, directory: str) -> int:

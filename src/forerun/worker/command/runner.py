@@ -8,7 +8,7 @@ from pathlib import Path
 
 from forerun.blocking import run_blocking
 from forerun.errors import ForerunError
-from forerun.job.spec import CommandSpec
+from forerun.job.spec import CommandSpec, list_output_rules
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet, OutputFile
 from forerun.programs import find_program
@@ -50,7 +50,9 @@ class CommandRunner:
             await self._in_place_verifier.verify_unchanged(spec.files, versions)
             if result.exit_status != 0 or result.kill_reason is not None:
                 raise await run_blocking(_classify_failure, result, spec, request.memory_mb, directory)
-            return await run_blocking(collect_outputs, directory, spec.outputs, request.corruption)
+            return await run_blocking(
+                collect_outputs, directory, [rule.path for rule in list_output_rules(spec.outputs)], request.corruption
+            )
         except ExecutionError as error:
             raise ExecutionError(error.kind, _format_failure(str(error), spec.command, result)) from error
 

@@ -149,7 +149,7 @@ class Sandbox:
         visible_paths = mounts.union(map(Path, _SYSTEM_DIRECTORIES))
         for mount in sorted(mounts):
             for path in (mount, mount.resolve()):
-                if Path("/tmp").is_relative_to(path) or any(map(path.is_relative_to, _RESERVED_PATHS)):
+                if is_reserved_mount(path):
                     raise ExecutionError(
                         ErrorKind.PERMANENT,
                         f"cannot mount {str(mount)!r}: the sandbox has its own /, /tmp, /dev, /proc and /forerun",
@@ -189,3 +189,8 @@ class Sandbox:
 def build_unavailable_error(reason: str) -> ExecutionError:
     """Return the refusal of a confined command. It uses a retry, because another worker may have confinement."""
     return ExecutionError(ErrorKind.TASK_FAILED, f"confinement is unavailable: {reason}\n{CONFINEMENT_REMEDY}")
+
+
+def is_reserved_mount(path: Path) -> bool:
+    """Return whether a mount at path would cover, or lie in, a directory that the sandbox provides itself."""
+    return Path("/tmp").is_relative_to(path) or any(map(path.is_relative_to, _RESERVED_PATHS))
