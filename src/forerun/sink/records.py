@@ -32,6 +32,8 @@ class Counters(Struct):
     input_mismatch_count: int = 0  # Alarms of the pre-commit check of input digests.
     tag_size_counts: dict[int, int] = {}  # Encoded tag size in bytes -> number of outputs.
     rollbacks: list[RollbackStats] = []  # The largest few.
+    adopted_count: int = 0
+    transferred_bytes: int = 0
 
 
 class TaskFailure(Struct, frozen=True):
@@ -58,6 +60,9 @@ class CommitBatch(Struct):
     failures: list[TaskFailure] = []
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
+    superseded: list[int] = []  # Attempt ids that can never commit.
+    adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
+    adopted: list[int] = []  # Attempt ids.
 
 
 class PartitionSummary(Struct):
@@ -109,6 +114,8 @@ class Assignments(Struct, frozen=True):
 
     revision: int
     jobs: list[Assignment]
+    worker_records: dict[str, bytes] = {}  # Worker name -> what the schedulers stored with put_worker_record.
+    resumable_keys: list[int] = []  # Keys of the newest failed or cancelled jobs, which retry can resume.
 
 
 class Heartbeat(Struct, frozen=True):

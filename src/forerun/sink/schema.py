@@ -17,7 +17,7 @@ LOG_ENTRY_FORMAT = StoredFormat("log-entry", 1, LogEntry)
 OWNER_FORMAT = StoredFormat("owner", 1, tuple[int, Ownership])
 SUMMARY_FORMAT = StoredFormat("summary", 1, tuple[int, PartitionSummary])
 # Blobs.
-BATCH_FORMAT = StoredFormat("commit-batch", 1, CommitBatch)
+BATCH_FORMAT = StoredFormat("commit-batch", 2, CommitBatch, oldest_version=1)
 PUBLISHED_LIST_FORMAT = StoredFormat("published-list", 1, list[bytes])
 
 CONTROL_PREFIX = b"control/"
