@@ -89,6 +89,7 @@ class FaultCluster:
             command += ["--config", self.config_directory, "--data-dir", data_dir, "--listen-host", host]
             if role == "worker":
                 command += ["--port", "0", "--slots", str(self._slot_counts.get(name, SLOT_COUNT))]
+                command += ["--failure-domain", name]
             elif role == "store" and bootstrap:
                 command.append("--bootstrap")
             with self.network.enter_host(name), open(self.directory / f"{name}.log", "ab") as log:
