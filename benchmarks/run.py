@@ -3,6 +3,7 @@
 python benchmarks/run.py nightly --workers 600 --slots 1                  # the main job
 python benchmarks/run.py nightly --time-scale 0 --workers 16 --slots 64   # scheduler overhead only
 python benchmarks/run.py nightly --samples 1600 --workers 24 --fault kill-store --fault-at 30
+python benchmarks/run.py lab --samples 160 --workers 24 --slots 1         # commands and files
 python benchmarks/run.py storm --cluster client.json                      # an existing cluster
 
 Exits 1 if the job does not succeed or its ledger has a violation.
@@ -10,6 +11,7 @@ Exits 1 if the job does not succeed or its ledger has a violation.
 
 import argparse
 import asyncio
+import glob
 import json
 import math
 import os
@@ -21,7 +23,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import asdict
 from hashlib import sha256
 from itertools import pairwise
@@ -41,7 +43,7 @@ from forerun.cluster.options import ClusterOptions
 from forerun.cluster.state import NodeRecord
 from forerun.config import load_cluster_config
 from forerun.sink.client import SinkClient
-from forerun.workloads import check_ledger, generate
+from forerun.workloads import check_ledger, generate, lab
 from forerun.workloads.generate import Workload
 
 Metrics = dict[str, Any]
@@ -49,6 +51,7 @@ Metrics = dict[str, Any]
 FAULTS = [f"{action}-{target}" for action in ("kill", "pause") for target in ("store", "scheduler", "workers")]
 # Gaps that begin later than this after a fault are waits for audits in the job's tail, not effects of the fault.
 FAULT_WINDOW_S = 5.0
+CHILD_ROLES = {"store": "etcd", "worker": "commands"}  # Where the CPU time of a node's child processes counts.
 TIMELINE_FIELDS = ["ready", "throttled", "running", "unverified", "committed", "execution", "invalidated"]
 
 
@@ -79,7 +82,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def get_job_file(workload: Workload, cache_directory: Path) -> Path:
     """Return the workload's job file. It and its expected digests are cached for each version of their source code."""
-    sources = b"".join(Path(module.__file__).read_bytes() for module in (generate, check_ledger))
+    sources = b"".join(Path(module.__file__).read_bytes() for module in (generate, lab, check_ledger))
     path = cache_directory / f"{workload.name}-{sha256(repr(workload).encode() + sources).hexdigest()[:16]}.jsonl"
     if not (path.exists() and path.with_suffix(".expected").exists()):
         cache_directory.mkdir(parents=True, exist_ok=True)
@@ -106,9 +109,13 @@ class ResourceMeter:
         for node in self._cluster.list_nodes():
             if not psutil.pid_exists(node.pid) or psutil.Process(node.pid).status() == psutil.STATUS_ZOMBIE:
                 continue
+            child_role = CHILD_ROLES.get(node.role, str(node.role))
             for pid in list_process_tree(node.pid):
-                role = "etcd" if node.role == "store" and pid != node.pid else str(node.role)
-                self._cpu_s[role, pid] = sum(psutil.Process(pid).cpu_times()[:2])
+                with suppress(psutil.NoSuchProcess):
+                    times = psutil.Process(pid).cpu_times()
+                    cpu_s = Counter({child_role: times.children_user + times.children_system})
+                    cpu_s[str(node.role) if pid == node.pid else child_role] += times.user + times.system
+                    self._cpu_s.update(((role, pid), seconds) for role, seconds in cpu_s.items())
             if node.role == "scheduler":
                 self._peak_bytes[node.name] = max(self._peak_bytes.get(node.name, 0), read_memory_bytes(node, "VmHWM"))
 
@@ -135,9 +142,10 @@ def read_memory_bytes(node: NodeRecord, field: str) -> int:
 def list_process_tree(pid: int) -> Iterator[int]:
     """Yield pid and its descendants. psutil would scan every process of the machine once for each node."""
     yield pid
-    for path in Path(f"/proc/{pid}/task").glob("*/children"):
-        for child in path.read_text().split():
-            yield from list_process_tree(int(child))
+    for path in glob.glob(f"/proc/{pid}/task/*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            for child in Path(path).read_text().split():
+                yield from list_process_tree(int(child))
 
 
 class FaultInjector(threading.Thread):

@@ -1,4 +1,4 @@
-"""Check a ledger against a sequential, fault-free evaluation of a synthetic job.
+"""Check a ledger against a sequential, fault-free evaluation of a synthetic or `lab` job.
 
 Run as `python -m forerun.workloads.check_ledger JOB_FILE LEDGER`. Imports nothing from the rest of forerun, so that
 one bug cannot affect both. Exits 1 on any violation. With --slots it also prints the floor: a lower bound on the
@@ -8,11 +8,13 @@ makespan of any scheduler on that many slots, even with no failed audit.
 import argparse
 import gzip
 import hashlib
+import re
 import sys
 from codecs import BOM_UTF8
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from graphlib import TopologicalSorter
+from itertools import chain
 from pathlib import Path
 from typing import Any, NotRequired, Self, TypedDict
 
@@ -20,20 +22,30 @@ import msgspec
 
 CHUNK_BYTES = 1 << 16
 NOT_COMMITTED = "not committed"
+LAB_COMMAND = re.compile(r"sleep ([0-9.]+) .* head -qc ([0-9]+).* -xoflen ([0-9]+) ")
+LAB_LISTING_PREFIX = b"output\0\0"  # The path and the executable bit of a lab command's only file.
 
 
 class Work(msgspec.Struct, frozen=True, gc=False):
     cpu_ms: float = 0
     sleep_ms: float = 0
     output_bytes: int = 32
+    read_bytes: int | None = None  # Of each input; None reads all.
 
 
 class Task(msgspec.Struct, gc=False):
     id: str
-    synthetic: Work
+    synthetic: Work = Work()
+    command: str | None = None
     inputs: tuple[str, ...] = ()
     audit_delay_ms: float = 0
     corrupt_attempts: int = 0
+
+    def __post_init__(self) -> None:
+        if self.command is not None:
+            if not (match := LAB_COMMAND.match(self.command)):
+                raise ValueError(f"cannot evaluate task {self.id!r}: its command is not one of the lab workload")
+            self.synthetic = Work(sleep_ms=1000 * float(match[1]), read_bytes=int(match[2]), output_bytes=int(match[3]))
 
     @property
     def duration_ms(self) -> float:
@@ -79,13 +91,24 @@ def load_job(path: Path) -> dict[str, Task]:
     return tasks
 
 
-def compute_outputs(tasks: dict[str, Task]) -> dict[str, bytes]:
+def compute_digests(tasks: dict[str, Task]) -> dict[str, bytes]:
+    """Return each task's digest as the ledger has it. An output stays in memory only until its last consumer."""
+    consumer_counts = Counter(chain.from_iterable(task.inputs for task in tasks.values()))
     outputs: dict[str, bytes] = {}
-    get_output = outputs.__getitem__
+    digests = {}
     for task_id, task in tasks.items():
-        message = task_id.encode() + b"\0" + b"".join(map(get_output, task.inputs))
-        outputs[task_id] = hashlib.shake_256(message).digest(task.synthetic.output_bytes)
-    return outputs
+        state = hashlib.shake_256(task_id.encode() + b"\0")
+        for input_id in task.inputs:
+            state.update(outputs[input_id][: task.synthetic.read_bytes])
+            consumer_counts[input_id] -= 1
+            if not consumer_counts[input_id]:
+                del outputs[input_id]
+        output = state.digest(task.synthetic.output_bytes)
+        if task_id in consumer_counts:
+            outputs[task_id] = output
+        digest = hashlib.sha256(output).digest()
+        digests[task_id] = digest if task.command is None else hashlib.sha256(LAB_LISTING_PREFIX + digest).digest()
+    return digests
 
 
 def compute_floor_s(tasks: dict[str, Task], slot_count: int) -> float:
@@ -107,10 +130,8 @@ class Expectation(msgspec.Struct):
 
     @classmethod
     def compute(cls, tasks: dict[str, Task]) -> Self:
-        digests = compute_outputs(tasks)
-        for task_id, output in digests.items():
-            digests[task_id] = hashlib.sha256(output).digest()
-        return cls(digests, {task.id: task.corrupt_attempts for task in tasks.values() if task.corrupt_attempts})
+        corrupt_attempts = {task.id: task.corrupt_attempts for task in tasks.values() if task.corrupt_attempts}
+        return cls(compute_digests(tasks), corrupt_attempts)
 
 
 def find_record_violations(expected: Expectation, ledger: Iterable[dict[str, Any]]) -> Iterator[tuple[str, str]]:

@@ -2,6 +2,7 @@
 
 nightly nightly.jsonl                           # 2M tasks, for 600 slots
 nightly small.jsonl --samples 1600 --work cpu   # the same load per slot on 24 slots
+lab lab.jsonl --samples 160                     # nightly with commands and files, for 24 slots
 storm storm.jsonl                               # a reference audit fails late
 mesh mesh.jsonl                                 # wide fan-in at each of 30 levels
 nightly noop.jsonl --time-scale 0               # scheduler overhead only
@@ -12,16 +13,18 @@ import json
 import math
 import random
 from collections.abc import Iterator
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, fields, replace
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 
 from forerun.atomic import open_atomically
+from forerun.workloads import lab
 
 Task = dict[str, Any]
 
+DEFAULT_TIME_SCALE = 0.01
 MEAN_TASK_MS = 900.0
 MIN_AUDIT_MS = 120_000.0
 MAX_AUDIT_MS = 600_000.0
@@ -132,6 +135,17 @@ def generate_nightly(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
         yield from generate_panel(factory, reference, range(start, stop))
 
 
+def generate_lab(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
+    """The graph of nightly with the durations and file sizes of lab. The sizes do not depend on factory.time_scale."""
+    time_factor = factory.time_scale / DEFAULT_TIME_SCALE
+    for task in generate_nightly(replace(factory, time_scale=lab.DRAWN_TIME_SCALE), sample_count):
+        duration_ms = task["synthetic"]["sleep_ms"]
+        output_bytes = lab.compute_output_bytes(task["id"], duration_ms / (lab.DRAWN_TIME_SCALE * MEAN_TASK_MS))
+        task["synthetic"] = {"sleep_ms": duration_ms * time_factor, "output_bytes": output_bytes}
+        task["audit_delay_ms"] = round(task["audit_delay_ms"] / lab.AUDIT_SPEEDUP * time_factor, 1)
+        yield task
+
+
 def generate_storm(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
     """5/6 of the samples descend from a corrupt reference with a very slow audit; the rest must not be redone."""
     split = sample_count * 5 // 6
@@ -152,6 +166,7 @@ def generate_mesh(factory: TaskFactory, width: int) -> Iterator[Task]:
 
 WORKLOADS = {
     "nightly": (generate_nightly, 40_000),
+    "lab": (generate_lab, 4_000),
     "storm": (generate_storm, 6_000),
     "mesh": (generate_mesh, 2_000),
 }
@@ -163,10 +178,16 @@ class Workload:
 
     name: str  # A key of WORKLOADS.
     samples: int | None = None  # None selects the workload's full size.
-    time_scale: float = 0.01
+    time_scale: float = DEFAULT_TIME_SCALE
     work: str = "sleep"
     audit_failure_rate: float = 0.005
     seed: int = 1
+    output_bytes: int | None = None  # Overrides the output size of every task.
+    report_bytes: int | None = None  # Overrides that of each sample's report, and takes precedence.
+
+    def __post_init__(self) -> None:
+        if self.name == "lab" and self.work != "sleep":
+            raise ValueError(f"the commands of lab sleep, so work={self.work!r} does not apply")
 
     @classmethod
     def add_arguments(cls, parser: argparse.ArgumentParser) -> None:
@@ -176,6 +197,8 @@ class Workload:
         parser.add_argument("--work", choices=["sleep", "cpu"], default=cls.work)
         parser.add_argument("--audit-failure-rate", type=float, default=cls.audit_failure_rate)
         parser.add_argument("--seed", type=int, default=cls.seed)
+        parser.add_argument("--output-bytes", type=int, help="the output size of every task")
+        parser.add_argument("--report-bytes", type=int, help="the output size of each sample's published report")
 
     @classmethod
     def from_arguments(cls, arguments: argparse.Namespace) -> Self:
@@ -188,7 +211,12 @@ class Workload:
     def generate_tasks(self) -> Iterator[Task]:
         generate, default_sample_count = WORKLOADS[self.name]
         factory = TaskFactory(random.Random(self.seed), self.time_scale, f"{self.work}_ms")
-        return generate(factory, self.samples or default_sample_count)
+        for task in generate(factory, self.samples or default_sample_count):
+            if self.report_bytes is not None and task["id"].endswith("/report"):
+                task["synthetic"]["output_bytes"] = self.report_bytes
+            elif self.output_bytes is not None:
+                task["synthetic"]["output_bytes"] = self.output_bytes
+            yield lab.convert_to_command(task) if self.name == "lab" else task
 
     def write_job_file(self, path: Path) -> None:
         encoder = msgspec.json.Encoder()

@@ -2,7 +2,7 @@ from hashlib import sha256
 
 import pytest
 
-from forerun.workloads.check_ledger import compute_outputs, find_violations, load_job
+from forerun.workloads.check_ledger import compute_digests, find_violations, load_job
 from forerun.workloads.generate import Workload
 
 
@@ -10,6 +10,7 @@ from forerun.workloads.generate import Workload
     ("name", "expected"),
     [
         ("nightly", "b303b0362c113a66"),
+        ("lab", "fa43bfd7afe877d6"),
         ("storm", "3a4cc67354e5f0ad"),
         ("mesh", "e916fd6f36bf2b55"),
     ],
@@ -20,14 +21,25 @@ def test_generated_files_never_change(tmp_path, name, expected):
     assert sha256((tmp_path / "job").read_bytes()).hexdigest().startswith(expected)
 
 
+@pytest.mark.parametrize("name", ["nightly", "lab"])
+def test_output_sizes_can_be_overridden(tmp_path, name):
+    def read_sizes(**options):
+        Workload(name, samples=1, **options).write_job_file(tmp_path / "job")
+        return {task.id: task.synthetic.output_bytes for task in load_job(tmp_path / "job").values()}
+
+    default_sizes, report_size = read_sizes(), {"s00000/report": 5120}
+    assert read_sizes(report_bytes=5120) == default_sizes | report_size
+    assert read_sizes(output_bytes=16384, report_bytes=5120) == dict.fromkeys(default_sizes, 16384) | report_size
+
+
 def test_checker_finds_each_kind_of_violation(tmp_path):
     (tmp_path / "job").write_text(
         '{"id": "b", "inputs": ["a"], "synthetic": {}}\n{"id": "a", "synthetic": {}, "corrupt_attempts": 1}\n'
     )
     tasks = load_job(tmp_path / "job")
     first, second = (
-        {"id": task_id, "attempt": 2, "digest": sha256(output).hexdigest(), "worker": "x", "auditor": "y"}
-        for task_id, output in compute_outputs(tasks).items()
+        {"id": task_id, "attempt": 2, "digest": digest.hex(), "worker": "x", "auditor": "y"}
+        for task_id, digest in compute_digests(tasks).items()
     )
 
     def list_kinds(*ledger, partial=True):
