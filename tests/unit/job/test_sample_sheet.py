@@ -72,7 +72,6 @@ def test_f19_colliding_rows_are_both_named(read_sheet, text, expected):
         ("sample,x\n..,1\n", "line 2: sample '..' has"),
         ("sample,x\na\u200b,1\n", "line 2: .* unprintable"),
         ("sample,x\na,1,5\n", "line 2: expected 2 cells, found 3"),
-        ("sample,x\na\n", "line 2: expected 2 cells, found 1"),
         ('sample,x\na,"1\nb,2\n', "line 2: unexpected end of data"),
         ("sample,x\na,1\nsample,x\n", "line 3: the row repeats the header"),
     ],
@@ -94,3 +93,98 @@ def test_paths_are_relative_to_the_sheet_and_must_exist(read_sheet, tmp_path):
     assert first.get_path("fastq_1") == tmp_path / "a.fq"
     with pytest.raises(InvalidInputError, match=r"line 4: .*'c d\.fq'"):
         second.get_path("fastq_1")
+
+
+def list_lanes(samples):
+    return {sample.id: [lane.id for lane in sample.lanes] for sample in samples}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "path,sample\n#old,T1\nnew,T3\n",
+        '"path","sample"\n"#old","T1"\n"new","T3"\n',
+        "sample,path\n  # T1,old\nT3,new\n# the end, with, many, commas\n",
+        'sample,path\n# he said, "redo it\nT3,new\n',
+        "# columns: path, sample\nsample,path\nT3,new\n",
+        "#path,sample\nsample,path\nT3,new\n",
+        "#sample,path\n#q2:types,categorical\nT3,new\n",
+        "# one row per patient, sample\n# sample\tpath\nT3\tnew\n".replace("\t", ","),
+        "number,sample,path\n#1,T1,old\n2,T3,new\n",
+        "sample,path,fastq_2,note\nT3,new\n",
+        "sample,path,type\nT3,new,sample\n",
+        'note,"tube\nnumber",sample,path,"wrapped\nname"\n,,T3,new\n',
+        'sample,path,note\nT3,new,"first, second\nthird"\n',
+        "Run,12\nsample,path,\nT3,new,a note\n",
+    ],
+)
+def test_comments_and_short_rows_yield_exactly_the_listed_sample(read_sheet, text):
+    assert [(sample.id, len(sample.lanes), sample["path"]) for sample in read_sheet(text)] == [("T3", 1, "new")]
+
+
+def test_omitted_trailing_cells_are_empty(read_sheet):
+    text = "sample,fastq_1,fastq_2\na,1.fq,2.fq\nb,3.fq\nc\n"
+    assert [sample["fastq_2"] for sample in read_sheet(text)] == ["2.fq", "", ""]
+    with pytest.raises(InvalidInputError, match="line 3: column 'fastq_2' is empty"):
+        read_sheet(text, required_columns=["fastq_2"])
+
+
+HEADER_SECTION = "[Header],,\nFileFormatVersion,2,\nDescription,Sample_ID\n\n[Reads]\nRead1Cycles,151\n"
+SAMPLE_SECTION = "[BCLConvert_Data],,\nLane,Sample_ID,Index\n1,A,ACGT\n2,A,ACGT\n1,B,TTGA\n,,\n"
+OTHER_SECTIONS = (
+    "[Cloud_Settings],,\nGeneratedVersion,1.2,\n[Cloud_Data],,\nSample_ID,ProjectName,LibraryName\nA,P,A_1\nB,P,B_1\n"
+    "[DragenGermline_Data]\nSample_ID,ReferenceGenomeDir\nA,hg38\n"
+)
+
+
+@pytest.mark.parametrize("sections", [SAMPLE_SECTION + OTHER_SECTIONS, OTHER_SECTIONS + SAMPLE_SECTION])
+def test_illumina_sheet_yields_only_its_sample_section(read_sheet, sections):
+    samples = read_sheet(HEADER_SECTION + sections, sample_column="Sample_ID")
+    assert list_lanes(samples) == {"A": ["1", "2"], "B": ["1"]}
+    with pytest.raises(InvalidInputError, match="sample_column='Sample_ID'"):
+        read_sheet(HEADER_SECTION + sections)
+    with pytest.raises(InvalidInputError, match="second table"):
+        read_sheet((HEADER_SECTION + sections) * 2, sample_column="Sample_ID")
+
+
+@pytest.mark.parametrize(("column", "options"), [("Flowcell ID", {}), ("run", {}), ("x", {"flowcell_column": "x"})])
+def test_one_lane_number_on_two_flowcells_gives_distinct_lane_ids(read_sheet, column, options):
+    text = f"sample,{column},lane\na,F1,1\na,F2,1\na,F2,2\nb,F1,1\n"
+    assert list_lanes(read_sheet(text, **options)) == {"a": ["F1.1", "F2.1", "F2.2"], "b": ["1"]}
+    with pytest.raises(InvalidInputError, match=r"line 6: lane 'F2\.2' of sample 'a' repeats line 4"):
+        read_sheet(text + "a,F2,2\n", **options)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("sample,x\na,1\nExported by the LIMS\n", "line 3: .* a sample or a note"),
+        ("sample,x\na,1\n\nNotes,\n", "line 4: .* a sample or a note"),
+        ("sample,x\na,1\nb;2\n", "line 3: .*'b;2'.* a sample or a note"),
+        ("```\nsample,x\na,1\n```\n", "line 4: .* a sample or a note"),
+        ("sample,x\na,1\nTotal,1\n", "line 3: sample 'Total' looks like a total"),
+        ("sample,x\n------,-\na,1\n", "line 2: sample '------' looks like"),
+        ("x,sample\nold,#T1\n", "line 2: sample '#T1' looks like"),
+        ("sample,x\na,1\n\nsample,condition\na,treated\n", "line 4: .* another table"),
+        ("sample,x\na,1\nx,sample\n2,b\n", "line 3: .* another table"),
+        ("Type,Sample,\nsample,x,y\na,1,2\n", "line 2: .* another table"),
+        ("sample,x\na,1\n[Batch 2]\nb,2\n", "line 3: cannot tell whether the rows below"),
+        ("#sample,type\na,sample\nb,control\n", "line 1: either this row or line 2 is the header"),
+        ("a,a.fq\nsample,fastq\nt,t.fq\n", "line 1: the row resembles a sample"),
+        ('sample,x,y\na,p,1\nb,",2\nc,",3\n', "line 3: a quoted cell extends to line 4"),
+        ('sample\tx\na\tp\nb\t"\nc\t"\n', "line 3: a quoted cell extends to line 4"),
+        ('sample,x\n#a,"old\nb,1\n#c,old"\n', "line 2: a quoted cell extends to line 4"),
+        ("tube,sample\n#12,a\nB7,b\n", "line 2: cannot tell whether '#12' is a number"),
+        ("sample,x\n#N/A,1\nb,2\n", "line 2: column 'sample' has the spreadsheet error #N/A"),
+        ("sample,x\n1.23457E+11,1\n1.23457E+11,2\n", "line 2: .* rounded"),
+        ("sample,Subject ID\na,p\na,q\n", "line 3: sample 'a' has subject_id 'q'"),
+        ("sample,status,lane\na,0,1\na,1,2\n", "line 3: sample 'a' has status '1'"),
+    ],
+)
+def test_sheet_that_could_invent_drop_or_merge_a_sample_is_refused(read_sheet, text, expected):
+    with pytest.raises(InvalidInputError, match=expected):
+        read_sheet(text)
+
+
+def test_spreadsheet_error_in_the_first_column_is_not_a_comment(read_sheet):
+    assert list_lanes(read_sheet("yield,sample\n#DIV/0!,a\n3,b\n")) == {"a": ["1"], "b": ["1"]}
