@@ -1,12 +1,15 @@
 """The Python builder. Rendered commands run in real bash."""
 
+import json
 import subprocess
+from itertools import permutations
 from pathlib import Path
 
 import pytest
 
 from forerun import File, InvalidInputError, Job
 from forerun.job.compiler import compile_job_file
+from forerun.job.spec import OutputRule
 from tests.unit.job.support import decode_tasks
 
 TEXTS = ["plain", "", "a  b", "it's", '"', "a;b", "$(echo x)", "`echo x`", "$HOME", "*", "a\nb", "\\", "{v}", "#", "é"]
@@ -121,6 +124,9 @@ def test_f16_long_list_passes_through_a_file(tmp_path):
         (lambda job, task: job.add_command("b", "cat {x:rwa}", x=1), "unknown format"),
         (lambda job, task: job.add_command("b", "cat {x}", x=None), "found None"),
         (lambda job, task: job.add_command("b", "cat {x}", x={"unordered"}), "found {'unordered'}"),
+        (lambda job, task: job.add_command("b", "cat {x}", x=float("nan")), "found nan"),
+        (lambda job, task: job.add_command("b", "cat {x}", x=File("")), "the path is empty"),
+        (lambda job, task: job.add_command("b", "true", outputs={"glob": "*"}), "unknown field `glob`"),
         (lambda job, task: job.add_command("b", "cat {x:file}", x="a\nb"), "contains a newline"),
     ],
 )
@@ -142,3 +148,104 @@ def test_compile_applies_the_job_file_checks():
     job.add_synthetic("a", output_bytes=1)
     with pytest.raises(InvalidInputError, match=r"line 2: task 'a': synthetic\.output_bytes"):
         job.compile()
+
+
+@pytest.fixture
+def stage_files(tmp_path, monkeypatch):
+    """A function that returns the names that a command gets for its paths, and checks the source of each name."""
+    monkeypatch.chdir(tmp_path)
+
+    def list_names(*paths, files=None):
+        job = Job()
+        job.add_command("t", "{paths}", paths=list(map(File, paths)), files=files)
+        job.write("job.jsonl")
+        line = json.loads(Path("job.jsonl").read_text().splitlines()[1])
+        names = line["command"].split()
+        for name, path in [*zip(names, paths, strict=True), *(files or {}).items()]:
+            assert Path(line["files"][name]["path"]).resolve() == Path(path).resolve()
+        return names
+
+    return list_names
+
+
+def test_files_share_a_directory_exactly_if_their_sources_do(stage_files):
+    sources = ["tumor/recal.bam", "normal/recal.bam", "tumor/recal.bam.bai", "normal/recal.bai", "ref/genome.fa"]
+    for paths in [*permutations(sources), *permutations(sources, 2)]:
+        names = stage_files(*paths)
+        assert [Path(name).name for name in names] == [Path(path).name for path in paths]
+        pairs = {(Path(path).parent, Path(name).parent) for path, name in zip(paths, names, strict=True)}
+        assert len(pairs) == len(dict(pairs)) == len(set(dict(pairs).values()))
+
+
+def test_spellings_of_one_directory_are_one_directory(stage_files):
+    Path("run").mkdir()
+    Path("latest").symlink_to("run")
+    Path("run/a.bam").symlink_to("../archive/1")
+    names = stage_files("run/a.bam", "latest/a.bai", "run/../run/a.bam", "run/index/", "run/.")
+    assert names == ["files/a.bam", "files/a.bai", "files/a.bam", "files/index", "files-2/run"]
+
+
+@pytest.mark.parametrize(
+    ("paths", "files", "expected"),
+    [
+        (["t/a.bam", "n/a.bam"], {"files/a.bam.bai": "n/a.bam.bai"}, ["files-2/a.bam", "files/a.bam"]),
+        (
+            ["t/a.bam", "n/a.bam"],
+            {"files/a.bai": "n/a.bai", "files-2/a.bai": "t/a.bai"},
+            ["files-2/a.bam", "files/a.bam"],
+        ),
+        (["t/a.bam"], {"files/a.bam": "n/a.bam", "files/a.bai": "n/a.bai"}, ["files-2/a.bam"]),
+        (["t/r.fq", "ref/g.fa"], {"files/g.fa.fai": "indexes/g.fa.fai"}, ["files-2/r.fq", "files/g.fa"]),
+        (
+            ["t/a.bam", "ref/g.fa"],
+            {"files/g.dict": "ref/g.dict", "files/a.bai": "t/a.bai"},
+            ["files/a.bam", "files/g.fa"],
+        ),
+        (["t/a.bam"], {"files": "n"}, ["files-2/a.bam"]),
+    ],
+)
+def test_declared_companion_is_beside_its_own_file(stage_files, paths, files, expected):
+    assert stage_files(*paths, files=files) == expected
+
+
+@pytest.mark.parametrize(
+    ("files", "expected"),
+    [({"files/a.bai": "other/a.bai"}, "could accompany"), ({"files/a.bai": "n/a.bai", "files/x": "t/x"}, "would mix")],
+)
+def test_ambiguous_companion_is_refused(stage_files, files, expected):
+    with pytest.raises(InvalidInputError, match=expected):
+        stage_files("t/a.bam", "n/a.bam", files=files)
+
+
+@pytest.mark.parametrize("create_iterator", [lambda: map(str, range(3)), lambda: (number for number in range(3))])
+def test_exhausted_iterator_is_not_an_empty_list(create_iterator):
+    job, iterator = Job(), create_iterator()
+    job.add_command("first", "echo {x}", x=iterator)
+    with pytest.raises(InvalidInputError, match="'s/second': y: the iterator is already exhausted"):
+        job.create_group("s").add_command("second", "echo {y}", y=iterator)
+
+
+def test_set_of_inputs_is_ordered_by_id():
+    job = Job()
+    job.add_synthetic("gather", {job.add_synthetic(name) for name in "hgfedcba"})
+    assert decode_tasks(job.compile())["gather"].inputs == list("abcdefgh")
+
+
+def test_pattern_and_optional_outputs():
+    job = Job()
+    split = job.add_command("split", "true", outputs={"pattern": "parts/*.vcf"})
+    call = job.add_command("call", "true", outputs=["log", {"path": "cnv/", "optional": True}])
+    job.add_command("join", "ls {one} {all}/parts/* {call}", one=split["parts/1.vcf"], all=split.directory, call=call)
+
+    tasks = decode_tasks(job.compile())
+    assert tasks["split"].spec.outputs == [OutputRule("parts/*.vcf", is_pattern=True)]
+    assert set(tasks["call"].spec.outputs) == {"log", OutputRule("cnv", is_optional=True)}
+    assert (
+        tasks["join"].spec.command == "ls inputs/split/parts/1.vcf inputs/split/parts/* inputs/call/log inputs/call/cnv"
+    )
+    with pytest.raises(InvalidInputError, match="no output"):
+        split["parts/1.bam"]
+    with pytest.raises(InvalidInputError, match=r"task\.directory"):
+        split["parts/*.vcf"]
+    with pytest.raises(InvalidInputError, match=r"task\.directory"):
+        job.add_command("other", "cat {parts}", parts=split)
