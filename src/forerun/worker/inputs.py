@@ -1,32 +1,43 @@
-"""Brings an execution's inputs and external files into the cache, verified."""
+"""Brings an execution's inputs and external files into the cache, and checks that they stayed intact."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
 from hashlib import sha256
 
 from forerun.blobs.client import BlobClient
+from forerun.blobs.files import DiskFullError
 from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError
+from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
 from forerun.net.tls import Role
-from forerun.outputs import (
-    SYNTHETIC_FILE_NAME,
-    FileSet,
-    Output,
-    OutputFile,
-    combine_input_digests,
-    compute_output_digest,
-)
-from forerun.worker.cache import BlobCache
+from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, compute_output_digest
+from forerun.worker.blob_files import BlobCopy
+from forerun.worker.cache import MAX_FILES_ON_LOOP, BlobCache
+from forerun.worker.disk import Disk
 from forerun.worker.request import ExecutionError
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
-_MAX_FILES_ON_LOOP = 32  # Inspecting this many files takes about as long as the switch to a thread.
+_MAX_DESCRIBED_FAILURES = 16
 
 # The sources that some inputs have in common, and the blob digests of each of those inputs by input index.
 _SourceGroup = tuple[tuple[str, ...], dict[int, list[bytes]]]
+# By input index, why its sources and then the stores did not supply it.
+_Failures = dict[int, tuple[BlobUnavailableError, ...]]
+
+
+@dataclass(slots=True)
+class InputPlan:
+    """The blobs that an execution reads, and their sources."""
+
+    output_digests: list[bytes]  # Of each input.
+    external_digests: list[bytes]
+    files: dict[bytes, OutputFile | ExternalFile]  # One file for each blob digest.
+    groups: dict[tuple[str, ...], dict[int, list[bytes]]] = field(default_factory=dict)
+    inline_failures: _Failures = field(default_factory=dict)
 
 
 def list_output_files(output: Output) -> list[OutputFile]:
@@ -35,11 +46,19 @@ def list_output_files(output: Output) -> list[OutputFile]:
     return [OutputFile(SYNTHETIC_FILE_NAME, sha256(output).digest(), len(output), data=output)]
 
 
-class InputFetcher:
-    """Fetches task outputs from other workers, and external files from the stores."""
+async def plan_inputs(inputs: Sequence[Output], external_files: Sequence[ExternalFile] = ()) -> InputPlan:
+    file_count = len(external_files) + sum(len(value.files) if isinstance(value, FileSet) else 1 for value in inputs)
+    if file_count <= MAX_FILES_ON_LOOP:
+        return _build_plan(inputs, external_files)
+    return await run_blocking(_build_plan, inputs, external_files)
 
-    def __init__(self, config: ClusterConfig, cache: BlobCache, own_address: str) -> None:
+
+class InputFetcher:
+    """Fetches task outputs from other workers, and external files and published outputs from the stores."""
+
+    def __init__(self, config: ClusterConfig, cache: BlobCache, disk: Disk, own_address: str) -> None:
         self._cache = cache
+        self._disk = disk
         self._own_address = own_address
         self._worker_client = BlobClient(config.credentials, Role.WORKER)
         self._store_client = BlobClient(config.credentials, Role.STORE)
@@ -49,71 +68,119 @@ class InputFetcher:
         )
 
     @asynccontextmanager
-    async def hold_inputs(self, inputs: Sequence[Output], external_digests: list[bytes]) -> AsyncIterator[bytes]:
-        """Make every blob of inputs and external_digests available, and yield the input digest.
+    async def hold_inputs(self, plan: InputPlan) -> AsyncIterator[dict[bytes, BlobCopy]]:
+        """Make every blob of plan available and yield the copies, or raise ExecutionError.
 
-        Raises an ExecutionError of kind INPUT_UNAVAILABLE.
+        After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
         """
-        if sum(len(value.files) if isinstance(value, FileSet) else 1 for value in inputs) <= _MAX_FILES_ON_LOOP:
-            groups, failures, input_digest = _inspect_inputs(inputs)
-        else:
-            groups, failures, input_digest = await run_blocking(_inspect_inputs, inputs)
-        digests = {digest for _, group in groups for input_digests in group.values() for digest in input_digests}
-        async with self._cache.hold_blobs(digests.union(external_digests)):
-            await self._fetch_groups(groups, failures)
-            if failures:
-                indices = sorted(failures)
-                raise ExecutionError(
-                    ErrorKind.INPUT_UNAVAILABLE, f"input {indices[0]} is unavailable: {failures[indices[0]]}", indices
-                )
+        cache = self._cache
+        async with cache.hold_blobs(plan.files):
+            cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
+            await cache.hash_suspect_blobs(plan.files)
+            if plan.inline_failures or not cache.contains_blobs(plan.files):
+                await self._fetch_missing_blobs(plan)
+            copies = cache.directory.get_copies(plan.files)
+            _raise_if_damaged(plan, [digest for digest in plan.files if digest not in copies])
             try:
-                await self._cache.fetch_blobs(external_digests, self._store_addresses, self._store_client)
-            except BlobUnavailableError as error:
-                raise ExecutionError(
-                    ErrorKind.INPUT_UNAVAILABLE, f"an external file is unavailable: {error}"
-                ) from error
-            yield input_digest
+                yield copies
+            except (ExecutionError, OSError):
+                cache.suspect_blobs(copies)
+                await cache.hash_suspect_blobs(copies)
+                await self.check_inputs(plan, copies)
+                raise
+
+    async def check_inputs(self, plan: InputPlan, copies: dict[bytes, BlobCopy]) -> None:
+        """Raise a WORKER_FAULT if one of the copies that hold_inputs yielded has changed."""
+        _raise_if_damaged(plan, await self._cache.find_changed_blobs(copies))
 
     def close(self) -> None:
         self._worker_client.close()
         self._store_client.close()
 
-    async def _fetch_groups(self, groups: list[_SourceGroup], failures: dict[int, str]) -> None:
+    async def _fetch_missing_blobs(self, plan: InputPlan) -> None:
+        missing = self._cache.directory.select_missing(plan.files)
+        try:
+            if failures := await self._fetch_groups(plan):
+                raise _build_unavailable_error(failures)
+            await self._cache.fetch_blobs(plan.external_digests, self._store_addresses, self._store_client)
+        except BlobUnavailableError as error:
+            raise ExecutionError(
+                ErrorKind.INPUT_UNAVAILABLE, f"an external file is unavailable: {error}", [], _list_unreachable([error])
+            ) from error
+        except DiskFullError as error:  # Not predicted from the sizes, which a single worker may have reported.
+            missing_bytes = sum(plan.files[digest].size for digest in missing)
+            written_bytes = sum(copy.size for copy in self._cache.directory.get_copies(missing).values())
+            raise self._disk.build_size_error("the inputs", missing_bytes, written_bytes) from error
+
+    async def _fetch_groups(self, plan: InputPlan) -> _Failures:
         """Fetch every group, even after a failure, so that the scheduler can recompute all lost inputs at once."""
-        remaining_groups = iter(groups)
+        failures = dict(plan.inline_failures)
+        remaining_groups = iter(plan.groups.items())
         try:
             async with asyncio.TaskGroup() as task_group:
-                for _ in range(min(len(groups), _MAX_CONCURRENT_FETCHES)):
+                for _ in range(min(len(plan.groups), _MAX_CONCURRENT_FETCHES)):
                     task_group.create_task(self._fetch_remaining_groups(remaining_groups, failures))
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
+        return failures
 
-    async def _fetch_remaining_groups(self, groups: Iterator[_SourceGroup], failures: dict[int, str]) -> None:
+    async def _fetch_remaining_groups(self, groups: Iterator[_SourceGroup], failures: _Failures) -> None:
         for sources, group in groups:
-            digests = [digest for input_digests in group.values() for digest in input_digests]
-            peers = [address for address in sources if address != self._own_address]
-            try:
-                await self._fetch_outputs(digests, peers)
-            except BlobUnavailableError as error:
-                # If nothing is missing, another execution has just fetched it; the rest may still be unverified.
-                missing = set(await self._cache.directory.find_missing_digests(digests, verify=False) or digests)
-                failures.update((index, str(error)) for index in group if not missing.isdisjoint(group[index]))
+            if errors := await self._fetch_outputs([digest for each in group.values() for digest in each], sources):
+                failures.update((index, errors) for index in group if not self._cache.contains_blobs(group[index]))
 
-    async def _fetch_outputs(self, digests: list[bytes], peers: list[str]) -> None:
-        try:
-            await self._cache.fetch_blobs(digests, peers, self._worker_client)
-        except BlobUnavailableError:  # The stores have the outputs that were published.
-            await self._cache.fetch_blobs(digests, self._store_addresses, self._store_client)
+    async def _fetch_outputs(self, digests: list[bytes], sources: Sequence[str]) -> tuple[BlobUnavailableError, ...]:
+        """Fetch digests from sources and then from the stores. If some stay missing, return each step's error."""
+        peers = [address for address in sources if address != self._own_address]
+        errors = []
+        for addresses, client in ((peers, self._worker_client), (self._store_addresses, self._store_client)):
+            if addresses:
+                try:
+                    await self._cache.fetch_blobs(digests, addresses, client)
+                    return ()
+                except BlobUnavailableError as error:
+                    errors.append(error)
+        if self._own_address in sources:
+            errors.insert(0, BlobUnavailableError(f"worker {self._own_address} (local copy): missing or corrupt"))
+        return tuple(errors)
 
 
-def _inspect_inputs(inputs: Sequence[Output]) -> tuple[list[_SourceGroup], dict[int, str], bytes]:
-    """Return the blobs grouped by sources, a message for each input with corrupt inline data, and the input digest."""
-    groups: dict[tuple[str, ...], dict[int, list[bytes]]] = {}
-    failures = {}
+def _build_plan(inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:
+    files: dict[bytes, OutputFile | ExternalFile] = {file.digest: file for file in external_files}
+    plan = InputPlan(list(map(compute_output_digest, inputs)), list(files), files)
     for index, value in enumerate(inputs):
-        if isinstance(value, FileSet):
-            if any(file.data is not None and sha256(file.data).digest() != file.digest for file in value.files):
-                failures[index] = f"an inline file of task {value.task_id!r} does not match its digest"
-            elif digests := value.list_blob_digests():
-                groups.setdefault(tuple(value.sources), {})[index] = digests
-    return list(groups.items()), failures, combine_input_digests(map(compute_output_digest, inputs))
+        if not isinstance(value, FileSet):
+            continue
+        if any(file.data is not None and sha256(file.data).digest() != file.digest for file in value.files):
+            message = f"an inline file of task {value.task_id!r} does not match its digest"
+            plan.inline_failures[index] = (BlobUnavailableError(message),)
+        elif blob_files := {file.digest: file for file in value.files if file.data is None}:
+            files.update(blob_files)
+            plan.groups.setdefault(tuple(value.sources), {})[index] = list(blob_files)
+    return plan
+
+
+def _raise_if_damaged(plan: InputPlan, digests: list[bytes]) -> None:
+    if digests:
+        file = plan.files[digests[0]]
+        raise ExecutionError(
+            ErrorKind.WORKER_FAULT,
+            f"the worker's copy of input file {file.path if isinstance(file, OutputFile) else file.name!r} "
+            f"(SHA-256 {file.digest.hex()}) was damaged or modified (damaged_count={len(digests)})",
+        )
+
+
+def _build_unavailable_error(failures: _Failures) -> ExecutionError:
+    indices = sorted(failures)
+    first_indices: dict[tuple[BlobUnavailableError, ...], int] = {}  # Inputs with equal sources share their errors.
+    for index in indices:
+        first_indices.setdefault(failures[index], index)
+    lines = [f"input {index} is unavailable: {'; '.join(map(str, errors))}" for errors, index in first_indices.items()]
+    if len(indices) > len(lines := lines[:_MAX_DESCRIBED_FAILURES]):
+        lines.append(f"{len(indices):,} inputs are unavailable in all")
+    unreachable_sources = _list_unreachable(error for errors in first_indices for error in errors)
+    return ExecutionError(ErrorKind.INPUT_UNAVAILABLE, "\n".join(lines), indices, unreachable_sources)
+
+
+def _list_unreachable(errors: Iterable[BlobUnavailableError]) -> list[str]:
+    return sorted({address for error in errors for address in error.unreachable_sources})

@@ -1,14 +1,52 @@
-"""The streaming form of synthetic.compute_output, for inputs and outputs that do not fit in memory."""
+"""The TaskRunner for synthetic tasks with files: the streaming form of synthetic.compute_output."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import asynccontextmanager
 from hashlib import sha256, shake_256
-from itertools import chain
+from itertools import chain, count
 from pathlib import Path
 
-from forerun.blocking import CHUNK_BYTES, raise_if_cancelled
+from forerun.blobs.files import DiskFullError, run_disk_io
+from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import SyntheticSpec
-from forerun.outputs import SYNTHETIC_FILE_NAME, OutputFile
+from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
+from forerun.worker.cache import BlobCache
+from forerun.worker.disk import Disk
+from forerun.worker.inputs import list_output_files
+from forerun.worker.request import ExecutionRequest
+from forerun.worker.runner import ProducedOutput
 from forerun.worker.synthetic import corrupt_output
+
+
+class SyntheticTaskRunner:
+    """Implements TaskRunner. The task's sleep_ms and cpu_ms are left to the caller."""
+
+    def __init__(self, cache: BlobCache, disk: Disk) -> None:
+        self._cache = cache
+        self._disk = disk
+        self._execution_numbers = count()
+
+    @asynccontextmanager
+    async def run_task(self, request: ExecutionRequest) -> AsyncIterator[ProducedOutput]:
+        spec = request.spec
+        assert isinstance(spec, SyntheticSpec)
+        self._disk.check_space("the output", spec.output_bytes)
+        path = self._cache.directory.temporary_directory / f"output-{next(self._execution_numbers)}"
+        try:
+            yield await run_disk_io(self._produce_output, request, spec, path)
+        except BaseException as error:
+            await run_blocking(lambda: path.unlink(missing_ok=True))
+            if isinstance(error, DiskFullError):
+                raise self._disk.build_size_error("the output", spec.output_bytes) from error
+            raise
+
+    def _produce_output(self, request: ExecutionRequest, spec: SyntheticSpec, path: Path) -> ProducedOutput:
+        input_files = chain.from_iterable(map(list_output_files, request.inputs))
+        chunks = generate_output(spec, chain.from_iterable(map(self._cache.read_file, input_files)), request.corruption)
+        if spec.output_bytes <= MAX_INLINE_BYTES:
+            return ProducedOutput(b"".join(chunks), {})
+        file = write_output(chunks, path)
+        return ProducedOutput(FileSet([file], spec.id, synthetic=True), {file.digest: path})
 
 
 def generate_output(spec: SyntheticSpec, input_chunks: Iterable[bytes], corruption: bytes | None) -> Iterator[bytes]:

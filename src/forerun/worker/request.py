@@ -8,16 +8,27 @@ from forerun.outputs import Output
 
 
 class ExecutionError(Exception):
-    """An execution ended without an output. input_indices lists the inputs that no source could supply."""
+    """An execution ended without an output.
 
-    def __init__(self, kind: ErrorKind, message: str, input_indices: list[int] | None = None) -> None:
+    input_indices lists the inputs that no source could supply. unreachable_sources lists the addresses, of workers
+    and of stores, that refused the connection or did not answer.
+    """
+
+    def __init__(
+        self,
+        kind: ErrorKind,
+        message: str,
+        input_indices: list[int] | None = None,
+        unreachable_sources: list[str] | None = None,
+    ) -> None:
         super().__init__(message)
         self.kind = kind
         self.input_indices = input_indices or []
+        self.unreachable_sources = unreachable_sources or []
 
 
 class ExecutionRequest(Struct):
-    """One execution. Its blobs stay pinned under (job_key, partition, task index) until they are released."""
+    """One execution. Its blobs stay pinned under (job_key, partition, task index, output digest) until released."""
 
     job_key: int
     partition: int

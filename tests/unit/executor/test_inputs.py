@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forerun.blobs.directory import BlobDirectory
 from forerun.job.spec import SyntheticSpec
 from forerun.net.messages import ErrorKind
-from forerun.outputs import FileSet, OutputFile
+from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.worker.command import in_place
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
@@ -144,22 +144,16 @@ def test_concurrent_consumers_share_one_transfer(harness, worker, peer, monkeypa
 def test_blob_is_deleted_with_its_last_pin(harness, worker, peer):
     output = worker.run_command(PRODUCER, task=1)
     worker.run_command(PRODUCER, task=2)
-    harness.call(worker.executor.release, JOB_KEY, 0, [1, 1, 99])
-    harness.call(worker.executor.release, JOB_KEY, 1, [2])
+    digest = compute_output_digest(output)
+    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(1, digest), (1, digest), (99, digest)])
+    harness.call(worker.executor.release_replicas, JOB_KEY, 1, [(2, digest)])
     assert peer.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
     assert worker.executor.list_job_keys() == peer.executor.list_job_keys() == [JOB_KEY]
 
-    harness.call(worker.executor.release, JOB_KEY, 0, [2])
-    harness.call(peer.executor.release, JOB_KEY, 0, [FIRST_INPUT_TASK])
+    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(2, digest)])
+    harness.call(peer.executor.release_replicas, JOB_KEY, 0, [(FIRST_INPUT_TASK, digest)])
     assert worker.executor.list_job_keys() == peer.executor.list_job_keys() == []
     harness.wait_until(lambda: worker.list_files() == peer.list_files() == [])
-
-
-def test_leftover_files_are_deleted_at_start(harness, worker):
-    worker.run_command(PRODUCER)
-    harness.wait_until(lambda: not any((worker.data_dir / "executor" / "executions").iterdir()))
-    assert worker.list_files()
-    assert harness.start_worker(worker.data_dir).list_files() == []
 
 
 def test_external_file_is_cached_until_the_job_is_released(harness, worker, confined):

@@ -1,0 +1,158 @@
+"""The files of a worker's blobs, and what is known about each. BlobCache decides when to hash and delete them."""
+
+import logging
+import math
+import os
+import threading
+import time
+from collections.abc import Collection, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from forerun.atomic import sync_path
+from forerun.blobs.directory import BlobDirectory
+from forerun.blobs.files import PartialFile, hash_file
+from forerun.blocking import read_chunks
+
+logger = logging.getLogger(__name__)
+
+# gzip, tar and zip copy an input's modification time into their output, so it must be equal on every worker.
+STAGED_MTIME_S = 946_684_800  # 2000-01-01T00:00:00Z
+
+
+@dataclass(slots=True, eq=False)
+class BlobCopy:
+    """A blob's file, for as long as nothing is known to have changed it. Times are monotonic."""
+
+    inode: int
+    size: int
+    hashed_at: float  # When the last hash started.
+    suspected_at: float = -math.inf  # No execution uses the file until a hash has started after this time.
+    executable_path: Path | None = None  # A second file with mode 0755.
+    executable_lock: threading.Lock = field(default_factory=threading.Lock)
+
+
+class BlobFiles(BlobDirectory):
+    """A BlobDirectory with an index in memory. Methods that use the disk block, and may run in any thread.
+
+    A file gets its mode and mtime on arrival. After that its inode is left alone, because commands read it.
+    """
+
+    def __init__(self, root: Path) -> None:
+        self._copies: dict[bytes, BlobCopy] = {}
+        super().__init__(root)
+
+    def contains_blobs(self, digests: Iterable[bytes]) -> bool:
+        return all(map(self._copies.__contains__, digests))
+
+    def select_missing(self, digests: Iterable[bytes]) -> list[bytes]:
+        return [digest for digest in digests if digest not in self._copies]
+
+    def get_copies(self, digests: Iterable[bytes]) -> dict[bytes, BlobCopy]:
+        """Return the current copy of each of digests that is present."""
+        return {digest: copy for digest in digests if (copy := self._copies.get(digest))}
+
+    def list_hashed_before(self, cutoff: float) -> list[bytes]:
+        return [digest for digest, copy in self._copies.copy().items() if copy.hashed_at < cutoff]
+
+    def restore_files(self, sizes: Mapping[bytes, int]) -> None:
+        """Index the files of a previous process that sizes names, as suspect, and delete the others."""
+        for digest in self.list_digests():
+            try:
+                size, status = sizes[digest], os.stat(self.get_path(digest))
+            except (KeyError, OSError):
+                self.delete_blob(digest)
+                continue
+            self._copies[digest] = BlobCopy(status.st_ino, status.st_size, -math.inf, time.monotonic())
+            if status.st_size != size:  # Probably truncated by a power loss, so it must not be listed as present.
+                self.hash_files([digest])
+
+    def register_files(self, digests: Iterable[bytes]) -> None:
+        """Index a new copy for each of digests that has a file, which was just hashed."""
+        for digest in digests:
+            with suppress(FileNotFoundError):
+                status = _set_metadata(self.get_path(digest), 0o644)
+                self._copies[digest] = BlobCopy(status.st_ino, status.st_size, time.monotonic())
+
+    def get_executable_path(self, digest: bytes) -> Path:
+        """Return a file with the blob's content and mode 0755. It is made once, and checked with the blob."""
+        if (copy := self._copies.get(digest)) is None:
+            raise FileNotFoundError(f"blob {digest.hex()} is missing")
+        with copy.executable_lock:
+            if copy.executable_path is None:
+                with PartialFile(self.temporary_directory) as file:
+                    file.path.touch()
+                    for chunk in read_chunks(self.get_path(digest)):
+                        file.append_chunk(chunk)
+                    if file.get_digest() != digest:
+                        raise OSError(f"blob {digest.hex()} is corrupt")
+                    _set_metadata(file.path, 0o755)
+                    copy.executable_path = file.path.replace(self.temporary_directory / f"executable-{digest.hex()}")
+            return copy.executable_path
+
+    def hash_files(self, digests: Iterable[bytes]) -> None:
+        """Hash the files of digests, and delete the damaged ones."""
+        for digest, copy in self.get_copies(digests).items():
+            started_at = time.monotonic()
+            if not _has_digest(self.get_path(digest), digest):
+                self.delete_blob(digest)
+            elif self.is_unchanged(digest, copy) and (
+                copy.executable_path is None or _has_digest(copy.executable_path, digest)
+            ):
+                copy.hashed_at = started_at
+            else:  # An execution that has the old copy may have read other content.
+                try:
+                    self.register_files([digest])
+                except OSError:
+                    self.delete_blob(digest)
+                _delete_file(copy.executable_path)
+
+    def is_unchanged(self, digest: bytes, copy: BlobCopy) -> bool:
+        """Return whether copy is current, and its files still have their size and mtime."""
+        try:
+            statuses = [os.stat(path) for path in (self.get_path(digest), copy.executable_path) if path]
+        except OSError:
+            return False
+        return (
+            all((status.st_size, status.st_mtime) == (copy.size, STAGED_MTIME_S) for status in statuses)
+            and statuses[0].st_ino == copy.inode
+            and self._copies.get(digest) is copy
+        )
+
+    def sync_files(self, digests: Collection[bytes]) -> None:
+        """Flush the files of digests to the disk, unless they were deleted."""
+        for path in [*map(self.get_path, digests), self.root] if digests else []:
+            with suppress(OSError):
+                sync_path(path)
+
+    def delete_blob(self, digest: bytes) -> None:
+        """The blob server calls this too, for a blob that a peer found corrupt."""
+        if copy := self._copies.pop(digest, None):
+            _delete_file(copy.executable_path)
+        _delete_file(self.get_path(digest))
+
+
+def _set_metadata(path: Path, mode: int) -> os.stat_result:
+    os.chmod(path, mode)
+    os.utime(path, (STAGED_MTIME_S, STAGED_MTIME_S))
+    return os.stat(path)
+
+
+def _has_digest(path: Path, digest: bytes) -> bool:
+    try:
+        actual_digest, _ = hash_file(path)
+    except OSError as error:
+        logger.error("deleting unreadable blob %s: %s", path.name, error)
+        return False
+    if actual_digest != digest:
+        logger.error("deleting corrupt blob %s: its content has digest %s", path.name, actual_digest.hex())
+    return actual_digest == digest
+
+
+def _delete_file(path: Path | None) -> None:
+    try:
+        if path is not None:
+            path.unlink(missing_ok=True)
+    except OSError as error:
+        logger.error("cannot delete %s: %s", path, error)

@@ -1,0 +1,48 @@
+"""The free space of a worker's disk, and whether the task or the worker is at fault when it runs out."""
+
+import shutil
+from pathlib import Path
+
+from forerun.blocking import CHUNK_BYTES
+from forerun.net.messages import ErrorKind
+from forerun.worker.request import ExecutionError
+
+# A disk has room if it has either of these free.
+MIN_FREE_FRACTION = 0.1
+MIN_FREE_BYTES = 10 << 30
+
+
+class Disk:
+    """The filesystem that holds directory."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+
+    def get_free_bytes(self) -> int:
+        try:
+            return shutil.disk_usage(self._directory).free
+        except OSError:
+            return 0
+
+    def check_space(self, subject: str, size: int) -> None:
+        """Raise ExecutionError if size bytes cannot fit, before writing them fails the other executions too."""
+        if size > CHUNK_BYTES and size > self.get_free_bytes():
+            raise self.build_size_error(subject, size)
+
+    def build_size_error(self, subject: str, size: int, written_bytes: int = 0) -> ExecutionError:
+        """Return the error for size bytes that did not fit, of which written_bytes are still on the disk."""
+        error = self.build_full_error(f"No space left on the worker for {subject} ({size:,} bytes)", written_bytes)
+        if size < self.get_free_bytes() // 2:  # Another task had filled the disk, or the worker has a quota.
+            error.kind = ErrorKind.WORKER_FAULT
+        return error
+
+    def build_full_error(self, message: str, written_bytes: int = 0) -> ExecutionError:
+        """Classify a full disk, and add its sizes to the first line of message."""
+        usage = shutil.disk_usage(self._directory)
+        free_bytes = usage.free + written_bytes
+        has_room = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
+        reason, separator, details = message.partition("\n")
+        return ExecutionError(
+            ErrorKind.OUT_OF_SPACE if has_room else ErrorKind.WORKER_FAULT,
+            f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free{separator}{details}",
+        )

@@ -1,0 +1,328 @@
+"""The cache across restarts, when it hashes, and how it reports a full disk."""
+
+import asyncio
+import errno
+import os
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from forerun.blocking import run_blocking
+from forerun.job.spec import SyntheticSpec
+from forerun.net.messages import ErrorKind
+from forerun.outputs import compute_output_digest
+from forerun.worker import blob_files, cache, executor, large_synthetic, pin_log
+from forerun.worker.pin_log import PinKey, PinLog, PinRecord
+from forerun.worker.request import ExecutionError
+from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
+
+PRODUCER = "seq 400000 > out"
+CONSUMER = "tail -n 1 inputs/task/out"
+WAIT_FOR_TEST = "touch started; while [[ -e started ]]; do sleep 0.01; done"
+
+
+def corrupt_silently(path):
+    """Alter the last line like a failing disk does: the size and the mtime stay."""
+    status = path.stat()
+    with open(path, "r+b") as file:
+        file.seek(-3, os.SEEK_END)
+        file.write(b"9")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def get_path(worker, output):
+    return worker.get_blob_path(output.files[0].digest)
+
+
+def list_replicas(worker):
+    return sorted(worker.executor.list_replicas(JOB_KEY, 0))
+
+
+def restart_worker(harness, worker):
+    harness.runner.run(worker.executor.close())
+    return harness.start_worker(worker.data_dir)
+
+
+def replicate_outputs(worker, outputs):
+    worker.runner.run(worker.executor.replicate(create_request(SyntheticSpec("unused"), outputs)))
+
+
+def raise_disk_full(*_):
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def catch_error(function, *arguments):
+    with pytest.raises(ExecutionError) as caught:
+        function(*arguments)
+    return caught.value
+
+
+@pytest.fixture
+def hashed_paths(monkeypatch):
+    paths = []
+    hash_file = blob_files.hash_file
+    monkeypatch.setattr(blob_files, "hash_file", lambda path: paths.append(path) or hash_file(path))
+    return paths
+
+
+def test_produced_fetched_and_external_blobs_survive_a_restart(harness, worker, peer):
+    fetched = peer.run_command(PRODUCER)
+    external = harness.store_file("reference", b"ACGT\n")
+    produced = worker.run_command("cat inputs/task/out reference > out", inputs=[fetched], files=[external], task=3)
+    harness.runner.run(peer.executor.close())
+    harness.store_blobs.delete_blob(external.digest)
+
+    worker = restart_worker(harness, restart_worker(harness, worker))
+    expected = [(3, compute_output_digest(produced), True), (FIRST_INPUT_TASK, compute_output_digest(fetched), True)]
+    assert list_replicas(worker) == expected
+    assert worker.read_stdout(f"{CONSUMER}; cat reference", inputs=[fetched], files=[external]) == "400000\nACGT\n"
+    produced = replace(produced, sources=[worker.address])
+    assert harness.start_worker().read_stdout(CONSUMER, inputs=[produced]) == "ACGT\n"
+    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.wait_until(lambda: worker.list_files() == [])
+
+
+def test_reported_output_survives_a_kill_without_an_fsync(harness, worker, monkeypatch):
+    synced_descriptors = []
+    monkeypatch.setattr(os, "fsync", synced_descriptors.append)
+    monkeypatch.setattr(executor, "MIN_SYNCED_DURATION_S", 600)
+    output = worker.run(create_request(SyntheticSpec("task", output_bytes=5000))).output
+    # The event loop is stopped, so the copy is what a kill at the moment of the report would leave.
+    data_dir = shutil.copytree(worker.data_dir, harness.directory / "killed")
+    assert synced_descriptors == []
+    for leftover in ("executions/0/work/partial", "blobs/tmp/partial", f"blobs/{'0' * 64}"):
+        (data_dir / "executor" / leftover).parent.mkdir(parents=True, exist_ok=True)
+        (data_dir / "executor" / leftover).touch()
+    restarted = harness.start_worker(data_dir)
+    assert list_replicas(restarted) == [(0, compute_output_digest(output), True)]
+    assert sorted(restarted.list_files()) == [output.files[0].digest.hex(), "pins.log"]
+
+
+def test_output_of_a_long_execution_is_flushed_in_the_background(harness, worker, monkeypatch):
+    synced_paths = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_paths.add(os.readlink(f"/proc/self/fd/{descriptor}")))
+    monkeypatch.setattr(executor, "MIN_SYNCED_DURATION_S", 0)
+    path = get_path(worker, worker.run_command(PRODUCER))
+    expected = {str(path), str(path.parent), str(worker.data_dir / "executor" / "pins.log")}
+    harness.wait_until(lambda: expected <= synced_paths)
+
+
+@pytest.mark.parametrize("damage", ["missing", "truncated", "corrupt"])
+def test_blob_damaged_by_a_power_loss_is_never_used(harness, worker, peer, damage):
+    output = peer.run_command(PRODUCER)
+    replicate_outputs(worker, [output])
+    path = get_path(worker, output)
+    {"missing": os.unlink, "truncated": lambda path: os.truncate(path, 0), "corrupt": corrupt_silently}[damage](path)
+    worker = restart_worker(harness, worker)
+    if damage != "corrupt":
+        assert list_replicas(worker) == [(FIRST_INPUT_TASK, compute_output_digest(output), False)]
+    assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
+    assert list_replicas(worker) == [(FIRST_INPUT_TASK, compute_output_digest(output), True)]
+
+
+def test_cache_of_another_cluster_is_discarded(harness, worker):
+    worker.run_command(PRODUCER)
+    harness.config = replace(harness.config, cluster_id="another")
+    worker = restart_worker(harness, worker)
+    assert worker.executor.list_job_keys() == worker.list_files() == []
+
+
+def test_damage_at_any_offset_of_the_log_loses_only_adjacent_records(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+    path = tmp_path / "pins.log"
+    log = PinLog(path, "cluster")
+    records = [PinRecord(PinKey(2**63 + 1, 0, task, b"output"), [(b"blob", 9)]) for task in range(5)]
+    for record in records[:4]:
+        log.append_record(record)
+    log.write_records()
+    data = path.read_bytes()
+    for offset in range(len(data)):
+        flipped = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+        for damaged, min_count in ((flipped, 3), (data[:offset], offset // (len(data) // 4) + 1)):
+            path.write_bytes(damaged)
+            log.append_record(records[4])
+            log.write_records()
+            restored = log.compact_records()
+            assert len(restored) >= min_count
+            assert restored[-1] == records[4]
+            assert all(record in records for record in restored)
+
+
+def test_log_is_compacted_and_released_pins_stay_released(harness, worker, monkeypatch):
+    monkeypatch.setattr(pin_log, "_MIN_COMPACTION_BYTES", 1000)
+    for task in range(50):
+        worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
+    first, *others = list_replicas(worker)
+    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [replica[:2] for replica in others])
+    for task in range(50, 200):
+        output = worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task)).output
+        harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(task, compute_output_digest(output))])
+    harness.wait_until(lambda: (worker.data_dir / "executor" / "pins.log").stat().st_size < 2000)
+    assert list_replicas(restart_worker(harness, worker)) == [first]
+
+
+def test_outputs_of_two_attempts_are_released_separately(harness, worker):
+    first, second = worker.run_command(PRODUCER), worker.run_command("seq 5000 > out")
+    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(first)), (0, b"unknown")])
+    assert list_replicas(worker) == [(0, compute_output_digest(second), True)]
+    harness.wait_until(lambda: not get_path(worker, first).exists())
+    assert worker.read_stdout(CONSUMER, inputs=[second]) == "5000\n"
+
+
+def test_blob_is_hashed_after_a_restart_and_an_error_but_not_for_every_use(harness, worker, hashed_paths):
+    output = worker.run_command(PRODUCER)
+
+    def count_hashes_after_uses():
+        for _ in range(2):
+            assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
+        return len(hashed_paths)
+
+    assert count_hashes_after_uses() == 0
+    assert worker.get_error("false", inputs=[output]).kind == ErrorKind.TASK_FAILED
+    assert count_hashes_after_uses() == 1
+    worker = restart_worker(harness, worker)
+    assert count_hashes_after_uses() == 2
+
+
+def test_command_that_fails_on_a_damaged_input_is_a_worker_fault(worker, peer):
+    output = peer.run_command(PRODUCER)
+    replicate_outputs(worker, [output])
+    corrupt_silently(get_path(worker, output))
+    command = f"{CONSUMER} | grep 400000"
+    error = worker.get_error(f"{command} > out", inputs=[output])
+    assert error.kind == ErrorKind.WORKER_FAULT
+    assert "input file 'out'" in str(error)
+    assert worker.read_stdout(command, inputs=[output]) == "400000\n"
+
+
+@pytest.mark.parametrize("is_fetched_again", [False, True])
+def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker, peer, is_fetched_again):
+    output = peer.run_command(PRODUCER)
+    request = create_command(f"{WAIT_FOR_TEST}; cat inputs/task/out > out", inputs=[output])
+    task = harness.start_task(worker.executor.run(request))
+    harness.wait_until(lambda: "started" in worker.list_files())
+    os.truncate(get_path(worker, output), 10_000)
+    if is_fetched_again:
+        replicate_outputs(worker, [output])
+    next(worker.data_dir.rglob("started")).unlink()
+    harness.wait_until(task.done)
+    assert task.exception().kind == ErrorKind.WORKER_FAULT
+    assert list_replicas(worker) == [(FIRST_INPUT_TASK, compute_output_digest(output), is_fetched_again)]
+
+
+def test_recheck_finds_damaged_inputs_and_external_files(harness, worker, peer):
+    options = {"inputs": [peer.run_command(PRODUCER)], "files": [harness.store_file("reference", b"ACGT\n")]}
+    command = f"{CONSUMER}; cat reference"
+    worker.read_stdout(command, **options)
+    corrupt_silently(get_path(worker, options["inputs"][0]))
+    corrupt_silently(worker.get_blob_path(options["files"][0].digest))
+    harness.call(worker.executor.recheck_inputs, JOB_KEY, 0, [FIRST_INPUT_TASK, 99])
+    harness.wait_until(lambda: not list_replicas(worker)[0][2])
+    assert worker.read_stdout(command, **options) == "400000\nACGT\n"
+
+
+def test_background_hash_finds_damage_in_an_unused_blob(harness, monkeypatch):
+    monkeypatch.setattr(cache, "SCRUB_INTERVAL_S", 0.05)
+    worker = harness.start_worker()
+    path = get_path(worker, worker.run_command(PRODUCER))
+    corrupt_silently(path)
+    harness.wait_until(lambda: not path.exists())
+    assert not list_replicas(worker)[0][2]
+
+
+def test_recomputation_replaces_a_damaged_copy_but_not_an_intact_one(worker):
+    output = worker.run_command(PRODUCER)
+    status = get_path(worker, output).stat()
+    worker.run_command(PRODUCER)
+    assert get_path(worker, output).stat().st_ctime_ns == status.st_ctime_ns
+    corrupt_silently(get_path(worker, output))
+    worker.run_command(PRODUCER)
+    assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
+
+
+def test_executable_copy_is_made_once_and_checked_with_its_blob(harness, worker):
+    output = worker.run_command(PRODUCER, task=FIRST_INPUT_TASK)
+
+    def get_executable_path():
+        return harness.runner.run(run_blocking(worker.executor._cache.get_executable_path, output.files[0].digest))
+
+    status = get_executable_path().stat()
+    assert worker.get_error("false", inputs=[output]).kind == ErrorKind.TASK_FAILED
+    assert (get_executable_path().stat().st_ctime_ns, status.st_mode & 0o777) == (status.st_ctime_ns, 0o755)
+    corrupt_silently(get_executable_path())
+    assert worker.get_error("false", inputs=[output]).kind == ErrorKind.WORKER_FAULT
+    assert get_executable_path().read_bytes() == get_path(worker, output).read_bytes()
+    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.wait_until(lambda: worker.list_files() == [])
+
+
+def test_wrong_reported_size_neither_fails_a_consumer_nor_loses_the_copy(harness, worker, peer):
+    output = peer.run_command(PRODUCER)
+    output = replace(output, files=[replace(output.files[0], size=1 << 60)])
+    assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
+    assert list_replicas(restart_worker(harness, worker))[0][2]
+
+
+def test_output_without_sources_is_fetched_from_the_stores(harness, worker, peer):
+    output = peer.run_command(PRODUCER)
+    harness.store_file("out", get_path(peer, output).read_bytes())
+    assert worker.read_stdout(CONSUMER, inputs=[replace(output, sources=[])]) == "400000\n"
+
+
+def test_unavailable_input_names_each_source_and_its_failure(harness, worker):
+    stopped, emptied, corrupt = sources = [harness.start_worker() for _ in range(3)]
+    output = replace(corrupt.run_command(PRODUCER), sources=[source.address for source in sources])
+    corrupt_silently(get_path(corrupt, output))
+    harness.runner.run(stopped.executor.close())
+    error = catch_error(replicate_outputs, worker, [output])
+    assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [0])
+    assert error.unreachable_sources == [stopped.address]
+    failures = str(error).split("; ")
+    expected = [(stopped, "refused"), (emptied, "missing"), (corrupt, "corrupt"), (harness.config.stores[0], "missing")]
+    for source, reason in expected:
+        assert any(source.address in failure and reason in failure for failure in failures), str(error)
+    harness.wait_until(lambda: list_replicas(corrupt) == [(0, compute_output_digest(output), False)])
+
+
+@pytest.mark.parametrize(
+    ("total_bytes", "expected_kind"), [(4_000_000, ErrorKind.OUT_OF_SPACE), (400_000_000, ErrorKind.WORKER_FAULT)]
+)
+def test_output_that_does_not_fit_is_refused_with_sizes(worker, peer, monkeypatch, total_bytes, expected_kind):
+    request = create_request(SyntheticSpec("task", output_bytes=3_000_000))
+    output = peer.run(request).output
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=total_bytes, free=2_000_000))
+    monkeypatch.setattr("forerun.blobs.files.PartialFile.append_chunk", raise_disk_full)
+    for error in (catch_error(worker.run, request), catch_error(replicate_outputs, worker, [output])):
+        assert error.kind == expected_kind
+        assert "3,000,000 bytes" in str(error)
+        assert f"2,000,000 of {total_bytes:,} bytes are free" in str(error)
+
+
+def test_disk_that_fills_during_a_write_leaves_no_partial_file(worker, monkeypatch):
+    def generate_output(*_):
+        yield bytes(5000)
+        raise_disk_full()
+
+    monkeypatch.setattr(large_synthetic, "generate_output", generate_output)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=10_000, free=5000))
+    error = catch_error(worker.run, create_request(SyntheticSpec("task", output_bytes=9000)))
+    assert (error.kind, worker.list_files()) == (ErrorKind.OUT_OF_SPACE, [])
+    assert "9,000 bytes" in str(error)
+
+
+def test_cancellation_at_any_step_pins_no_output(harness, worker):
+    async def cancel_after_steps(step_count):
+        task = asyncio.create_task(worker.executor.run(create_request(SyntheticSpec("task", output_bytes=5000))))
+        for _ in range(step_count):
+            await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        assert len(list_replicas(worker)) == (not task.cancelled())
+        if not task.cancelled():
+            worker.executor.release_job(JOB_KEY)
+
+    for step_count in range(0, 1000, 4):
+        harness.runner.run(cancel_after_steps(step_count))
+    harness.wait_until(lambda: worker.list_files() == [])
