@@ -27,6 +27,8 @@ from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_differenc
 from forerun.worker.disk import Disk
 from forerun.worker.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.large_synthetic import SyntheticTaskRunner
+from forerun.worker.mounts.table import MountTable
+from forerun.worker.mounts.tree import CACHE_MARKER
 from forerun.worker.pin_log import PinKey, PinLog
 from forerun.worker.pins import PinTable
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult
@@ -51,6 +53,7 @@ class Executor:
     async def start(self) -> str:
         """Restore the cache of a previous process, start serving blobs and return their address."""
         self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (self._root / CACHE_MARKER).mkdir(exist_ok=True)
         scratch_root = self._root / "executions"
         await run_blocking(remove_tree, scratch_root)
         self._cache = BlobCache(self._root / "blobs")
@@ -62,6 +65,7 @@ class Executor:
         self._address = self._node.get_advertised_address(self._listener.port)
         self._fetcher = InputFetcher(self._config, self._cache, self._disk, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
+        self._mounts = MountTable(self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(CommandRunner(self._cache, private_paths), scratch_root, self._disk)
         self._runners: dict[type, TaskRunner] = {
             CommandSpec: self._command_runner,
@@ -77,12 +81,17 @@ class Executor:
         A cancellation kills the process tree and pins no output. The inputs stay pinned either way, for other
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
         """
-        files = request.spec.files if isinstance(request.spec, CommandSpec) else []
+        spec = request.spec
+        files, fingerprints = (spec.files, request.mount_fingerprints) if isinstance(spec, CommandSpec) else ([], {})
         plan = await self._pin_inputs(request, [file for file in files if file.is_stored])
         with _convert_worker_errors():
-            async with self._fetcher.hold_inputs(plan) as copies:
+            async with (
+                self._fetcher.hold_inputs(plan) as copies,
+                self._mounts.guard_mounts(fingerprints) as mount_states,
+            ):
                 started_at = time.monotonic()
-                async with self._runners[type(request.spec)].run_task(request) as produced:
+                async with self._runners[type(spec)].run_task(request) as produced:
+                    await self._mounts.check_mounts(mount_states)
                     await self._fetcher.check_inputs(plan, copies)
                     output = await self._pin_output(request, produced)
         if time.monotonic() - started_at >= MIN_SYNCED_DURATION_S:
@@ -155,11 +164,16 @@ class Executor:
     def get_free_disk_bytes(self) -> int:
         return self._disk.get_free_bytes()
 
+    async def get_mount_fingerprints(self, paths: list[str]) -> dict[str, bytes]:
+        """Return the current fingerprint of each path, or b"" if it is missing, unreadable or hanging."""
+        return await self._mounts.get_fingerprints(paths)
+
     async def close(self) -> None:
         """Stop serving and save the pins. The caller has ended its executions."""
         self._listener.close()
         self._server.close()
         self._fetcher.close()
+        self._mounts.close()
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)

@@ -1,0 +1,1 @@
+"""Fingerprints of the paths that a job mounts. See journal/mount-fingerprints.md."""

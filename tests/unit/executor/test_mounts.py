@@ -1,0 +1,299 @@
+"""Mount fingerprints, and their check around an execution."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+import sys
+import threading
+
+import pytest
+from msgspec.structs import replace
+
+from forerun.net.messages import ErrorKind
+from forerun.programs import find_program
+from forerun.worker.mounts import content, scanner, table, watcher
+from forerun.worker.request import ExecutionError
+from tests.unit.executor.harness import create_command
+
+WAIT_FOR_TEST = "touch started; while [[ -e started ]]; do sleep 0.01; done"
+
+
+def write_file(path, text=""):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+
+
+def install_tool(root, version=1):
+    write_file(root / "bin" / "tool", f"#!/bin/sh\necho v{version}\n")
+    (root / "bin" / "tool").chmod(0o755)
+    write_file(root / "share" / "tool" / "data", "ACGT")
+    (root / "bin" / "alias").symlink_to("tool")
+    return root
+
+
+def rewrite_file(path, old, new):
+    """Keep the inode, the size and the mtime."""
+    status = path.stat()
+    path.write_text(path.read_text().replace(old, new))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def replace_link(link, target):
+    link.unlink()
+    link.symlink_to(target)
+
+
+def replace_parent(root):
+    root.parent.rename(root.parent.with_name("old"))
+    install_tool(root, version=2)
+
+
+def write_through_hard_link(root):
+    os.link(root / "bin" / "tool", root.parent / "link")
+    rewrite_file(root.parent / "link", "v1", "v2")
+
+
+CHANGES = {
+    "tool": lambda root: rewrite_file(root / "bin" / "tool", "v1", "v2"),
+    "data": lambda root: rewrite_file(root / "share" / "tool" / "data", "A", "T"),
+    "mode": lambda root: (root / "bin" / "tool").chmod(0o644),
+    "link": lambda root: replace_link(root / "bin" / "alias", "else"),
+    "name": lambda root: (root / "share" / "tool").rename(root / "share" / "other"),
+    "new_file": lambda root: write_file(root / "lib" / "plugin"),
+    "hard_link": write_through_hard_link,
+    "parent": replace_parent,
+    "removal": shutil.rmtree,
+}
+
+
+def get_fingerprint(worker, path):
+    return worker.runner.run(worker.executor.get_mount_fingerprints([str(path)]))[str(path)]
+
+
+def create_pinned_command(worker, root, command):
+    request = create_command(command, mounts=[str(root)])
+    return replace(request, mount_fingerprints={str(root): get_fingerprint(worker, root)})
+
+
+def run_during_change(harness, worker, request, change):
+    """Return the task that ran request, whose command includes WAIT_FOR_TEST."""
+    task = harness.start_task(worker.executor.run(request))
+    harness.wait_until(lambda: "started" in worker.list_files())
+    change()
+    next(worker.data_dir.rglob("started")).unlink()
+    harness.wait_until(task.done)
+    return task
+
+
+@pytest.fixture
+def root(tmp_path):
+    return install_tool(tmp_path / "opt" / "tool")
+
+
+@pytest.fixture(params=["local", "network", "no_watches_left"])
+def filesystem(request, monkeypatch):
+    monkeypatch.setattr(scanner, "_list_filesystems", lambda _: {"nfs4" if request.param == "network" else "ext4"})
+    if request.param == "no_watches_left":
+        monkeypatch.setattr(watcher, "MAX_WATCHED_FILES", 0)
+        monkeypatch.setattr(watcher, "MAX_WATCHED_DIRECTORIES", 1)
+
+
+@pytest.fixture
+def read_sizes(monkeypatch):
+    sizes = []
+    pread = os.pread
+    monkeypatch.setattr(os, "pread", lambda file, size, offset: sizes.append(size) or pread(file, size, offset))
+    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0)
+    return sizes
+
+
+@pytest.fixture
+def walk_gate(monkeypatch):
+    """Return an event without which no walk of a mount ends. Its walk_count counts the walks."""
+    gate = threading.Event()
+    gate.walk_count = 0
+    walk_mount = scanner.walk_mount
+
+    def walk_and_wait(*arguments):
+        yield from walk_mount(*arguments)
+        gate.walk_count += 1
+        gate.wait()
+
+    monkeypatch.setattr(scanner, "walk_mount", walk_and_wait)
+    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0)
+    gate.set()
+    yield gate
+    gate.set()
+
+
+def test_equal_installations_agree(worker, peer, root, tmp_path):
+    other = install_tool(tmp_path / "other")
+    for tree in (root, other):
+        write_file(tree / "lib" / "module.py")
+        write_file(tree / os.fsdecode(b"latin-\xe9"))
+    os.utime(other / "bin" / "tool", (1, 1))
+    (other / "bin" / "tool").chmod(0o775)
+    for name in ("lib/__pycache__/a.pyc", "lib/module.pyc", "old/__pycache__/a.pyc", "conda-meta/history", ".nfs00a1"):
+        write_file(other / name)
+    os.mkfifo(other / "fifo")
+    assert get_fingerprint(worker, root) == get_fingerprint(peer, other) != b""
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_change_alters_the_fingerprint(worker, root, filesystem, change):
+    fingerprint = get_fingerprint(worker, root)
+    CHANGES[change](root)
+    assert get_fingerprint(worker, root) != fingerprint
+
+
+def test_mount_may_be_a_file_a_link_or_missing(worker, root, tmp_path, filesystem):
+    link = tmp_path / "current"
+    assert get_fingerprint(worker, link) == b""
+    link.symlink_to(root)
+    paths = (link, link / "bin" / "tool")
+    fingerprints = [get_fingerprint(worker, path) for path in paths]
+    assert fingerprints[0] == get_fingerprint(worker, root)
+    replace_link(link, install_tool(tmp_path / "next", version=2))
+    fingerprints += [get_fingerprint(worker, path) for path in paths]
+    rewrite_file(paths[1], "v2", "v3")
+    fingerprints += [get_fingerprint(worker, path) for path in paths]
+    assert len({b"", *fingerprints}) == 7
+
+
+def test_changed_mount_is_refused_until_it_is_restored(harness, worker, root, filesystem):
+    request = create_pinned_command(worker, root, f"{root}/bin/tool > out")
+    CHANGES["tool"](root)
+    with pytest.raises(ExecutionError, match=f"mount '{root}' has fingerprint") as caught:
+        worker.run(request)
+    assert caught.value.kind == ErrorKind.MOUNT_CHANGED
+    rewrite_file(root / "bin" / "tool", "v2", "v1")
+    assert worker.run(request).output.files[0].data == b"v1\n"
+
+
+@pytest.mark.parametrize("change", ["tool", "mode", "removal"])
+def test_change_during_the_execution_replaces_its_result_or_error(harness, worker, root, filesystem, change):
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; ({root}/bin/tool; seq 5000) > out")
+    task = run_during_change(harness, worker, request, lambda: CHANGES[change](root))
+    assert task.exception().kind == ErrorKind.MOUNT_CHANGED
+    assert worker.executor.list_job_keys() == []
+
+
+def test_reverted_upgrade_is_refused_but_repeated_writes_cannot_stop_every_task(harness, worker, root, filesystem):
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+
+    def upgrade_and_revert():
+        for version in (2, 1):
+            write_file(root / "bin" / "tool", f"#!/bin/sh\necho v{version}\n")
+
+    errors = [run_during_change(harness, worker, request, upgrade_and_revert).exception() for _ in range(4)]
+    assert [error and error.kind for error in errors] == [ErrorKind.MOUNT_CHANGED] * 3 + [None]
+
+
+def test_use_of_a_tool_is_no_change(harness, worker, root, filesystem):
+    def use_tool():
+        write_file(root / "bin" / "__pycache__" / "tool.pyc")
+        os.link(root / "bin" / "tool", root.parent / "other-environment")
+
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; {root}/bin/tool > out")
+    assert run_during_change(harness, worker, request, use_tool).result().output.files[0].data == b"v1\n"
+
+
+def test_mount_does_not_change_with_the_cluster_and_the_workers_in_it(harness, worker, root, filesystem):
+    request = create_pinned_command(worker, harness.directory, "seq 5000 > out")
+    write_file(harness.directory / "cluster" / "logs" / "store.log")
+    assert worker.run(request).output.files == harness.start_worker().run(request).output.files
+
+
+def test_mount_that_the_sandbox_refuses_keeps_its_error(harness, worker):
+    for path in ("/", "/tmp", "/proc", harness.directory / "cluster"):
+        with pytest.raises(ExecutionError, match="cannot mount") as caught:
+            worker.run(create_pinned_command(worker, path, "touch out"))
+        assert caught.value.kind == ErrorKind.PERMANENT
+
+
+def test_terabyte_mount_is_sampled_and_its_programs_are_hashed_in_full(worker, root, read_sizes, monkeypatch):
+    monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 1 << 20)
+    for index in range(16):
+        with open(root / f"{index}.bam", "wb") as file:
+            file.truncate(1 << 36)
+    write_file(root / "lib" / "libtool.so.1", "x" * 1_234_567 + "v1" + "x" * 9_000_000)
+    fingerprints = {get_fingerprint(worker, root)}
+    assert sum(read_sizes) < 32 << 20
+    rewrite_file(root / "lib" / "libtool.so.1", "v1", "v2")
+    fingerprints.add(get_fingerprint(worker, root))
+    for offset in (0, (1 << 36) - 1):
+        with open(root / "3.bam", "r+b") as file:
+            os.pwrite(file.fileno(), b"x", offset)
+        fingerprints.add(get_fingerprint(worker, root))
+    assert len(fingerprints) == 4
+
+
+def test_restarted_worker_reads_only_changed_directories(harness, worker, root, read_sizes):
+    fingerprint = get_fingerprint(worker, root)
+    harness.runner.run(worker.executor.close())
+    read_sizes.clear()
+    worker = harness.start_worker(worker.data_dir)
+    assert (get_fingerprint(worker, root), read_sizes) == (fingerprint, [])
+    os.utime(root / "share" / "tool" / "data", (1, 1))
+    assert (get_fingerprint(worker, root), read_sizes) == (fingerprint, [4])
+
+    (path,) = (worker.data_dir / "executor" / "mounts").iterdir()
+    path.write_bytes(path.read_bytes()[:-8] + bytes(8))
+    harness.runner.run(worker.executor.close())
+    assert get_fingerprint(harness.start_worker(worker.data_dir), root) == fingerprint
+
+
+@pytest.mark.parametrize("filesystem", ["local"], indirect=True)
+def test_local_mount_is_not_scanned_for_each_execution(worker, root, filesystem, walk_gate):
+    request = create_pinned_command(worker, root, "touch out")
+    for _ in range(20):
+        worker.run(request)
+    assert walk_gate.walk_count < 20  # Any change of this machine's mount table causes a scan.
+
+
+@pytest.mark.parametrize("filesystem", ["network"], indirect=True)
+def test_callers_share_a_scan_that_starts_after_their_calls(harness, worker, root, filesystem, walk_gate):
+    fingerprints = {str(root): get_fingerprint(worker, root)}
+    walk_gate.clear()
+    walk_gate.walk_count = 0
+    first = harness.start_task(worker.executor.get_mount_fingerprints([str(root)]))
+    harness.wait_until(lambda: walk_gate.walk_count)
+    CHANGES["new_file"](root)
+    others = [harness.start_task(worker.executor.get_mount_fingerprints([str(root)])) for _ in range(20)]
+    harness.runner.run(asyncio.sleep(0))
+    others.pop().cancel()
+    walk_gate.set()
+    harness.wait_until(lambda: all(task.done() for task in others))
+    assert first.result() == fingerprints
+    assert all(task.result() != fingerprints for task in others)
+    assert walk_gate.walk_count == 4  # A scan that finds a change walks three times.
+
+
+@pytest.mark.parametrize("filesystem", ["network"], indirect=True)
+def test_hanging_mount_is_unreadable_and_blocks_one_thread(harness, worker, root, filesystem, walk_gate, monkeypatch):
+    fingerprint = get_fingerprint(worker, root)
+    monkeypatch.setattr(table, "STALL_TIMEOUT_S", 0.05)
+    walk_gate.clear()
+    walk_gate.walk_count = 0
+    assert [get_fingerprint(worker, root) for _ in range(100)] == [b""] * 100
+    assert worker.read_stdout("echo ran") == "ran\n"
+    assert walk_gate.walk_count == 1
+    walk_gate.set()
+    harness.wait_until(lambda: get_fingerprint(worker, root) == fingerprint)
+
+
+def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
+    script = """if True:
+        import ctypes, sys
+        from pathlib import Path
+        from forerun.worker.mounts.scanner import MountScanner
+        from forerun.worker.mounts.watcher import ChangeWatcher
+        scanner = MountScanner(sys.argv[1], [], Path(sys.argv[2]), ChangeWatcher())
+        fingerprint = scanner.read_state().fingerprint
+        assert ctypes.CDLL(None).mount(b"none", sys.argv[1].encode() + b"/share", b"tmpfs", 0, None) == 0
+        print(scanner.read_state().fingerprint in (b"", fingerprint))
+    """
+    # The mount exists only in a private namespace.
+    namespace = [find_program("bwrap", "bubblewrap"), "--unshare-user", "--cap-add", "ALL", "--dev-bind", "/", "/"]
+    assert subprocess.check_output([*namespace, sys.executable, "-c", script, root, tmp_path / "digests"]) == b"False\n"
