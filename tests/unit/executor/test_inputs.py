@@ -165,6 +165,7 @@ def test_external_file_is_cached_until_the_job_is_released(harness, worker, conf
     harness.call(worker.executor.release_job, JOB_KEY)
     error = worker.get_error("bin/tool > out", files=[tool], confined=confined)
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
+    harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new pin.
     harness.wait_until(lambda: worker.list_files() == [])
 
 
