@@ -23,8 +23,8 @@ from forerun.job.compiler import compile_tasks
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role
+from forerun.sink.blob_protocol import BlobSet, StoreBlobs
 from forerun.sink.client import SinkClient
-from forerun.sink.protocol import BlobSet, StoreBlobs
 from forerun.sink.records import CommitBatch, Ownership, PartitionSummary
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.etcd.process import set_parent_death_signal

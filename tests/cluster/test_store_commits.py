@@ -14,7 +14,7 @@ from forerun.errors import BlobUnavailableError, FencedError, InvalidInputError
 from forerun.job.compiler import compile_tasks
 from forerun.net.rpc import AccessDeniedError
 from forerun.net.tls import Role, create_context
-from forerun.sink import protocol
+from forerun.sink import blob_protocol, protocol
 from forerun.sink.client import MAX_INLINE_BLOB_BYTES
 from forerun.sink.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
@@ -95,7 +95,7 @@ async def test_fences(tmp_path):
 
         await cluster.client.cancel_job("job")
         await cluster.client.delete_job("job")
-        delayed_submission = protocol.SubmitJob(job, protocol.BlobSet(compile_job("job").blobs), 0)
+        delayed_submission = protocol.SubmitJob(job, blob_protocol.BlobSet(compile_job("job").blobs), 0)
         assert await cluster.call_store(Role.CLIENT, delayed_submission, object) is None
         successor = await cluster.submit_job("job")
         assert await scheduler.claim_partition(successor, 0, Ownership(), winner.scheduler, 7) == winner
@@ -158,19 +158,19 @@ async def test_published_blobs(tmp_path):
 async def test_roles_heartbeats_and_metrics(tmp_path):
     async with run_stores(tmp_path) as cluster:
         job = await cluster.submit_job("job")
-        ownership, blobs = Ownership("a", 1, 1), protocol.BlobSet()
+        ownership, blobs = Ownership("a", 1, 1), blob_protocol.BlobSet()
         entry = protocol.LogEntry(bytes(32), None)
         allowed_roles = [
             (protocol.AppendBatch(job, 0, ownership, 0, entry, PartitionSummary(), blobs), {Role.SCHEDULER}),
             (protocol.ClaimPartition(job, 0, ownership), {Role.SCHEDULER}),
             (protocol.ExchangeHeartbeat("a", Heartbeat(1, 1, 1)), {Role.SCHEDULER}),
-            (protocol.PublishBlobs("job", blobs), {Role.SCHEDULER}),
+            (blob_protocol.PublishBlobs("job", blobs), {Role.SCHEDULER}),
             (protocol.SubmitJob(job, blobs, 0), {Role.CLIENT}),
             (protocol.CancelJob(job), {Role.CLIENT}),
             (protocol.DeleteJob(job), {Role.CLIENT}),
             (protocol.ExcludeStores(["store-1"]), {Role.CLIENT}),
             (protocol.AdmitMember("store-1"), {Role.STORE}),
-            (protocol.StoreBlobs("job", blobs), {Role.STORE}),
+            (blob_protocol.StoreBlobs("job", blobs), {Role.STORE}),
             (protocol.ReadLogs(job, {}), {Role.CLIENT, Role.SCHEDULER}),
             (WriteBlobs({sha256(b"").digest(): b""}), {Role.CLIENT, Role.SCHEDULER}),
         ]
@@ -179,7 +179,7 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
                 with pytest.raises(AccessDeniedError):
                     await cluster.call_store(role, request, object)
         with pytest.raises(InvalidInputError, match="published"):
-            request = protocol.SubmitJob(job, protocol.BlobSet(published={bytes(32): []}), 0)
+            request = protocol.SubmitJob(job, blob_protocol.BlobSet(published={bytes(32): []}), 0)
             await cluster.call_store(Role.CLIENT, request, object)
         (manifest,) = await cluster.call_store(Role.WORKER, ReadBlobs([job.manifest_digest]), list[bytes])
         assert sha256(manifest).digest() == job.manifest_digest

@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.sink.protocol import AppendBatch, BlobSet, LogEntry
+from forerun.sink.blob_protocol import BlobSet
+from forerun.sink.protocol import AppendBatch, LogEntry
 from forerun.sink.records import PartitionSummary
 from forerun.store.metadata import Metadata
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until

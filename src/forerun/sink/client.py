@@ -1,23 +1,21 @@
 """The client of the sink, for schedulers and users. It fails over between stores."""
 
 import asyncio
-import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Iterable, Mapping, Sequence
 from hashlib import sha256
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING
 
-from forerun.blobs.client import BlobClient
-from forerun.blobs.files import DigestMismatchError
 from forerun.config import ClusterConfig
-from forerun.errors import ClusterUnavailableError, InvalidInputError
-from forerun.net.tls import Role
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
 from forerun.sink import protocol
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError
+from forerun.sink.blobs import SinkBlobs
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
-from forerun.sink.pool import OUTAGE_TIMEOUT_S, RETRY_INTERVAL_S, StoreLink, StorePool, is_transient
-from forerun.sink.protocol import BlobSet, JobProgress, LogEntry, MissingUploadError
+from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
+from forerun.sink.protocol import JobProgress, LogEntry
 from forerun.sink.records import (
     Assignments,
     CommitBatch,
@@ -28,19 +26,10 @@ from forerun.sink.records import (
     StoreStatus,
 )
 from forerun.sink.schema import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, check_job_id
-from forerun.sink.tasks import run_until_all
 
 if TYPE_CHECKING:
     from forerun.job.compiler import CompiledJob
 
-T = TypeVar("T")
-
-logger = logging.getLogger(__name__)
-
-# Up to this size, blobs travel inside the request to one store, which forwards them.
-MAX_INLINE_BLOB_BYTES = 8 << 20
-_UPLOAD_STREAM_COUNT = 4  # A stream idles while the store hashes and flushes a blob.
-_STALL_TIMEOUT_S = 5.0
 _STATUS_TIMEOUT_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 2.0
 
@@ -51,14 +40,13 @@ class SinkClient:
     """
 
     def __init__(self, config: ClusterConfig, outage_timeout_s: float = OUTAGE_TIMEOUT_S) -> None:
-        self._outage_timeout_s = outage_timeout_s
         self._pool = StorePool(config, outage_timeout_s)
-        self._blob_client = BlobClient(config.credentials, Role.STORE, _STALL_TIMEOUT_S)
+        self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s)
         self._heartbeats: dict[str, Heartbeat] = {}
 
     async def close(self) -> None:
         self._pool.close()
-        self._blob_client.close()
+        self.blobs.close()
         await asyncio.sleep(0)  # Lets the cancelled tasks end.
 
     async def submit_job(self, job_id: str, compiled: "CompiledJob", speculation: bool, started_at: float) -> JobRecord:
@@ -71,7 +59,9 @@ class SinkClient:
             if isinstance(reply, JobRecord):
                 job = reply
                 break
-            staged = staged or await self._stage_blobs(job_id, {**compiled.files, **compiled.blobs})
+            staged = staged or await self.blobs.stage_submission(
+                job_id, compiled.manifest_digest, {**compiled.files, **compiled.blobs}
+            )
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
             try:
                 job = await self._pool.call_any(protocol.SubmitJob(draft, staged, reply), JobRecord | None)
@@ -147,16 +137,14 @@ class SinkClient:
         return await self._pool.call_any(protocol.ReadLogs(job, dict(start_indices)), dict[int, list[bytes]])
 
     async def read_batches(self, digests: Sequence[bytes]) -> list[CommitBatch]:
-        blobs = await self._read_blobs(digests)
+        blobs = await self.blobs.read_blobs(digests)
         return [BATCH_FORMAT.decode(blobs[digest]) for digest in digests]
 
     async def read_blob(self, digest: bytes) -> bytes:
-        return (await self._read_blobs([digest]))[digest]
+        return (await self.blobs.read_blobs([digest]))[digest]
 
     async def download_blob(self, digest: bytes, path: Path) -> None:
-        await self._pool.run_on_any(
-            lambda link: self._blob_client.download_blob(digest, self._list_sources(link), path)
-        )
+        await self.blobs.download_blob(digest, path)
 
     async def watch_assignments(self, known_revision: int) -> Assignments:
         """Return the first Assignments newer than known_revision. With 0, return the current ones at once."""
@@ -180,12 +168,12 @@ class SinkClient:
         """Take the epoch after expected's, or return None if it is taken or the run has ended. Outlasts outages."""
         ownership = Ownership(scheduler, incarnation, expected.epoch + 1)
         request = protocol.ClaimPartition(job, partition, ownership)
-        return ownership if await _retry_write(math.inf, lambda: self._pool.call_any(request, bool)) else None
+        return ownership if await retry_write(math.inf, lambda: self._pool.call_any(request, bool)) else None
 
     async def publish_blobs(self, job: JobRecord, digests: Iterable[bytes], sources: Sequence[str]) -> None:
-        """Have a majority pull verified blobs from workers, so that the append that lists them is quick."""
-        blobs = BlobSet(published={digest: list(sources) for digest in digests})
-        await self._pool.call_any(protocol.PublishBlobs(job.id, blobs), dict[str, int])
+        """Like SinkBlobs.publish_blobs, for one result."""
+        if missing := await self.blobs.publish_blobs(job, dict.fromkeys(digests, (0, sources))):
+            raise BlobUnavailableError(f"no source supplied blob {missing[0].hex()}")
 
     async def append_batch(
         self,
@@ -209,15 +197,13 @@ class SinkClient:
 
         list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(sorted(published))) if published else None
         entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest)
-        sources = {digest: list(addresses) for digest, addresses in published.items()}
 
         async def append_once() -> None:
-            staged = await self._stage_blobs(job.id, blobs)
-            staged.published = sources
+            staged = await self.blobs.stage_commit(job, blobs, published)
             request = protocol.AppendBatch(job, partition, ownership, log_index, entry, summary, staged)
             await self._pool.call_any(request, None)
 
-        await _retry_write(math.inf, append_once)
+        await retry_write(math.inf, append_once)
 
     async def _change_job(
         self, request_type: type[protocol.CancelJob | protocol.RetryJob | protocol.DeleteJob], job_id: str
@@ -226,52 +212,6 @@ class SinkClient:
         job, _ = await self.get_job(job_id)
         current: JobRecord | None = await self._pool.call_any(request_type(job), JobRecord | None)
         return current
-
-    async def _read_blobs(self, digests: Sequence[bytes]) -> dict[bytes, bytes]:
-        return await self._pool.run_on_any(lambda link: self._blob_client.read_blobs(digests, self._list_sources(link)))
-
-    def _list_sources(self, first: StoreLink) -> list[str]:
-        return [first.address, *(link.address for link in self._pool.rank_links() if link is not first)]
-
-    async def _stage_blobs(self, job_id: str, blobs: Mapping[bytes, bytes | Path]) -> BlobSet:
-        """Return blobs inline if they are small, and otherwise upload them to a majority."""
-        inline = {digest: content for digest, content in blobs.items() if isinstance(content, bytes)}
-        if len(inline) == len(blobs) and sum(map(len, inline.values())) <= MAX_INLINE_BLOB_BYTES:
-            return BlobSet(inline=inline)
-        await _retry_write(self._outage_timeout_s, lambda: self._upload_blobs(job_id, blobs))
-        return BlobSet(uploaded=list(blobs))
-
-    async def _upload_blobs(self, job_id: str, blobs: Mapping[bytes, bytes | Path]) -> None:
-        # The first majority to answer receives the upload, and another store replaces one that fails.
-        upload_limit = asyncio.Semaphore(self._pool.majority)
-        streams = [dict(list(blobs.items())[index::_UPLOAD_STREAM_COUNT]) for index in range(_UPLOAD_STREAM_COUNT)]
-
-        async def upload_to_store(link: StoreLink) -> None:
-            await link.call(protocol.PinBlobs(job_id, list(blobs)), None)
-            await upload_limit.acquire()
-            try:
-                await run_until_all(*(self._blob_client.upload_blobs(link.address, stream) for stream in streams))
-            except (DigestMismatchError, OSError) as error:
-                raise InvalidInputError(f"an external file changed during the submission: {error}") from error
-            except Exception:
-                upload_limit.release()
-                raise
-
-        await self._pool.run_on_majority(upload_to_store)
-
-
-async def _retry_write(timeout_s: float, operation: Callable[[], Awaitable[T]]) -> T:
-    """Repeat operation after transient errors, until timeout_s after the first."""
-    deadline = None
-    while True:
-        try:
-            return await operation()
-        except ClusterUnavailableError as error:
-            deadline = deadline or time.monotonic() + timeout_s
-            if time.monotonic() >= deadline or not (is_transient(error) or isinstance(error, MissingUploadError)):
-                raise
-            logger.info("retrying a write to the sink: %s", error)
-        await asyncio.sleep(RETRY_INTERVAL_S)
 
 
 def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, submit_s: float) -> JobRecord:

@@ -1,6 +1,7 @@
 """Connections to every store: failure detection, failover to any store, and calls to a majority."""
 
 import asyncio
+import logging
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
@@ -12,11 +13,14 @@ from forerun.config import ClusterConfig, Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
+from forerun.sink.blob_protocol import MissingUploadError
 from forerun.sink.protocol import ProbeStore
 from forerun.sink.quorum import compute_majority
 from forerun.sink.tasks import discard_tasks
 
 T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
 
 OUTAGE_TIMEOUT_S = 10.0
 RETRY_INTERVAL_S = 0.1
@@ -163,6 +167,20 @@ class StorePool:
 def is_transient(error: BaseException | None) -> bool:
     """Return whether the same request may succeed later or on another store."""
     return isinstance(error, ClusterUnavailableError | InternalError) and not isinstance(error, BlobUnavailableError)
+
+
+async def retry_write(timeout_s: float, operation: Callable[[], Awaitable[T]]) -> T:
+    """Repeat operation after transient errors, until timeout_s after the first."""
+    deadline = None
+    while True:
+        try:
+            return await operation()
+        except ClusterUnavailableError as error:
+            deadline = deadline or time.monotonic() + timeout_s
+            if time.monotonic() >= deadline or not (is_transient(error) or isinstance(error, MissingUploadError)):
+                raise
+            logger.info("retrying a write to the sink: %s", error)
+        await asyncio.sleep(RETRY_INTERVAL_S)
 
 
 async def _wait_for_first(tasks: Collection[asyncio.Task[T]], timeout_s: float | None) -> set[asyncio.Task[T]]:

@@ -1,29 +1,17 @@
-"""The requests that a store answers, besides those of forerun.blobs. Each is safe to send more than once."""
+"""The requests that a store answers, besides those for blobs. Each is safe to send more than once."""
 
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import Digest
-from forerun.errors import BlobUnavailableError
+from forerun.sink.blob_protocol import BlobSet
 from forerun.sink.records import Heartbeat, JobRecord, Ownership, PartitionSummary
 
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
 
 MAX_POLL_S = 5.0
-
-
-class MissingUploadError(BlobUnavailableError):
-    """The stores no longer hold an uploaded blob. The writer must upload it again."""
-
-
-class BlobSet(Struct):
-    """The blobs that one write needs on a majority of stores, by where a store finds them."""
-
-    inline: dict[Digest, bytes] = {}
-    uploaded: list[Digest] = []  # On some stores already.
-    published: dict[Digest, list[str]] = {}  # On the workers with these addresses.
 
 
 # Requests of clients and schedulers.
@@ -90,13 +78,6 @@ class DeleteJob(Struct, tag=True):
     job: JobRecord
 
 
-class PinBlobs(Struct, tag=True):
-    """Defers the collection of blobs that are about to be uploaded. Schedulers send it too."""
-
-    job_id: str
-    digests: list[Digest]
-
-
 class ExcludeStores(Struct, tag=True):
     """The operator's override: the current start-up stops waiting for these stores."""
 
@@ -127,11 +108,6 @@ class ClaimPartition(Struct, tag=True):
     ownership: Ownership
 
 
-class PublishBlobs(Struct, tag=True):
-    job_id: str
-    blobs: BlobSet
-
-
 class LogEntry(Struct, frozen=True, array_like=True):
     """One element of a partition's log in etcd."""
 
@@ -150,19 +126,6 @@ class AppendBatch(Struct, tag=True):
 
 
 # Requests of other stores.
-
-
-class StoreBlobs(Struct, tag=True):
-    """Answered by the store's incarnation, once the blobs are durable."""
-
-    job_id: str
-    blobs: BlobSet
-
-
-class FindMissingBlobs(Struct, tag=True):
-    """Answered by those of the digests that the store lacks."""
-
-    digests: list[Digest]
 
 
 class GetMemberReport(Struct, tag=True):

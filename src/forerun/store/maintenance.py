@@ -12,8 +12,8 @@ from forerun.blocking import run_blocking
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.job.manifest import MANIFEST_FORMAT
 from forerun.net.rpc import InternalError
+from forerun.sink.blob_protocol import FindMissingBlobs
 from forerun.sink.pool import StorePool
-from forerun.sink.protocol import FindMissingBlobs
 from forerun.sink.records import JobRecord
 from forerun.sink.schema import PUBLISHED_LIST_FORMAT
 from forerun.sink.tasks import run_for_each, run_until_all, run_until_first

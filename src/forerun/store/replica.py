@@ -19,8 +19,8 @@ from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import DiskFullError, run_disk_io
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.pool import StorePool
-from forerun.sink.protocol import BlobSet, MissingUploadError
 from forerun.sink.tasks import BackgroundTasks
 
 logger = logging.getLogger(__name__)

@@ -9,7 +9,6 @@ from typing import NoReturn, TypeVar
 
 from msgspec import Struct
 
-from forerun.blobs.server import register_blob_handlers
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.metrics import Sample, serve_metrics
@@ -22,12 +21,11 @@ from forerun.sink.pool import StorePool
 from forerun.sink.records import StoreState, StoreStatus
 from forerun.sink.tasks import run_until_first
 from forerun.store.assignments import AssignmentMirror
+from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.client import EtcdClient, EtcdError
 from forerun.store.etcd.supervisor import Supervisor
-from forerun.store.maintenance import Maintenance
 from forerun.store.metadata import Metadata
-from forerun.store.replica import Replica
 
 RequestT = TypeVar("RequestT", bound=Struct)
 
@@ -67,30 +65,28 @@ class _Store:
         self._etcd = etcd
         self._supervisor = supervisor
         self._metadata = Metadata(etcd)
-        self._replica = Replica(node.name, node.data_dir / "blobs", config.credentials, pool)
-        self._coordinator = Coordinator(self._replica, self._metadata, pool)
-        self._maintenance = Maintenance(self._replica, self._metadata, pool, supervisor.excluded_stores)
-        self._mirror = AssignmentMirror(etcd, self._replica.release_pin, self._maintenance.request_collection)
+        self._blobs = BlobService(config, node, pool, self._metadata, supervisor.excluded_stores)
+        self._coordinator = Coordinator(self._blobs, self._metadata)
+        self._mirror = AssignmentMirror(etcd, self._blobs.release_pin, self._blobs.request_collection)
         self._heartbeats = HeartbeatTable()
         self._is_serving = False
-        register_blob_handlers(self.server, self._replica.directory, read_roles=set(Role), write_roles=_SINK_USERS)
+        self._blobs.register_handlers(self.server)
         self._register_node_handlers()
         self._register_sink_handlers()
 
     def close(self) -> None:
         self.server.close()
-        self._coordinator.close()
-        self._replica.close()
+        self._blobs.close()
 
     async def serve_requests(self) -> NoReturn:
         self._is_serving = True
         try:
-            await run_until_first(self._mirror.follow_changes(), self._maintenance.run_maintenance())
+            await run_until_first(self._mirror.follow_changes(), self._blobs.run_maintenance())
         finally:
             self._is_serving = False
 
     def get_samples(self) -> list[Sample]:
-        coordinator, maintenance = self._coordinator, self._maintenance
+        coordinator = self._coordinator
         return [
             Sample("store_ready", "1 if the store acknowledges writes.", self._is_ready()),
             Sample("store_etcd_starts_total", "Starts of the etcd member.", self._supervisor.start_count),
@@ -98,34 +94,24 @@ class _Store:
             Sample("store_appends_total", "Commits that this store coordinated.", coordinator.append_count),
             Sample("store_append_seconds_total", "Total duration of those commits.", coordinator.append_seconds),
             Sample("store_fenced_appends_total", "Commits refused for an old epoch or run.", coordinator.fenced_count),
-            Sample("store_repaired_blobs_total", "Blobs copied from other stores.", maintenance.repaired_count),
-            Sample("store_collected_blobs_total", "Unreferenced blobs deleted.", maintenance.collected_count),
-            Sample("store_corrupt_blobs_total", "Corrupt blobs found.", self._replica.directory.corrupt_count),
-            Sample("store_lost_blobs", "Referenced blobs that no store holds.", len(maintenance.lost_digests)),
+            *self._blobs.get_samples(),
         ]
 
     def _register_node_handlers(self) -> None:
         """Register the requests that a store answers in every state."""
-        register, supervisor, replica = self.server.register, self._supervisor, self._replica
+        register, supervisor = self.server.register, self._supervisor
         register(protocol.ProbeStore, lambda _: self._is_ready(), set(Role))
         register(protocol.GetStoreStatus, lambda _: self._get_status(), _SINK_USERS)
         register(protocol.ExcludeStores, self._exclude_stores, _CLIENTS)
         register(protocol.GetMemberReport, lambda _: supervisor.report, _STORES)
         register(protocol.AdmitMember, lambda request: supervisor.admit_member(request.name), _STORES)
         register(protocol.PromoteMember, lambda request: self._etcd.promote_member(request.member_id), _STORES)
-        register(protocol.StoreBlobs, lambda request: replica.store_blobs(request.job_id, request.blobs), _STORES)
-        register(
-            protocol.FindMissingBlobs,
-            lambda request: replica.directory.find_missing_digests(request.digests, verify=False),
-            _STORES,
-        )
 
     def _register_sink_handlers(self) -> None:
         register, metadata, coordinator = self._register_sink_handler, self._metadata, self._coordinator
         register(protocol.ListJobs, lambda _: metadata.list_jobs(), _SINK_USERS)
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, self._read_logs, _SINK_USERS)
-        register(protocol.PinBlobs, lambda pin: self._replica.pin_blobs(pin.job_id, pin.digests), _SINK_USERS)
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(request.job_id), _CLIENTS)
         register(protocol.SubmitJob, coordinator.submit_job, _CLIENTS)
         register(protocol.CancelJob, lambda request: metadata.cancel_job(request.job), _CLIENTS)
@@ -143,11 +129,6 @@ class _Store:
             lambda request: metadata.claim_partition(request.job, request.partition, request.ownership),
             _SCHEDULERS,
         )
-        register(
-            protocol.PublishBlobs,
-            lambda request: coordinator.replicate_blobs(request.job_id, request.blobs),
-            _SCHEDULERS,
-        )
 
     def _register_sink_handler(
         self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
@@ -155,7 +136,7 @@ class _Store:
         """Register a request that the store refuses until it has caught up."""
 
         def handle_request(request: RequestT) -> object:
-            if self._replica.incarnation is None:
+            if not self._blobs.has_caught_up:
                 raise ClusterUnavailableError(self._get_state()[1])
             return handler(request)
 
@@ -166,8 +147,8 @@ class _Store:
             return "waiting", self._supervisor.wait_reason
         if not self._supervisor.report.has_quorum:
             return "no quorum", self._supervisor.wait_reason
-        if self._replica.incarnation is None:
-            return "catching up", self._maintenance.last_error or "copying blobs from the other stores"
+        if problem := self._blobs.describe_problem():
+            return "catching up", problem
         return "ready", ""
 
     def _is_ready(self) -> bool:

@@ -6,8 +6,8 @@ import pytest
 
 from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
+from forerun.sink.blob_protocol import BlobSet
 from forerun.sink.pool import StorePool
-from forerun.sink.protocol import BlobSet
 from forerun.store.maintenance import Maintenance
 from forerun.store.replica import Replica
 from tests.cluster.store_harness import run_async, wait_until
