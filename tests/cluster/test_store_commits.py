@@ -15,7 +15,7 @@ from forerun.job.compiler import compile_tasks
 from forerun.net.rpc import AccessDeniedError
 from forerun.net.tls import Role, create_context
 from forerun.sink import blob_protocol, protocol
-from forerun.sink.client import MAX_INLINE_BLOB_BYTES
+from forerun.sink.blobs import MAX_INLINE_BLOB_BYTES
 from forerun.sink.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 

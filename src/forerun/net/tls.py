@@ -2,6 +2,8 @@
 
 import os
 import ssl
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import StrEnum
 from functools import lru_cache
 
@@ -39,14 +41,21 @@ def create_context(credentials: Credentials, server_side: bool) -> ssl.SSLContex
         context.num_tickets = 0
     try:
         context.load_verify_locations(cadata=credentials.ca_certificate)
-        # load_cert_chain needs a path. An anonymous memory file keeps the key off the disk.
-        with open(os.memfd_create("credentials"), "w") as file:
-            file.write(credentials.certificate + credentials.private_key)
-            file.flush()
-            context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
-    except (ssl.SSLError, ValueError) as error:
+        with _open_pipe(credentials.certificate) as certificate_path, _open_pipe(credentials.private_key) as key_path:
+            context.load_cert_chain(certificate_path, key_path)
+    except (OSError, ValueError) as error:
         raise InvalidInputError(f"invalid TLS credentials: {error}") from error
     return context
+
+
+@contextmanager
+def _open_pipe(text: str) -> Iterator[str]:
+    """Yield a path from which text can be read once. It keeps a key off the disk, also without os.memfd_create."""
+    read_descriptor, write_descriptor = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+    with open(read_descriptor, "rb"):
+        with open(write_descriptor, "w") as writer:
+            writer.write(text)
+        yield f"/proc/self/fd/{read_descriptor}"
 
 
 def get_peer_role(session: ssl.SSLObject) -> Role:
