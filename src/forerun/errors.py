@@ -1,5 +1,7 @@
 """Errors that callers of forerun can handle. exit_status is what the command line exits with."""
 
+from collections.abc import Iterable
+
 
 class ForerunError(Exception):
     """Base class of the errors that forerun reports without a traceback."""
@@ -21,6 +23,10 @@ class ClusterUnavailableError(ForerunError):
 
 class BlobUnavailableError(ClusterUnavailableError):
     """No source supplied the bytes of a digest."""
+
+    def __init__(self, message: str, unreachable_sources: Iterable[str] = ()) -> None:
+        super().__init__(message)
+        self.unreachable_sources = list(unreachable_sources)  # Addresses that did not answer. Not sent over RPC.
 
 
 class FencedError(ForerunError):

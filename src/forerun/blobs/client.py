@@ -158,6 +158,7 @@ class BlobClient:
     ) -> None:
         missing = dict.fromkeys(digests)
         failures = []
+        unreachable_sources = []
         now = time.monotonic()
         self._demoted_until = {address: end for address, end in self._demoted_until.items() if end > now}
         for address in sorted(sources, key=self._demoted_until.__contains__):
@@ -170,10 +171,13 @@ class BlobClient:
             except (PeerUnreachableError, InternalError, BlobUnavailableError) as error:
                 self._demoted_until[address] = time.monotonic() + _DEMOTION_S
                 failures.append(str(error))
+                if isinstance(error, PeerUnreachableError):
+                    unreachable_sources.append(address)
         if missing:
             raise BlobUnavailableError(
                 f"no source supplied blob {next(iter(missing)).hex()} (missing_count={len(missing)}): "
-                + ("; ".join(failures) or "sources is empty")
+                + ("; ".join(failures) or "sources is empty"),
+                unreachable_sources,
             )
 
     async def _fetch_from_source(
