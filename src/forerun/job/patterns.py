@@ -15,10 +15,13 @@ class PathPattern:
         self._segments = pattern.replace("[^", "[!").split("/")
         self.initial_state = self._skip_any_depth({0})
 
-    def match_segment(self, state: MatchState, name: str) -> MatchState:
+    def match_segment(self, state: MatchState, name: str, is_link: bool = False) -> MatchState:
+        """Return the state after name. "**" does not descend into a symbolic link."""
         indices = set()
         for index in state - {len(self._segments)}:
             segment = self._segments[index]
+            if is_link and segment == _ANY_DEPTH:
+                continue
             if fnmatchcase(name, segment) and (segment.startswith(".") or not name.startswith(".")):
                 indices.add(index if segment == _ANY_DEPTH else index + 1)
         return self._skip_any_depth(indices)

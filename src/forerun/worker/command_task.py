@@ -34,7 +34,7 @@ class CommandTaskRunner:
         directory = ExecutionDirectory(self._root / str(next(self._execution_numbers)))
         try:
             files = await self._runner.run_command(request, directory)
-            blob_paths = {file.digest: directory.work / file.path for file in files if file.data is None}
+            blob_paths = {file.digest: directory.get_output_path(file.digest) for file in files if file.data is None}
             yield ProducedOutput(FileSet(files, request.spec.id), blob_paths)
         except BaseException as error:
             await run_blocking(remove_tree, directory.root)  # Frees a full disk before the next execution starts.
@@ -46,7 +46,7 @@ class CommandTaskRunner:
         removal.add_done_callback(self._removals.discard)
 
     async def close(self) -> None:
-        await asyncio.gather(*self._removals)
+        await asyncio.gather(self._runner.close(), *self._removals)
 
 
 async def _remove_tree_after_delay(path: Path) -> None:

@@ -4,7 +4,9 @@ import asyncio
 import itertools
 import os
 import time
+from contextlib import contextmanager
 from hashlib import sha256
+from pathlib import Path
 
 import psutil
 import pytest
@@ -18,6 +20,7 @@ from forerun.job.spec import CommandSpec, ExternalFile, JobSettings
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
+from forerun.outputs import FileSet, OutputFile
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
@@ -34,6 +37,10 @@ def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None
 
 def create_command(command, outputs=("out",), task_id="task", files=(), timeout_s=None, **options):
     return create_request(CommandSpec(task_id, 0, 0, command, list(outputs), list(files), timeout_s), **options)
+
+
+def create_inline_input(task_id, path, data):
+    return FileSet([OutputFile(path, sha256(data).digest(), len(data), data=data)], task_id)
 
 
 def create_sleep_command():
@@ -62,6 +69,9 @@ class Worker:
     def read_stdout(self, command, **options):
         (file,) = self.run_command(f"exec > out\n{command}", **options).files
         return self.read_file(file).decode()
+
+    def read_outputs(self, command, **options):
+        return {file.path: self.read_file(file) for file in self.run_command(command, **options).files}
 
     def get_error(self, command, **options):
         with pytest.raises(ExecutionError) as caught:
@@ -107,6 +117,7 @@ class Harness:
 
     def share_file(self, name, data):
         path = self.directory / name
+        path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
         return ExternalFile(name, sha256(data).digest(), len(data), shared_path=str(path))
 
@@ -120,6 +131,17 @@ class Harness:
 
     def start_task(self, coroutine):
         return self.runner.get_loop().create_task(coroutine)
+
+    @contextmanager
+    def pause_command(self, worker, first_command, second_command="true", **options):
+        """Yield the task of a script that waits between two commands. The task is done after the block."""
+        command = f"{first_command}; touch paused; while [[ -e paused ]]; do sleep 0.01; done; {second_command}"
+        task = self.start_task(worker.executor.run(create_command(command, **options)))
+        self.wait_until(lambda: "paused" in worker.list_files() or (task.done() and task.result()))
+        marker = next(Path(parent, "paused") for parent, _, names in os.walk(worker.data_dir) if "paused" in names)
+        yield task
+        marker.unlink()
+        self.wait_until(task.done)
 
     def wait_until(self, condition):
         deadline = time.monotonic() + 60

@@ -2,6 +2,8 @@
 
 import os
 import socket
+import subprocess
+import sys
 from shlex import quote
 
 import pytest
@@ -46,6 +48,63 @@ def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tm
     assert written.split() == ["new", "/tmp/new", "/dev/shm/new"]
 
 
+def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harness, worker):
+    command = """
+        grep -E '^(Cap|NoNewPrivs)' /proc/self/status /proc/1/status | cut -f 2 | sort -u
+        find /proc/sys /proc/sysrq-trigger /proc/irq /proc/bus -type f -writable || true
+        readlink /proc/1/fd/* || echo hidden
+        echo /proc/[0-9]*
+    """
+    for files in ([], [harness.store_file("stored", b"")]):
+        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/2"]
+    assert " ro," in worker.read_stdout("grep ' /dev/null ' /proc/self/mountinfo")
+
+
+LATE_MOUNT_SCRIPT = """
+import asyncio, pathlib, subprocess, sys
+from tests.unit.executor.harness import Harness
+
+directory = pathlib.Path(sys.argv[1])
+(late := directory / "tools" / "late").mkdir(parents=True)
+options = {"mounts": [str(late.parent)], "environment": {"LATE": str(late)}}
+with asyncio.Runner() as runner:
+    harness = Harness(runner, directory)
+    worker = harness.start_worker()
+    with harness.pause_command(worker, "touch out", 'touch "$LATE/written" || true', **options):
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", late], check=True)
+    print(worker.read_stdout('touch "$LATE/written" || stat -fc %T "$LATE"', **options).strip(), list(late.iterdir()))
+    harness.close()
+"""
+
+
+def test_filesystem_mounted_later_below_a_mount_is_never_writable(tmp_path, pytestconfig):
+    command = ["unshare", "-Urm", "--propagation", "shared", sys.executable, "-c", LATE_MOUNT_SCRIPT, tmp_path]
+    assert subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True) == "tmpfs []\n"
+
+
+def test_only_world_readable_configuration_is_visible(harness, tmp_path, monkeypatch):
+    def create_file(name, mode=0o644, size=1):
+        (path := tmp_path / "etc" / name).parent.mkdir(parents=True, exist_ok=True)
+        path.parent.chmod(0o755)
+        path.write_bytes(bytes(size))
+        path.chmod(mode)
+
+    monkeypatch.setattr(sandbox, "CONFIGURATION_DIRECTORY", str(tmp_path / "etc"))
+    for name in ("tool/limits", "tool/private/key", "tool/worker/key", "machine-id"):
+        create_file(name)
+    create_file("tool/database", size=2 << 20)
+    create_file("tool/password", 0o640)
+    (tmp_path / "etc/tool/private").chmod(0o750)
+    worker = harness.start_worker(tmp_path / "etc/tool/worker")
+    command = "test ! -e /etc/machine-id; find /etc/tool -type f -printf '%P:%s\\n' | sort"
+    assert worker.read_stdout(command).split() == ["database:2097152", "limits:1"]
+
+    create_file("tool/new-password", 0o600)
+    create_file("tool/new")
+    harness.wait_until(lambda: "new" in worker.read_stdout(command))
+    assert worker.read_stdout(command).split() == ["database:2097152", "limits:1", "new:1"]
+
+
 def test_only_declared_host_directories_are_visible(worker, tmp_path):
     for name in ("declared", "undeclared"):
         (tmp_path / name).mkdir()
@@ -63,7 +122,6 @@ def test_keys_and_data_are_masked_inside_a_mount(worker, tmp_path):
 
 
 def test_keys_and_data_are_masked_inside_a_system_directory(worker, tmp_path, monkeypatch):
-    # The sandbox covers /tmp, so the stand-in for /usr is inspected in the mount table.
     monkeypatch.setattr(sandbox, "_SYSTEM_DIRECTORIES", (*sandbox._SYSTEM_DIRECTORIES, str(tmp_path)))
     mount_table = worker.read_stdout("cat /proc/self/mounts")
     assert f"tmpfs {tmp_path}/cluster tmpfs ro" in mount_table

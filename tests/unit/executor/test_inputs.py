@@ -3,7 +3,6 @@
 import asyncio
 import os
 from hashlib import sha256
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from forerun.blobs.directory import BlobDirectory
 from forerun.job.spec import SyntheticSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
-from forerun.worker.command import in_place
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
 
@@ -20,46 +18,10 @@ PRODUCER = "seq 400000 > out"
 CONSUMER = "tail -n 1 inputs/task/out"
 
 
-def create_inline_input(task_id, path, data):
-    return FileSet([OutputFile(path, sha256(data).digest(), len(data), data=data)], task_id)
-
-
 def corrupt_blob(worker, output):
     with open(worker.get_blob_path(output.files[0].digest), "r+b") as file:
         file.seek(-3, os.SEEK_END)
         file.write(b"9")
-
-
-def test_names_with_metacharacters_are_staged_literally(harness, worker, peer, confined):
-    name = "a b;$(c) 'd\" *\n-é"
-    options = {"environment": {"NAME": name}, "confined": confined}
-    output = peer.run_command('seq 5000 > "$NAME"', outputs=[name], task_id=f"s/{name}", **options)
-    files = [harness.store_file(f"data/{name}", b"external\n")]
-    command = 'tail -qn 1 "inputs/s/$NAME/$NAME" "data/$NAME"'
-    assert worker.read_stdout(command, inputs=[output], files=files, **options) == "5000\nexternal\n"
-
-
-def test_modes_and_modification_times_do_not_depend_on_the_worker(worker, peer):
-    output = peer.run_command("seq 5000 | tee a > b; chmod 700 a; touch c", outputs=["a", "b", "c"])
-    for consumer in (worker, peer):
-        listing = consumer.read_stdout("stat -c '%a %Y' inputs/task/*", inputs=[output])
-        assert listing == "755 946684800\n644 946684800\n644 946684800\n"
-
-
-def test_join_of_40000_inputs_reads_the_input_list_in_order(worker):
-    inputs = [create_inline_input(f"sample-{index}", "n", b"%d\n" % index) for index in range(40_000)]
-    command = """sed 's|$|/n|' "$FORERUN_INPUT_LIST" | xargs -d '\\n' cat"""
-    assert worker.read_stdout(command, inputs=inputs).split() == [str(index) for index in range(40_000)]
-
-
-@pytest.mark.parametrize(
-    ("paths", "expected"),
-    [([("a", "b/x"), ("a/b", "x")], "collide"), ([("a", "b"), ("a/b", "x")], "collide"), ([("a", "../x")], "'..'")],
-)
-def test_colliding_or_invalid_input_paths_are_refused(worker, paths, expected):
-    error = worker.get_error("touch out", inputs=[create_inline_input(*path, b"") for path in paths])
-    assert error.kind == ErrorKind.PERMANENT
-    assert expected in str(error)
 
 
 def test_corrupt_local_copy_is_fetched_again(worker, peer):
@@ -167,36 +129,3 @@ def test_external_file_is_cached_until_the_job_is_released(harness, worker, conf
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
     harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new pin.
     harness.wait_until(lambda: worker.list_files() == [])
-
-
-def test_in_place_file_is_hashed_once_per_version(harness, worker, monkeypatch, confined):
-    hashed_paths = []
-    hash_file = in_place.hash_file
-    monkeypatch.setattr(in_place, "hash_file", lambda path: hashed_paths.append(path) or hash_file(path))
-    monkeypatch.setattr(in_place, "TIMESTAMP_RESOLUTION_S", 0)
-    file = harness.share_file("genome.fa", b"ACGT")
-    for _ in range(3):
-        assert worker.read_stdout("cat genome.fa", files=[file], confined=confined) == "ACGT"
-    assert len(hashed_paths) == 1
-
-    status = os.stat(file.shared_path)
-    Path(file.shared_path).write_bytes(b"TTTT")
-    os.utime(file.shared_path, ns=(status.st_atime_ns, status.st_mtime_ns))
-    for _ in range(2):
-        error = worker.get_error("cat genome.fa > out", files=[file], confined=confined)
-        assert error.kind == ErrorKind.PERMANENT
-        assert f"{file.shared_path!r} changed after submission" in str(error)
-    assert len(hashed_paths) == 2
-
-
-@pytest.mark.parametrize(("content", "kind"), [(b"TTTT", ErrorKind.PERMANENT), (b"ACGT", ErrorKind.TASK_FAILED)])
-def test_in_place_file_written_during_the_execution_fails_it(harness, worker, content, kind):
-    file = harness.share_file("genome.fa", b"ACGT")
-    request = create_command("touch out started; while [[ -e started ]]; do sleep 0.01; done", files=[file])
-    task = harness.start_task(worker.executor.run(request))
-    harness.wait_until(lambda: "started" in worker.list_files())
-    Path(file.shared_path).write_bytes(content)
-    next(worker.data_dir.rglob("started")).unlink()
-    harness.wait_until(task.done)
-    assert task.exception().kind == kind
-    assert file.shared_path in str(task.exception())

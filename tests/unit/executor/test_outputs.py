@@ -7,13 +7,13 @@ from shlex import quote
 import pytest
 
 from forerun.job.limits import MAX_OUTPUT_COUNT
-from forerun.job.spec import SyntheticSpec
+from forerun.job.spec import OutputRule, SyntheticSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import combine_input_digests, compute_output_digest
 from forerun.worker.inputs import list_output_files
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import compute_output, corrupt_output
-from tests.unit.executor.harness import create_command, create_request
+from tests.unit.executor.harness import create_command, create_inline_input, create_request
 
 CORRUPTION = bytes(range(1, 17))
 
@@ -23,6 +23,7 @@ def test_directory_output_lists_its_files_in_path_order(worker, confined):
     output = worker.run_command(command, outputs=["d", "a"], confined=confined)
     assert [(file.path, file.executable, file.data) for file in output.files] == [
         ("a", True, b"2\n"),
+        ("d/empty/", False, b""),
         ("d/sub/large", False, None),
         ("d/z", False, b"1\n"),
     ]
@@ -39,7 +40,12 @@ def test_inline_limit_applies_to_the_sum_of_the_files(worker):
 @pytest.mark.parametrize(
     ("command", "output", "expected"),
     [
-        ("true", "out", "'out' was not created"),
+        ("true", "out", "'out' was not created; the command left nothing"),
+        ("touch a.txt .b.vcf", OutputRule("*.vcf", True), "matched nothing; the command left '.b.vcf', 'a.txt'"),
+        ("ln -s gone out", OutputRule("out", False, True), "'out' is a symbolic link to 'gone', which is broken"),
+        ("ln -s a.vcf a.vcf", OutputRule("*.vcf", True), "'a.vcf' is a symbolic link to 'a.vcf', which is broken"),
+        ("mkdir out; ln -s . out/self", "out", "'out/self' leads back to a directory that contains it"),
+        ("ln -s ../../../../../file out", "out", "which is outside the task's files"),
         ("touch out", "out/file", "'out/file' was not created"),
         ("ln -s {host}/file out", "out", "'out' is a symbolic link"),
         ("ln -s {host} out", "out/file", "'out' is a symbolic link"),
@@ -56,6 +62,46 @@ def test_invalid_output_fails_the_task(worker, tmp_path, command, output, expect
     assert expected in str(error).encode().decode()
     assert worker.list_files() == []
     assert (tmp_path / "file").read_text() == "host content"
+
+
+def test_link_into_a_mount_is_refused(worker, tmp_path):
+    (path := tmp_path / "file").write_text("host content")
+    error = worker.get_error(f"ln -s {quote(str(path))} out", mounts=[str(path)])
+    assert f"'out' is a symbolic link to {str(path)!r}, which is outside the task's files" in str(error)
+
+
+@pytest.mark.parametrize("line_count", [3, 50_000])
+def test_link_to_a_file_of_the_task_or_to_an_input_yields_its_content(harness, worker, confined, line_count):
+    source = worker.run_command(f"seq {line_count} > out", task_id="source")
+    content = worker.read_file(source.files[0])
+    files = [harness.store_file("stored", content), harness.share_file("shared", content)]
+    command = f"""
+        mkdir out; seq {line_count} | tee own out/plain > "$TMPDIR/file"
+        ln -s ../own out/relative; ln -s "$PWD/own" out/absolute; ln -s relative out/chain; ln -s plain out/sibling
+        ln -sr "$TMPDIR/file" out/temporary; ln -sr stored shared out; ln -s "$PWD/inputs/source" out/input
+    """
+    names = ["absolute", "chain", "input/out", "plain", "relative", "shared", "sibling", "stored", "temporary"]
+    for _ in range(2):
+        contents = worker.read_outputs(command, inputs=[source], files=files, confined=confined)
+        assert contents == {f"out/{name}": content for name in names}
+
+
+@pytest.mark.parametrize(
+    ("outputs", "expected"),
+    [
+        ([OutputRule("*.vcf", True)], "*.vcf a.vcf"),
+        ([OutputRule("**/*.vcf", True)], "*.vcf a.vcf d/e/c.vcf ref/new.vcf"),
+        ([OutputRule("link/?/[^a].vcf", True), OutputRule(".*", True)], ".b.vcf link/e/c.vcf"),
+        ([OutputRule("[diru]*", True), "d/e/c.vcf"], "d/e/c.vcf ref/new.vcf"),
+        (["*.vcf", OutputRule("a.vcf", False, True), OutputRule("x/y", False, True)], "*.vcf a.vcf"),
+        ([OutputRule("*.bam", True, True)], ""),
+    ],
+)
+def test_patterns_match_as_in_bash_but_never_a_staged_file(harness, worker, outputs, expected):
+    files = [harness.store_file(name, b"") for name in ("known.vcf", "ref/known.vcf", "unused/known.vcf")]
+    command = "mkdir -p d/e; touch a.vcf '*.vcf' .b.vcf d/e/c.vcf ref/new.vcf; ln -s d link; ln -s gone broken"
+    inputs = [create_inline_input("source", "x.vcf", b"")]
+    assert list(worker.read_outputs(command, outputs=outputs, files=files, inputs=inputs)) == expected.split()
 
 
 def test_file_count_is_limited(worker):

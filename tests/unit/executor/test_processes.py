@@ -4,12 +4,16 @@ import asyncio
 import multiprocessing
 import os
 import signal
+from contextlib import suppress
 from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from forerun.net.messages import ErrorKind
+from forerun.worker.command import runner
+from forerun.worker.command.launcher.idleness import IdlenessDetector
+from forerun.worker.command.launcher.process_tree import Usage
 from tests.unit.executor.harness import Harness, count_processes, create_command, create_sleep_command
 
 
@@ -51,7 +55,7 @@ def test_cancellation_kills_the_process_tree_and_keeps_no_file(harness, worker, 
 
 def test_cancellation_at_any_moment_pins_no_output(harness, worker, confined):
     sleep_command = create_sleep_command()
-    request = create_command(f"{sleep_command} & seq 5000 > out", confined=confined)
+    request = create_command(f"{sleep_command} & seq 5000 > out; kill $!", confined=confined)
     for delay_ms in range(0, 60, 2):
         task = harness.start_task(worker.executor.run(request))
         harness.runner.run(asyncio.sleep(delay_ms / 1000))
@@ -69,14 +73,117 @@ def test_timeout_kills_the_process_tree(worker, confined):
     sleep_command = create_sleep_command()
     error = worker.get_error(f"touch out; {create_process_tree(sleep_command)}; wait", timeout_s=0.3, confined=confined)
     assert error.kind == ErrorKind.TASK_FAILED
-    assert "exceeded timeout_s=0.3" in str(error)
+    assert "exceeded timeout_s=0.3; still running: '/bin/bash" in str(error)
     assert count_processes(sleep_command) == 0
 
 
-def test_background_processes_end_with_the_script(worker, confined):
+@pytest.mark.parametrize(
+    "command",
+    [
+        "seq 200000 | tee >(sort -rn | tac > out) > /dev/null",
+        "exec > >(sleep 0.2; cat > out); seq 200000",
+        "(sleep 0.2; seq 200000) > out &",
+        "(setsid sh -c 'sleep 0.2; seq 200000 > out' &> /dev/null &)",
+    ],
+)
+def test_outputs_are_collected_after_the_last_process(worker, confined, command):
+    assert worker.read_outputs(command, confined=confined)["out"].split() == [b"%d" % n for n in range(1, 200_001)]
+
+
+def test_idle_background_processes_fail_the_task_and_are_named(worker, confined, monkeypatch):
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 1)
     sleep_command = create_sleep_command()
-    worker.run_command(f"{create_process_tree(sleep_command)}; sleep 0.1; touch out", confined=confined)
+    error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out", confined=confined)
+    assert error.kind == ErrorKind.TASK_FAILED
+    assert "idle for 1 s" in str(error)
+    assert str(error).splitlines()[0].count(repr(sleep_command)) == 3
     assert count_processes(sleep_command) == 0
+
+
+def test_busy_background_process_outlasts_the_idle_timeout(worker, confined, monkeypatch):
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 0.5)
+    assert worker.read_stdout("(while ((SECONDS < 2)); do :; done; echo done) &", confined=confined) == "done\n"
+
+
+@pytest.mark.parametrize(
+    ("usage_per_s", "expected_idle_at_s"),
+    [
+        pytest.param((0, 0, 0, []), 10, id="sleep"),
+        pytest.param((0.02, 50_000, 0, []), 10, id="polling loop"),
+        pytest.param((0.01, 5000, 30, []), 60, id="logging loop"),
+        pytest.param((0.9, 0, 0, []), None, id="computation"),
+        pytest.param((0.01, 0, 5_000_000, []), None, id="copy"),
+        pytest.param((0, 0, 0, ["7"]), None, id="overloaded host"),
+    ],
+)
+def test_idleness_follows_cpu_time_and_io(usage_per_s, expected_idle_at_s):
+    *rates, running_threads = usage_per_s
+    detector = IdlenessDetector(10, now=0)
+    idle_times_s = []
+    for now in range(1, 1000):
+        detector.add_sample(Usage(*(rate * now for rate in rates), frozenset(running_threads)), now)
+        idle_times_s += [now] * detector.is_idle
+    assert min(idle_times_s, default=None) == expected_idle_at_s
+
+
+def test_limits_apply_to_processes_that_outlive_the_script(worker, confined):
+    assert "timeout_s=0.3" in str(worker.get_error("touch out; sleep 600 &", timeout_s=0.3, confined=confined))
+    command = "touch out; dd if=/dev/zero bs=80M count=1 | sleep 600 &"
+    assert worker.get_error(command, memory_mb=50, confined=confined).kind == ErrorKind.OUT_OF_MEMORY
+
+
+def test_failed_script_ends_its_background_processes(worker, confined):
+    sleep_command = create_sleep_command()
+    error = worker.get_error(f"{create_process_tree(sleep_command)}; exit 3", confined=confined)
+    assert str(error).startswith("the command failed\n")
+    assert count_processes(sleep_command) == 0
+
+
+@pytest.mark.parametrize(
+    ("command", "kind", "expected"),
+    [
+        ("seq 200000; echo ERROR: no index; false", ErrorKind.TASK_FAILED, "200000\nERROR: no index\nstderr is empty"),
+        ("yes | head -n 1", ErrorKind.TASK_FAILED, "failed with SIGPIPE: a program wrote to a pipe"),
+        ("sh -c 'kill -SEGV $$'; true", ErrorKind.TASK_FAILED, "failed with SIGSEGV (Segmentation fault)"),
+        ("sh -c 'kill $$'; true", ErrorKind.TERMINATED, "got a SIGTERM that the worker did not send"),
+        ("kill -HUP $$", ErrorKind.TERMINATED, "got a SIGHUP"),
+        ("kill -INT $$", ErrorKind.TERMINATED, "got a SIGINT"),
+    ],
+)
+def test_failure_names_the_signal_and_the_end_of_stdout(worker, confined, command, kind, expected):
+    error = worker.get_error(command, confined=confined)
+    assert error.kind == kind
+    assert expected in str(error)
+    assert len(str(error)) < 5000
+
+
+def list_launcher_processes():
+    """Return the launchers of this process's executors, and their descendants."""
+    processes = []
+    for child in psutil.Process().children():
+        with suppress(psutil.NoSuchProcess):
+            if "serve_worker" in " ".join(child.cmdline()):
+                processes += [child, *child.children(recursive=True)]
+    return processes
+
+
+def test_killed_launcher_ends_its_commands_and_is_replaced(harness, worker):
+    sleep_command = create_sleep_command()
+    task = harness.start_task(worker.executor.run(create_command(f"touch out; {sleep_command}")))
+    harness.wait_until(lambda: count_processes(sleep_command) == 1)
+    for child in list_launcher_processes():
+        with suppress(psutil.NoSuchProcess):
+            child.kill()
+    harness.wait_until(lambda: task.done() and count_processes(sleep_command) == 0 and not list_launcher_processes())
+    assert task.exception().kind == ErrorKind.TERMINATED
+    assert worker.read_stdout("echo ran") == "ran\n"
+
+
+def test_idle_launcher_stops_and_restarts_on_demand(harness, worker, confined, monkeypatch):
+    monkeypatch.setattr("forerun.worker.command.process.LAUNCHER_IDLE_TIMEOUT_S", 0.05)
+    for _ in range(2):
+        assert worker.read_stdout("sleep 0.1; echo ran", confined=confined) == "ran\n"
+        harness.wait_until(lambda: not list_launcher_processes())
 
 
 def run_in_own_process_group(directory, command, confined):
@@ -136,7 +243,7 @@ def test_executions_leak_no_file_descriptor(harness, worker, confined):
     worker.run_command("touch out", confined=confined)
     initial_fd_count = psutil.Process().num_fds()
     for _ in range(3):
-        assert "memfd:" not in worker.read_stdout("ls -l /proc/self/fd/", confined=confined)
+        assert worker.read_stdout("ls /proc/self/fd/", confined=confined).split() == ["0", "1", "2", "3"]
         worker.get_error("false", confined=confined)
         worker.get_error("sleep 600", timeout_s=0.05, confined=confined)
     harness.wait_until(lambda: psutil.Process().num_fds() <= initial_fd_count)

@@ -28,11 +28,6 @@ class ExecutionDirectory:
         return self.root / "tmp"
 
     @property
-    def external_files(self) -> Path:
-        """The targets of the symbolic links that name external files in the working directory."""
-        return self.root / "files"
-
-    @property
     def script(self) -> Path:
         return self.root / "command.sh"
 
@@ -40,6 +35,10 @@ class ExecutionDirectory:
     def input_list(self) -> Path:
         """A file that lists the directory of each input, in order, one per line."""
         return self.root / "inputs.txt"
+
+    def get_output_path(self, digest: bytes) -> Path:
+        """Return where a collected blob waits to be moved to the cache."""
+        return self.root / f"output-{digest.hex()}"
 
 
 def remove_tree(path: Path) -> None:

@@ -4,84 +4,116 @@ import asyncio
 import os
 import stat
 import time
+from collections import OrderedDict
 from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from forerun.blobs.files import hash_file
-from forerun.blocking import run_blocking
+from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
+from forerun.worker.command.files import FileVersion, get_version
 from forerun.worker.request import ExecutionError
 
 # Two writes this close together may leave equal timestamps. Lustre's resolution, the coarsest in use, is 1 s.
 TIMESTAMP_RESOLUTION_S = 1.0
-_MAX_CACHED_DIGESTS = 10_000
+_MAX_VERIFIED_FILE_COUNT = 200_000
 
 
-class FileVersion(NamedTuple):
-    """Metadata that every write changes. A user can restore mtime but not ctime."""
+class InPlaceFile(NamedTuple):
+    """One version of an in-place file, and the digest that it is expected to have."""
 
-    inode: int
-    size: int
-    mtime_ns: int
-    ctime_ns: int
+    path: str
+    real_path: str  # On this worker, which may reach the filesystem through a symbolic link.
+    version: FileVersion
+    digest: bytes
 
 
 class InPlaceVerifier:
-    """Hashes each version of an in-place file once per worker."""
+    """Hashes each intact version of an in-place file once per worker.
+
+    A mismatch is never remembered: it may be a misread, and the next read may be right.
+    """
 
     def __init__(self) -> None:
-        self._digests: dict[tuple[str, FileVersion], bytes] = {}  # Least recently used first.
+        self._verified: OrderedDict[InPlaceFile, None] = OrderedDict()  # Least recently used first.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-    async def verify_files(self, files: list[ExternalFile]) -> dict[str, FileVersion]:
-        """Return the version of each in-place file by path, or raise ExecutionError if one differs from its pin."""
-        versions = {}
+    async def verify_files(self, files: list[ExternalFile]) -> dict[str, InPlaceFile]:
+        """Return the in-place files among files by name, or raise ExecutionError if one differs from its pin."""
+        if all(file.shared_path is None for file in files):
+            return {}
+        current_files = await run_blocking(_inspect_files, files)
+        unverified = [file for file in current_files.values() if not self._is_verified(file)]
+        # Concurrent executions share the hash of a large file. Small files share one switch to a thread.
+        batches = [[file] for file in unverified if file.version.size > CHUNK_BYTES]
+        batches.append([file for file in unverified if file.version.size <= CHUNK_BYTES])
+        for batch in filter(None, batches):
+            async with self._locks.setdefault(batch[0].path, asyncio.Lock()):
+                await self._hash_files([file for file in batch if not self._is_verified(file)])
+        return current_files
+
+    async def verify_unchanged(self, files: list[ExternalFile], earlier_files: dict[str, InPlaceFile]) -> None:
+        """Raise ExecutionError if a file was written since verify_files returned it, even if it was restored."""
+        for name, file in (await self.verify_files(files)).items():
+            if file != earlier_files[name]:
+                reason = f"in-place file {file.path!r} was modified while the task ran"
+                raise ExecutionError(ErrorKind.TASK_FAILED, reason)
+
+    def _is_verified(self, file: InPlaceFile) -> bool:
+        if is_verified := file in self._verified:
+            self._verified.move_to_end(file)
+        return is_verified
+
+    async def _hash_files(self, files: list[InPlaceFile]) -> None:
+        started_at = time.time()
+        await run_blocking(_check_digests, files)
         for file in files:
-            if (path := file.shared_path) is None:
-                continue
+            if abs(started_at - file.version.ctime_ns / 1e9) >= TIMESTAMP_RESOLUTION_S:
+                self._verified[file] = None
+        while len(self._verified) > _MAX_VERIFIED_FILE_COUNT:
+            self._verified.popitem(last=False)
+
+
+def _inspect_files(files: list[ExternalFile]) -> dict[str, InPlaceFile]:
+    current_files = {}
+    for file in files:
+        if (path := file.shared_path) is None:
+            continue
+        raise_if_cancelled()
+        try:
+            fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK)  # NFS revalidates its attributes on open, but not on stat.
             try:
-                version = versions[path] = await run_blocking(_read_version, path)
-                unchanged = version.size == file.size and await self._get_digest(path, version) == file.digest
-            except OSError as error:  # Another worker may have the filesystem mounted.
-                raise ExecutionError(
-                    ErrorKind.TASK_FAILED, f"cannot read in-place file {path!r}: {error.strerror}"
-                ) from error
-            if not unchanged:
-                raise ExecutionError(
-                    ErrorKind.PERMANENT,
-                    f"in-place file {path!r} changed after submission, when it had {file.size:,} bytes and SHA-256 "
-                    f"{file.digest.hex()}. Restore it and retry the job, or submit a new job.",
-                )
-        return versions
-
-    async def verify_unchanged(self, files: list[ExternalFile], versions: dict[str, FileVersion]) -> None:
-        """Raise ExecutionError if a file was written since verify_files returned versions, even if it was restored."""
-        for path, version in (await self.verify_files(files)).items():
-            if version != versions[path]:
-                raise ExecutionError(ErrorKind.TASK_FAILED, f"in-place file {path!r} was modified while the task ran")
-
-    async def _get_digest(self, path: str, version: FileVersion) -> bytes:
-        async with self._locks.setdefault(path, asyncio.Lock()):
-            digest = self._digests.pop((path, version), None)
-            if digest is None:
-                age_s = time.time() - version.ctime_ns / 1e9
-                digest, _ = await run_blocking(hash_file, Path(path))
-                if abs(age_s) < TIMESTAMP_RESOLUTION_S:
-                    return digest
-            self._digests[path, version] = digest
-            if len(self._digests) > _MAX_CACHED_DIGESTS:
-                del self._digests[next(iter(self._digests))]
-            return digest
+                status, real_path = os.fstat(fd), os.readlink(f"/proc/self/fd/{fd}")
+            finally:
+                os.close(fd)
+        except OSError as error:
+            raise _build_read_error(path, error) from error
+        if not stat.S_ISREG(status.st_mode) or status.st_size != file.size:
+            raise _build_change_error(path, file.size, file.digest)
+        current_files[file.name] = InPlaceFile(path, real_path, get_version(status), file.digest)
+    return current_files
 
 
-def _read_version(path: str) -> FileVersion:
-    # NFS revalidates its attribute cache on open, but not on stat.
-    fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-    try:
-        status = os.fstat(fd)
-    finally:
-        os.close(fd)
-    size = status.st_size if stat.S_ISREG(status.st_mode) else -1
-    return FileVersion(status.st_ino, size, status.st_mtime_ns, status.st_ctime_ns)
+def _check_digests(files: list[InPlaceFile]) -> None:
+    for file in files:
+        try:
+            if hash_file(Path(file.path))[0] != file.digest:
+                with open(file.path, "rb") as stream:  # Otherwise the page cache would repeat a misread.
+                    os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                raise _build_change_error(file.path, file.version.size, file.digest)
+        except OSError as error:
+            raise _build_read_error(file.path, error) from error
+
+
+def _build_read_error(path: str, error: OSError) -> ExecutionError:
+    return ExecutionError(ErrorKind.BAD_IN_PLACE_FILE, f"cannot read in-place file {path!r}: {error.strerror}")
+
+
+def _build_change_error(path: str, size: int, digest: bytes) -> ExecutionError:
+    return ExecutionError(
+        ErrorKind.BAD_IN_PLACE_FILE,
+        f"in-place file {path!r} changed after submission, when it had {size:,} bytes and SHA-256 {digest.hex()}. "
+        "Restore it and retry the job, or submit a new job.",
+    )

@@ -1,163 +1,161 @@
-"""Runs one supervisor process and enforces its timeout and memory limit."""
+"""The worker's side of the launcher: starts it on demand, and has its supervisors run commands."""
 
 import asyncio
-import json
+import marshal
 import os
-import select
-import signal
+import socket
 import subprocess
 import sys
-import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
-from typing import Literal
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
-from forerun.blocking import wait_for_completion
-from forerun.worker.command.process_tree import ProcessTree
-from forerun.worker.command.sandbox import Invocation
+import forerun
+from forerun.blocking import run_blocking, wait_for_completion
+from forerun.worker.command.launcher.protocol import READY_MESSAGE, Launch, ProcessResult, encode_message
 
-STDERR_TAIL_BYTES = 4096
-SIGKILL_EXIT_STATUS = 128 + signal.SIGKILL
+# A worker without commands keeps no second Python process and no copy of /etc in memory.
+LAUNCHER_IDLE_TIMEOUT_S = 3.0
 
-_POLL_INTERVAL_S = 0.1
-_STARTUP_POLL_INTERVAL_S = 0.004
-_SUPERVISOR_EXIT_TIMEOUT_S = 10
-
-# --die-with-parent fires when the parent *thread* exits, so one thread starts a process and waits for it. Threads start
-# on demand and are reused. The pool has no limit, because the worker's slots bound the number of concurrent commands.
-_THREAD_POOL = ThreadPoolExecutor(max_workers=sys.maxsize, thread_name_prefix="command")
-
-KillReason = Literal["cancellation", "timeout", "memory"]
+_EXIT_TIMEOUT_S = 10
+_FULL_QUEUE_DELAY_S = 0.01
+_RECEIVE_BYTES = 1 << 16
+_LAUNCHER_CODE = """
+import sys
+sys.path.append(sys.argv[1])
+from forerun.worker.command.launcher.server import serve_worker
+serve_worker(sys.argv[2:])
+"""
 
 
-@dataclass(frozen=True)
-class ProcessResult:
-    exit_status: int  # 128 + n after signal n.
-    stderr_tail: str
-    kill_reason: KillReason | None  # Set if this worker killed the process tree.
+class LauncherError(Exception):
+    """The launcher did not start."""
 
 
-async def run_process(invocation: Invocation, timeout_s: float | None, memory_mb: int) -> ProcessResult:
-    """Run invocation. Whether this returns or is cancelled, the process tree is gone afterwards."""
-    cancellation_fd = os.eventfd(0)
-    try:
-        future = asyncio.get_running_loop().run_in_executor(
-            _THREAD_POOL, _run_process, invocation, timeout_s, memory_mb, cancellation_fd
-        )
-        return await wait_for_completion(future, lambda: os.eventfd_write(cancellation_fd, 1))
-    finally:
-        os.close(cancellation_fd)
+def build_launcher_command() -> list[str]:
+    """Return the command line of a launcher for unconfined commands."""
+    package_parent = Path(forerun.__file__).parent.parent
+    return [sys.executable, "-I", "-S", "-X", "utf8", "-c", _LAUNCHER_CODE, str(package_parent)]
 
 
-def _run_process(
-    invocation: Invocation, timeout_s: float | None, memory_mb: int, cancellation_fd: int
-) -> ProcessResult:
-    with _defer_unmount() as namespace, _start_process(invocation, namespace.info_fd) as process:
-        assert process.stdin is not None and process.stderr is not None
-        stderr = _StderrReader(process.stderr.fileno())
-        kill_reason = _monitor_process(process.pid, stderr, namespace, timeout_s, memory_mb, cancellation_fd)
-        if kill_reason is not None:
-            process.stdin.close()
+class SupervisorConnection:
+    """A supervisor that waits for its command."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self._connection = connection
+        connection.setblocking(False)
+
+    async def run_command(self, launch: Launch) -> ProcessResult:
+        """Run launch. Whether this returns or is cancelled, the process tree is gone afterwards."""
+        exchange = asyncio.create_task(self._exchange_messages(launch))
+
+        def kill_command() -> None:
+            self._connection.shutdown(socket.SHUT_WR)
+            # The supervisor may be stopped, or wait for a process that hangs in a filesystem.
+            timer = asyncio.get_running_loop().call_later(_EXIT_TIMEOUT_S, exchange.cancel)
+            exchange.add_done_callback(lambda _: timer.cancel())
+
+        return await wait_for_completion(exchange, kill_command)
+
+    async def _exchange_messages(self, launch: Launch) -> ProcessResult:
+        loop = asyncio.get_running_loop()
+        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
+            await loop.sock_sendall(self._connection, encode_message(launch))
+        reply = b""
+        with suppress(ConnectionError):
+            while data := await loop.sock_recv(self._connection, _RECEIVE_BYTES):
+                reply += data
+        return ProcessResult(*marshal.loads(reply)) if reply else ProcessResult("lost")
+
+
+class Launcher:
+    """Keeps a launcher process running while it is in use. build_command may block."""
+
+    def __init__(self, build_command: Callable[[], list[str]]) -> None:
+        self._build_command = build_command
+        self._process: _LauncherProcess | None = None
+        self._lock = asyncio.Lock()
+        self._connection_count = 0
+        self._idle_timer: asyncio.TimerHandle | None = None
+        self._stops: set[asyncio.Task[None]] = set()
+
+    @asynccontextmanager
+    async def start_supervisor(self) -> AsyncIterator[SupervisorConnection]:
+        """Yield at once; the supervisor prepares its sandbox while the caller prepares the command."""
+        self._connection_count += 1
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+        try:
+            connection, supervisor_end = socket.socketpair()
+            with connection:
+                with supervisor_end:
+                    await self._pass_connection(supervisor_end)
+                yield SupervisorConnection(connection)
+        finally:
+            self._connection_count -= 1
+            if self._connection_count == 0:
+                self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self._stop_process)
+
+    async def close(self) -> None:
+        self._stop_process()
+        await asyncio.gather(*self._stops)
+
+    async def _pass_connection(self, connection: socket.socket) -> None:
+        """A failed start is not cached, so a repaired host needs no restart of the worker."""
+        async with self._lock:
+            if self._process is not None:
+                with suppress(ConnectionError):  # The launcher was killed.
+                    return await self._process.pass_connection(connection)
+                self._stop_process()
+            command = await asyncio.to_thread(self._build_command)
+            process = await run_blocking(self._start_process, command)
+            await process.pass_connection(connection)
+
+    def _start_process(self, command: list[str]) -> "_LauncherProcess":
+        self._process = _LauncherProcess(command)  # Assigned here, because a cancelled caller gets no result.
+        return self._process
+
+    def _stop_process(self) -> None:
+        if self._process is not None:
+            stop = asyncio.create_task(run_blocking(self._process.stop))
+            self._stops.add(stop)
+            stop.add_done_callback(self._stops.discard)
+            self._process = None
+
+
+class _LauncherProcess:
+    def __init__(self, command: list[str]) -> None:
+        """Block until the launcher is ready, or raise LauncherError."""
+        self._socket, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with launcher_end:
+            self._process = subprocess.Popen(
+                command,
+                env={name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"},  # For libpython.
+                cwd="/",
+                stdin=launcher_end.fileno(),
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                start_new_session=True,  # The supervisors must survive a SIGKILL to the worker's process group.
+            )
+        assert self._process.stderr is not None
+        with self._process.stderr as stderr:
+            if self._socket.recv(len(READY_MESSAGE)) != READY_MESSAGE:
+                self.stop()
+                message = stderr.read().decode(errors="replace").strip()
+                raise LauncherError(message or f"the launcher exited with status {self._process.returncode}")
+        self._socket.setblocking(False)
+
+    async def pass_connection(self, connection: socket.socket) -> None:
+        while True:
             try:
-                process.wait(_SUPERVISOR_EXIT_TIMEOUT_S)
-            except subprocess.TimeoutExpired:  # The command has killed or stopped the reader of stdin.
-                process.kill()
-        return_code = process.wait()
-    exit_status = return_code if return_code >= 0 else 128 - return_code
-    return ProcessResult(exit_status, stderr.tail.decode(errors="replace"), kill_reason)
+                socket.send_fds(self._socket, [b"\0"], [connection.fileno()])
+                return
+            except BlockingIOError:
+                await asyncio.sleep(_FULL_QUEUE_DELAY_S)
 
-
-def _start_process(invocation: Invocation, info_fd: int) -> subprocess.Popen[bytes]:
-    program, *arguments = invocation.arguments
-    with open(os.memfd_create("options"), "w+b") as options_file:
-        inherited_fds = []
-        if invocation.private_options:
-            options_file.writelines(os.fsencode(option) + b"\0" for option in invocation.private_options)
-            options_file.seek(0)
-            inherited_fds += [options_file.fileno(), info_fd]
-            arguments = ["--args", str(options_file.fileno()), "--info-fd", str(info_fd), *arguments]
-        return subprocess.Popen(
-            [program, *arguments],
-            env=invocation.environment,
-            cwd=invocation.working_directory,
-            stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.PIPE,
-            pass_fds=inherited_fds,
-            start_new_session=True,  # The supervisor must survive a SIGKILL to the worker's process group.
-            umask=0o022,
-        )
-
-
-@dataclass
-class _MountNamespace:
-    """A reference to a sandbox's mount namespace. It keeps no process alive."""
-
-    info_fd: int  # For --info-fd. A pipe would kill bubblewrap with SIGPIPE if the worker died, and orphan its child.
-    fd: int | None = None
-
-    def open_if_created(self) -> None:
-        """Set fd, unless bubblewrap has not written its child's pid to info_fd or that child has exited."""
-        with suppress(ValueError, OSError):
-            child_pid = json.loads(os.pread(self.info_fd, 4096, 0))["child-pid"]
-            self.fd = os.open(f"/proc/{child_pid}/ns/mnt", os.O_RDONLY)
-
-
-@contextmanager
-def _defer_unmount() -> Iterator[_MountNamespace]:
-    """Close the namespace in another thread: dropping its last reference unmounts it and waits for RCU."""
-    namespace = _MountNamespace(os.memfd_create("info"))
-    try:
-        yield namespace
-    finally:
-        os.close(namespace.info_fd)
-        if namespace.fd is not None:
-            _THREAD_POOL.submit(os.close, namespace.fd)
-
-
-class _StderrReader:
-    """Keeps the last STDERR_TAIL_BYTES of a pipe."""
-
-    def __init__(self, fd: int) -> None:
-        self.fd = fd
-        self.tail = b""
-
-    def read_available(self) -> bool:
-        """Read once. Return False at end of file."""
-        data = os.read(self.fd, 1 << 16)
-        self.tail = (self.tail + data)[-STDERR_TAIL_BYTES:]
-        return bool(data)
-
-
-def _monitor_process(
-    pid: int,
-    stderr: _StderrReader,
-    namespace: _MountNamespace,
-    timeout_s: float | None,
-    memory_mb: int,
-    cancellation_fd: int,
-) -> KillReason | None:
-    """Return the reason to kill the process tree, or None once the supervisor has exited and so closed stderr."""
-    tree = ProcessTree(pid)
-    poller = select.poll()
-    poller.register(stderr.fd, select.POLLIN)
-    poller.register(cancellation_fd, select.POLLIN)
-    started_at = measured_at = time.monotonic()
-    while True:
-        is_starting = namespace.fd is None and time.monotonic() - started_at < _POLL_INTERVAL_S
-        ready_fds = dict(poller.poll(1000 * (_STARTUP_POLL_INTERVAL_S if is_starting else _POLL_INTERVAL_S)))
-        if cancellation_fd in ready_fds:
-            return "cancellation"
-        if stderr.fd in ready_fds and not stderr.read_available():
-            return None
-        if is_starting:
-            namespace.open_if_created()
-        now = time.monotonic()
-        if timeout_s is not None and now - started_at >= timeout_s:
-            return "timeout"
-        if memory_mb and now - measured_at >= _POLL_INTERVAL_S:
-            measured_at = now
-            if tree.exceeds_memory(memory_mb):
-                return "memory"
+    def stop(self) -> None:
+        self._socket.close()
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(_EXIT_TIMEOUT_S)
+        self._process.kill()
+        self._process.wait()

@@ -1,0 +1,92 @@
+"""Classifies a failed execution of a command and writes its report."""
+
+import errno
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from forerun.net.messages import ErrorKind
+from forerun.worker.command.launcher.protocol import Launch, ProcessResult
+from forerun.worker.command.sandbox import build_unavailable_error
+from forerun.worker.request import ExecutionError
+
+MAX_QUOTED_COMMAND_LENGTH = 4096
+
+_FULL_DISK_BYTES = 1 << 20
+_FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
+_FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
+_SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
+# The errors by which a sandbox differs from a plain directory.
+_SANDBOX_HINTS = {
+    errno.EROFS: "inputs, external files and mounts are read-only; change a copy, or write to another directory",
+    errno.EXDEV: "an input or external file cannot be hard-linked; use `ln -s` or `cp`",
+    errno.ELOOP: "if the path is an automounted directory, list that directory itself in `mounts`",
+}
+
+
+def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: Path) -> ExecutionError:
+    """Return the error of a result that is no success. Blocks."""
+    match result.outcome:
+        case "no-sandbox":
+            return build_unavailable_error(result.detail)
+        case "not-started":
+            return ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}")
+        case "lost" | "cancelled":
+            return ExecutionError(ErrorKind.TERMINATED, "the command's supervisor was killed, and not by the worker")
+        case "memory":
+            reason = f"out of memory: the command exceeded memory_mb={launch.memory_mb}"
+            return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
+        case "timeout":
+            reason = f"the command exceeded timeout_s={launch.timeout_s:g}; still running: {result.detail}"
+            return ExecutionError(ErrorKind.TASK_FAILED, reason)
+        case "idle":
+            return ExecutionError(
+                ErrorKind.TASK_FAILED,
+                f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
+                f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
+            )
+        case "exited":
+            return _classify_exit_status(result, launch, scratch_directory)
+
+
+def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directory: Path) -> ExecutionError:
+    fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
+    if fatal_signal is signal.SIGKILL:
+        return ExecutionError(
+            ErrorKind.OUT_OF_MEMORY, "probably out of memory: the command got a SIGKILL that the worker did not send"
+        )
+    if fatal_signal in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        return ExecutionError(
+            ErrorKind.TERMINATED, f"the command got a {fatal_signal.name} that the worker did not send"
+        )
+    if launch.memory_mb and any(message in result.stderr_tail + result.stdout_tail for message in _FULL_HEAP_MESSAGES):
+        reason = f"out of memory: a JVM filled its heap under memory_mb={launch.memory_mb}"
+        return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
+    # Many tools delete their partial files after a failed write, so the free space alone does not tell.
+    if shutil.disk_usage(scratch_directory).free < _FULL_DISK_BYTES or any(
+        message in result.stderr_tail for message in _FULL_DISK_MESSAGES
+    ):
+        return ExecutionError(ErrorKind.OUT_OF_SPACE, "the worker's disk is full")
+    reason = "the command failed"
+    if fatal_signal is signal.SIGPIPE:
+        reason += (
+            " with SIGPIPE: a program wrote to a pipe whose reader, such as `head` or `grep -q`, had exited. "
+            "Run `set +o pipefail` before that pipeline if this is intended"
+        )
+    elif fatal_signal is not None:
+        reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
+    hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_tail]
+    return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]))
+
+
+def format_failure(reason: str, command: str, result: ProcessResult | None) -> str:
+    if len(command) > MAX_QUOTED_COMMAND_LENGTH:
+        command = f"{command[:MAX_QUOTED_COMMAND_LENGTH]}... ({len(command):,} characters)"
+    lines = [reason, f"command: {command.strip()}"]
+    if result is not None and result.exit_status is not None:
+        lines.append(f"exit status: {result.exit_status}")
+        if result.stdout_tail:
+            lines.append(f"end of stdout:\n{result.stdout_tail.rstrip()}")
+        lines.append(f"end of stderr:\n{result.stderr_tail.rstrip()}" if result.stderr_tail else "stderr is empty")
+    return "\n".join(lines)

@@ -1,0 +1,126 @@
+"""Gives each supervisor its own PID, mount, network and IPC namespaces and its own root directory.
+
+bubblewrap has started the launcher as PID 1 of a user namespace, with every capability in it and the host's files in
+view. A supervisor gives up both before it starts a command. See journal/command-confinement.md.
+"""
+
+import os
+from contextlib import suppress
+
+from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher.configuration import ConfigurationCopy
+from forerun.worker.command.launcher.protocol import Launch, Mount
+
+# The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
+_TEMPLATE = "/dev/pts"
+_ROOT = f"{_TEMPLATE}/root"
+
+_DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
+_DEVICE_LINKS = {
+    "fd": "/proc/self/fd",
+    "stdin": "/proc/self/fd/0",
+    "stdout": "/proc/self/fd/1",
+    "stderr": "/proc/self/fd/2",
+    "ptmx": "pts/ptmx",
+}
+
+
+class Confinement:
+    """What the sandboxes of one launcher have in common."""
+
+    def __init__(self, configuration_directory: str, private_paths: list[str]) -> None:
+        linux.unshare_namespaces(linux.CLONE_NEWNS)
+        self._mount_namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+        self._pid_namespace_fd = os.open("/proc/self/ns/pid", os.O_RDONLY)
+        with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
+            for capability in range(int(file.read()) + 1):
+                linux.set_process_option(linux.PR_CAPBSET_DROP, capability)
+        linux.mount_filesystem("tmpfs", _TEMPLATE)
+        for name in ("root", "dev", "etc"):
+            os.mkdir(f"{_TEMPLATE}/{name}")
+        _create_device_directory(f"{_TEMPLATE}/dev")
+        self._configuration = ConfigurationCopy(configuration_directory, f"{_TEMPLATE}/etc", private_paths)
+        self._configuration.refresh_copy()
+
+    def fork_supervisor(self) -> int:
+        """Like os.fork, but the child is PID 1 of a new PID namespace."""
+        self._configuration.refresh_copy()
+        linux.enter_namespace(self._pid_namespace_fd)  # Undoes the previous unshare, without which this one fails.
+        linux.unshare_namespaces(linux.CLONE_NEWPID)
+        return os.fork()
+
+    def create_sandbox(self) -> None:
+        """In a supervisor, prepare what does not depend on the command."""
+        linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWNET | linux.CLONE_NEWIPC)
+        linux.enable_loopback()
+        linux.mount_filesystem("tmpfs", _ROOT, "mode=755")
+        for name in ("proc", "dev", "etc"):
+            os.mkdir(f"{_ROOT}/{name}")
+        linux.mount_filesystem("proc", f"{_ROOT}/proc")
+        linux.bind_tree(f"{_TEMPLATE}/etc", f"{_ROOT}/etc")
+
+    def enter_sandbox(self, launch: Launch) -> None:
+        """In a supervisor, add launch.mounts, and give up the host's files and all capabilities."""
+        for mount in launch.mounts:
+            _add_mount(mount)
+        # This covers /proc, where the root user needs no capability to change the kernel's settings.
+        linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
+        for kind, _, destination in launch.mounts:
+            if kind == "writable":
+                linux.make_mount_writable(_ROOT + destination)
+        linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
+        linux.bind_tree(f"{_ROOT}/tmp", f"{_ROOT}/dev/shm")
+        linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
+        linux.replace_root(_ROOT)
+        if launch.has_removable_mounts:
+            self._leave_mount_namespace()
+        os.close(self._mount_namespace_fd)
+        os.close(self._pid_namespace_fd)
+        linux.drop_capabilities()
+        linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # The command cannot trace this process or open its files.
+
+    def _leave_mount_namespace(self) -> None:
+        """Keep the sandbox as the root directory, but as a member of another mount namespace.
+
+        Linux refuses to rename or delete a mount point only within the mount's own namespace. From outside it, `mv`,
+        `rm`, `gunzip` and `sed -i` treat a mounted file like any other.
+        """
+        os.open("/proc/self/ns/mnt", os.O_RDONLY)  # Keeps the mounts attached until this process exits.
+        root_fd = os.open("/", os.O_PATH)
+        linux.enter_namespace(self._mount_namespace_fd)
+        os.fchdir(root_fd)
+        os.chroot(".")
+        os.close(root_fd)
+
+
+def _create_device_directory(path: str) -> None:
+    linux.mount_filesystem("tmpfs", path, "mode=755")
+    for name in _DEVICES:
+        os.mknod(f"{path}/{name}")
+        linux.bind_tree(f"/dev/{name}", f"{path}/{name}")
+    for name, target in _DEVICE_LINKS.items():
+        os.symlink(target, f"{path}/{name}")
+    for name in ("pts", "shm"):
+        os.mkdir(f"{path}/{name}")
+    # A device stays writable on a read-only mount, but its mode on the host cannot be changed.
+    linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
+
+
+def _add_mount(mount: Mount) -> None:
+    kind, source, destination = mount
+    path = _ROOT + destination
+    if kind == "symlink":
+        os.symlink(source, path)
+    elif kind == "mask" and os.path.isdir(path):
+        linux.mount_filesystem("tmpfs", path, "mode=755")
+    elif kind == "mask":
+        with suppress(FileNotFoundError):
+            linux.bind_tree(os.devnull, path)
+    else:
+        if not os.access(path, os.F_OK):
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            if os.path.isdir(source):
+                os.mkdir(path)
+            else:
+                os.mknod(path)
+        linux.bind_tree(source, path)

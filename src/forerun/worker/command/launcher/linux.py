@@ -1,0 +1,100 @@
+"""The Linux system calls that Python 3.11 does not wrap. Each raises OSError."""
+
+import ctypes
+import fcntl
+import os
+import socket
+import struct
+
+CLONE_NEWNS = 0x0002_0000
+CLONE_NEWIPC = 0x0800_0000
+CLONE_NEWPID = 0x2000_0000
+CLONE_NEWNET = 0x4000_0000
+
+MOUNT_ATTR_RDONLY = 1
+MOUNT_ATTR_NOSUID = 2
+MOUNT_ATTR_NODEV = 4
+
+PR_SET_DUMPABLE = 4
+PR_CAPBSET_DROP = 24
+PR_SET_CHILD_SUBREAPER = 36
+
+_MS_BIND = 0x1000
+_MS_REC = 0x4000
+_MS_PRIVATE = 0x4_0000
+_MNT_DETACH = 2
+_AT_FDCWD = -100
+_AT_RECURSIVE = 0x8000
+_SYS_MOUNT_SETATTR = 442  # Equal on all current architectures. glibc wraps it only since 2.36.
+_CAPABILITY_VERSION_3 = 0x2008_0522
+_SIOCSIFFLAGS = 0x8914
+_IFF_UP = 1
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def _call_libc(name: str, *arguments: int | str | bytes | None) -> None:
+    values = [
+        ctypes.c_long(value) if isinstance(value, int) else os.fsencode(value) if isinstance(value, str) else value
+        for value in arguments
+    ]
+    if getattr(_libc, name)(*values) < 0:
+        error_number = ctypes.get_errno()
+        paths = ", ".join(repr(value) for value in arguments if isinstance(value, str))
+        raise OSError(error_number, f"{name}({paths}): {os.strerror(error_number)}")
+
+
+def unshare_namespaces(flags: int) -> None:
+    _call_libc("unshare", flags)
+
+
+def enter_namespace(fd: int) -> None:
+    _call_libc("setns", fd, 0)
+
+
+def set_process_option(option: int, value: int) -> None:
+    _call_libc("prctl", option, value, 0, 0, 0)
+
+
+def drop_capabilities() -> None:
+    """Empty the effective, permitted and inheritable sets, and thereby the ambient set."""
+    _call_libc("capset", struct.pack("Ii", _CAPABILITY_VERSION_3, 0), bytes(24))
+
+
+def mount_filesystem(filesystem_type: str, destination: str, options: str | None = None) -> None:
+    _call_libc("mount", filesystem_type, destination, filesystem_type, 0, options)
+
+
+def bind_tree(source: str, destination: str) -> None:
+    _call_libc("mount", source, destination, None, _MS_BIND | _MS_REC, None)
+
+
+def detach_tree(path: str) -> None:
+    _call_libc("umount2", path, _MNT_DETACH)
+
+
+def restrict_tree(path: str, attributes: int) -> None:
+    """Atomically set attributes on every mount at or below path, and stop later mounts from propagating there."""
+    _set_mount_attributes(path, _AT_RECURSIVE, attributes, 0, _MS_PRIVATE)
+
+
+def make_mount_writable(path: str) -> None:
+    _set_mount_attributes(path, 0, 0, MOUNT_ATTR_RDONLY, 0)
+
+
+def _set_mount_attributes(path: str, flags: int, added: int, removed: int, propagation: int) -> None:
+    attributes = struct.pack("4Q", added, removed, propagation, 0)
+    _call_libc("syscall", _SYS_MOUNT_SETATTR, _AT_FDCWD, path, flags, attributes, len(attributes))
+
+
+def replace_root(path: str) -> None:
+    """Make the mount at path the root of the mount namespace, and detach the old root."""
+    os.chdir(path)
+    _call_libc("pivot_root", ".", ".")
+    detach_tree(".")
+    os.chdir("/")
+
+
+def enable_loopback() -> None:
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as control_socket:
+        fcntl.ioctl(control_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))

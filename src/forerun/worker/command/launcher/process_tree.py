@@ -1,0 +1,98 @@
+"""Lists and measures the descendants of a process."""
+
+import os
+from typing import NamedTuple
+
+_CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_MAX_DESCRIBED_PROCESS_COUNT = 10
+_MAX_COMMAND_LINE_BYTES = 200
+
+
+class Usage(NamedTuple):
+    """Totals over some processes and the children that they have waited for."""
+
+    cpu_s: float
+    read_bytes: int
+    written_bytes: int
+    running_threads: frozenset[str]  # The ids of those that run, or wait for a core or a disk.
+
+
+class ProcessTree:
+    """The descendants of this process, which must adopt its orphans as a subreaper or through a PID namespace."""
+
+    def __init__(self) -> None:
+        self._previous_pids: set[int] = set()
+        self._unrelated_pids: set[int] = set()
+        self._descendants: set[int] = set()
+
+    def list_descendants(self) -> set[int]:
+        """Return the current descendants. Only new processes are inspected."""
+        pids = {int(name) for name in os.listdir("/proc") if name.isdigit()}
+        children: dict[int, list[int]] = {}
+        for pid in pids - self._unrelated_pids - self._descendants:
+            children.setdefault(_sum_fields(pid, "status", (b"PPid:",)), []).append(pid)
+        pending = [os.getpid(), *self._descendants]
+        while pending:
+            new_descendants = children.pop(pending.pop(), [])
+            self._descendants.update(new_descendants)
+            pending += new_descendants
+        self._descendants &= pids
+        # A descendant whose parent exits during a scan seems unrelated, so each process is inspected twice.
+        self._unrelated_pids = (pids & self._previous_pids) - self._descendants
+        self._previous_pids = pids
+        return set(self._descendants)
+
+    def exceeds_memory(self, limit_mb: int) -> bool:
+        """Return whether the descendants' anonymous and shared memory exceeds limit_mb. Page cache is not counted."""
+        pids = self.list_descendants()
+        if sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids) <= limit_mb * 1024:
+            return False
+        # RSS counts a page once for every forked process that maps it. PSS does not, but costs a page table walk.
+        return sum(_sum_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:")) for pid in pids) > limit_mb * 1024
+
+    def measure_usage(self) -> Usage:
+        pids = self.list_descendants()
+        cpu_ticks = sum(int(field) for pid in pids for field in _read_stat_fields(pid, "stat")[11:15])
+        return Usage(
+            cpu_ticks / _CLOCK_TICKS_PER_S,
+            sum(_sum_fields(pid, "io", (b"rchar:",)) for pid in pids),
+            sum(_sum_fields(pid, "io", (b"wchar:",)) for pid in pids),
+            frozenset(thread_id for pid in pids for thread_id in _list_running_threads(pid)),
+        )
+
+    def describe_descendants(self) -> str:
+        """Return the command lines of the descendants, for an error message."""
+        command_lines = [line for pid in sorted(self.list_descendants()) if (line := _read_file(pid, "cmdline"))]
+        descriptions = [
+            repr(line[:_MAX_COMMAND_LINE_BYTES].rstrip(b"\0").replace(b"\0", b" ").decode(errors="replace"))
+            for line in command_lines[:_MAX_DESCRIBED_PROCESS_COUNT]
+        ]
+        if len(command_lines) > len(descriptions):
+            descriptions.append(f"{len(command_lines) - len(descriptions):,} more")
+        return ", ".join(descriptions)
+
+
+def _read_file(pid: int, file_name: str) -> bytes:
+    """Return /proc/<pid>/<file_name>, which is empty if the process has exited."""
+    try:
+        with open(f"/proc/{pid}/{file_name}", "rb", buffering=0) as file:
+            return file.readall()
+    except OSError:
+        return b""
+
+
+def _sum_fields(pid: int, file_name: str, prefixes: tuple[bytes, ...]) -> int:
+    return sum(int(line.split()[1]) for line in _read_file(pid, file_name).split(b"\n") if line.startswith(prefixes))
+
+
+def _read_stat_fields(pid: int, file_name: str) -> list[bytes]:
+    """Return the fields after the program's name, of which the first is the state."""
+    return _read_file(pid, file_name).rpartition(b")")[2].split()
+
+
+def _list_running_threads(pid: int) -> list[str]:
+    try:
+        thread_ids = os.listdir(f"/proc/{pid}/task")
+    except OSError:
+        return []
+    return [name for name in thread_ids if _read_stat_fields(pid, f"task/{name}/stat")[:1] in ([b"R"], [b"D"])]

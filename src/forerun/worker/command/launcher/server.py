@@ -1,0 +1,78 @@
+"""The launcher's main loop. Its stdin is a socket on which the worker passes a connection for each execution."""
+
+import gc
+import marshal
+import os
+import signal
+import socket
+import sys
+from contextlib import suppress
+
+from forerun.worker.command.launcher.confinement import Confinement
+from forerun.worker.command.launcher.protocol import READY_MESSAGE, Launch, ProcessResult, encode_message
+from forerun.worker.command.launcher.supervisor import Supervisor
+
+
+def serve_worker(arguments: list[str]) -> None:
+    """Fork supervisors until the worker closes its socket.
+
+    arguments are empty for unconfined commands, and otherwise the host's configuration directory and its private paths.
+    """
+    os.umask(0o022)
+    try:
+        confinement = Confinement(arguments[0], arguments[1:]) if arguments else None
+    except OSError as error:
+        sys.exit(str(error))
+    gc.disable()  # A collection in a supervisor would copy the pages that it shares with the launcher.
+    # A shutdown signals every process. Supervisors inherit these handlers, and so survive to report it.
+    for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
+        signal.signal(signal_number, _ignore_signal)
+    signal.signal(signal.SIGCHLD, _reap_supervisors)
+    with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
+        with open(os.devnull, "rb") as null_device:
+            os.dup2(null_device.fileno(), sys.stdin.fileno())
+        worker_socket.send(READY_MESSAGE)
+        while fds := socket.recv_fds(worker_socket, 1, 1)[1]:
+            if (confinement.fork_supervisor() if confinement else os.fork()) == 0:
+                try:
+                    worker_socket.close()
+                    _serve_connection(socket.socket(fileno=fds[0]), confinement)
+                finally:
+                    os._exit(0)
+            os.close(fds[0])
+
+
+def _ignore_signal(*_: object) -> None:
+    """Unlike SIG_IGN, a handler is not inherited by programs, and it writes to the wakeup file descriptor."""
+
+
+def _reap_supervisors(*_: object) -> None:
+    with suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+
+
+def _serve_connection(connection: socket.socket, confinement: Confinement | None) -> None:
+    signal.signal(signal.SIGCHLD, _ignore_signal)
+    os.setsid()
+    with connection:  # Closed before the exit, so that the worker does not wait while the kernel unmounts.
+        connection.set_inheritable(False)
+        connection.sendall(encode_message(_run_command(connection, confinement)))
+        connection.shutdown(socket.SHUT_RDWR)
+
+
+def _run_command(connection: socket.socket, confinement: Confinement | None) -> ProcessResult:
+    try:
+        if confinement is not None:
+            confinement.create_sandbox()
+    except OSError as error:
+        return ProcessResult("no-sandbox", str(error))
+    with connection.makefile("rb") as stream:
+        launch = Launch(*marshal.load(stream))
+    try:
+        if confinement is not None:
+            confinement.enter_sandbox(launch)
+        supervisor = Supervisor(launch, connection.fileno())
+    except (OSError, ValueError) as error:
+        return ProcessResult("not-started", str(error))
+    return supervisor.wait_for_result()

@@ -1,0 +1,41 @@
+"""Tools from system packages run in the sandbox. Each test is skipped if its tool is not installed."""
+
+import shutil
+
+import pytest
+
+from forerun.net.messages import ErrorKind
+
+
+def require_program(name):
+    return pytest.mark.skipif(shutil.which(name, path="/usr/bin") is None, reason=f"{name} is not installed")
+
+
+def create_java_command(statements):
+    return f"echo 'class A {{ public static void main(String[] a) {{ {statements} }} }}' > A.java; java A.java"
+
+
+@require_program("javac")
+def test_jvm_sees_the_cpus_and_the_memory_of_the_task(worker, confined):
+    command = create_java_command(
+        'var r = Runtime.getRuntime(); System.out.print(r.availableProcessors() + " " + (r.maxMemory() >> 20) + " " '
+        '+ System.getProperty("site"));'
+    )
+    options = {"cpus": 3, "memory_mb": 1000, "environment": {"JAVA_TOOL_OPTIONS": "-Dsite=7"}}
+    cpu_count, heap_mb, site = map(int, worker.read_stdout(command, confined=confined, **options).split())
+    assert (cpu_count, site) == (3, 7)
+    assert 700 < heap_mb <= 750
+
+
+@require_program("javac")
+def test_full_heap_counts_as_out_of_memory(worker):
+    error = worker.get_error(create_java_command("var data = new byte[1 << 30];"), memory_mb=600)
+    assert error.kind == ErrorKind.OUT_OF_MEMORY
+    assert "a JVM filled its heap under memory_mb=600" in str(error)
+
+
+@require_program("fastqc")
+def test_fastqc_finds_its_configuration(harness, worker):
+    reads = harness.store_file("r.fq", b"@r\nACGTACGTACGTACGT\n+\nIIIIIIIIIIIIIIII\n" * 50)
+    command = "fastqc --quiet --extract r.fq >&2; grep 'Total Sequences' r_fastqc/fastqc_data.txt"
+    assert worker.read_stdout(command, files=[reads], memory_mb=1000) == "Total Sequences\t50\n"
