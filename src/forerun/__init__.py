@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from forerun.client.monitor import ClusterStatus
     from forerun.client.report import Failure, Report
     from forerun.client.verify import Verification, verify_ledger
+    from forerun.client.waiting import WaitTimeoutError
     from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
     from forerun.job.builder import File, Job, Task, TaskGroup, TaskPath
     from forerun.job.sample_sheet import Lane, Sample, read_sample_sheet
@@ -33,6 +34,7 @@ __all__ = [
     "TaskGroup",
     "TaskPath",
     "Verification",
+    "WaitTimeoutError",
     "read_sample_sheet",
     "start_local_cluster",
     "verify_ledger",
@@ -46,6 +48,7 @@ _NAMES_BY_MODULE = {
     "forerun.client.monitor": ["ClusterStatus"],
     "forerun.client.report": ["Failure", "Report"],
     "forerun.client.verify": ["Verification", "verify_ledger"],
+    "forerun.client.waiting": ["WaitTimeoutError"],
     "forerun.errors": ["ClusterUnavailableError", "ForerunError", "InvalidInputError"],
     "forerun.job.builder": ["File", "Job", "Task", "TaskGroup", "TaskPath"],
     "forerun.job.sample_sheet": ["Lane", "Sample", "read_sample_sheet"],

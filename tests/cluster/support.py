@@ -1,6 +1,7 @@
 """Functions that tests on real processes share."""
 
 import json
+import shlex
 import subprocess
 import sys
 import time
@@ -34,6 +35,17 @@ def start_forerun(*arguments, **popen_options):
 def write_job_file(path, tasks, **header):
     path.write_text("".join(f"{json.dumps(line)}\n" for line in [{"job": header}, *tasks]))
     return path
+
+
+def write_gated_job(tmp_path):
+    """The task "first" commits at once, and the other two only when the file tmp_path/gate exists."""
+    wait_for_gate = f"until test -e {shlex.quote(str(tmp_path / 'gate'))}; do sleep 0.1; done; echo 1 > n"
+    tasks = [
+        {"id": "first", "synthetic": {"output_bytes": 100_000}, "publish": True},
+        {"id": "gated", "inputs": ["first"], "command": wait_for_gate, "outputs": ["n"]},
+        {"id": "last", "inputs": ["gated"], "command": "cp inputs/gated/n m", "outputs": ["m"]},
+    ]
+    return write_job_file(tmp_path / "job.jsonl", tasks, confined=False)
 
 
 def read_ledger(path):

@@ -80,7 +80,7 @@ def test_failed_export_leaves_the_previous_ledger(client, tmp_path):
     (tmp_path / "ledger").write_text("previous")
     (tmp_path / "a").write_text("a file where the task's directory belongs")
 
-    with pytest.raises(FileExistsError):
+    with pytest.raises(NotADirectoryError):
         client.export_results(job_id, ledger=tmp_path / "ledger", output_directory=tmp_path)
 
     assert (tmp_path / "ledger").read_text() == "previous"

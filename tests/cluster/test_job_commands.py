@@ -3,7 +3,6 @@
 import json
 import os
 import pty
-import shlex
 import signal
 from contextlib import suppress
 from functools import partial
@@ -19,6 +18,7 @@ from tests.cluster.support import (
     run_forerun,
     start_forerun,
     wait_until,
+    write_gated_job,
     write_job_file,
 )
 
@@ -34,23 +34,15 @@ def run_command(shared_cluster, client):
     return run
 
 
-def write_gated_job(tmp_path):
-    """The task "first" commits at once, and the other two only when the file tmp_path/gate exists."""
-    wait_for_gate = f"until test -e {shlex.quote(str(tmp_path / 'gate'))}; do sleep 0.1; done; echo 1 > n"
-    tasks = [
-        {"id": "first", "synthetic": {"output_bytes": 100_000}, "publish": True},
-        {"id": "gated", "inputs": ["first"], "command": wait_for_gate, "outputs": ["n"]},
-        {"id": "last", "inputs": ["gated"], "command": "cp inputs/gated/n m", "outputs": ["m"]},
-    ]
-    return write_job_file(tmp_path / "job.jsonl", tasks, confined=False)
-
-
 def test_submit_is_idempotent_and_delete_removes_the_job(tmp_path, run_command):
     job_file = write_job_file(tmp_path / "job.jsonl", [{"id": "a", "synthetic": {}}])
     other_file = write_job_file(tmp_path / "other.jsonl", [{"id": "b", "synthetic": {}}])
 
     (job_id,) = run_command("submit", job_file, "--speculation", "off").stdout.splitlines()
-    assert run_command("submit", job_file, "--job-id", job_id).stdout == f"{job_id}\n"
+    result = run_command("submit", job_file, "--job-id", job_id, "--speculation", "off")
+    assert (result.stdout, result.stderr) == (f"{job_id}\n", "")
+    result = run_command("submit", job_file, "--job-id", job_id)
+    assert result.stdout == f"{job_id}\n" and "changed nothing" in result.stderr and "speculation off" in result.stderr
     assert run_command("submit", other_file, "--job-id", job_id, expected_status=2).stdout == ""
     run_command("wait", job_id, "--report", tmp_path / "report.json")
 
@@ -70,9 +62,12 @@ def test_cancel_keeps_commits_and_retry_resumes(tmp_path, run_command, client):
     wait_until(lambda: client.get_report(job_id).committed_count)
     exports = ["--ledger", tmp_path / "ledger", "--output-dir", tmp_path / "output"]
 
-    assert "timeout" in run_command("wait", job_id, "--timeout", 0.1, expected_status=3).stderr
+    result = run_command("wait", job_id, "--timeout", 0.1, "--report", tmp_path / "report.json", expected_status=3)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert "timeout" in result.stderr and (report["state"], report["committed_count"]) == ("running", 1)
+    assert "did nothing" in run_command("retry", job_id).stdout
     run_command("delete", job_id, expected_status=2)
-    run_command("results", job_id, *exports)
+    assert "2 tasks are not committed" in run_command("results", job_id, *exports).stderr
     (first_record,) = read_ledger(tmp_path / "ledger")
     run_forerun("verify", *exports, "--partial")
     run_forerun("verify", *exports, expected_status=1)
@@ -80,7 +75,8 @@ def test_cancel_keeps_commits_and_retry_resumes(tmp_path, run_command, client):
     assert "cancelled: 1 of 3" in run_command("wait", job_id, expected_status=1).stdout
 
     (tmp_path / "gate").touch()
-    run_command("retry", job_id)
+    assert "`retry` resumes it" in run_command("submit", tmp_path / "job.jsonl", "--job-id", job_id).stderr
+    assert run_command("retry", job_id).stdout == f"job {job_id} running\n"
     run_command("wait", job_id)
     run_command("results", job_id, *exports)
     assert read_ledger(tmp_path / "ledger")[0] == first_record

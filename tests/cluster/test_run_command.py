@@ -80,6 +80,9 @@ def test_run_gives_its_workers_enough_slots_for_the_largest_task(tmp_path):
     [
         (["missing.jsonl"], "missing.jsonl"),
         (["invalid.jsonl"], "line 2"),
+        (["cpus.jsonl", "--slots", "1"], "cpus=2"),
+        (["memory.jsonl"], "memory_mb=1000000000"),
+        (["mount.jsonl"], "absent' does not exist"),
         (["job.jsonl", "--workers", "1"], "at least 2"),
         (["job.jsonl", "--speculation", "maybe"], "maybe"),
         (["job.jsonl", "--report", "missing/report.json"], "missing/report.json"),
@@ -95,6 +98,9 @@ def test_run_refuses_invalid_input_before_it_starts_a_cluster(
     monkeypatch.chdir(tmp_path)
     write_job_file(tmp_path / "job.jsonl", [{"id": "a", "synthetic": {}}])
     write_job_file(tmp_path / "invalid.jsonl", [{"id": "a", "inputs": ["b"], "synthetic": {}}])
+    write_job_file(tmp_path / "cpus.jsonl", [{"id": "a", "synthetic": {}, "cpus": 2}])
+    write_job_file(tmp_path / "memory.jsonl", [{"id": "a", "synthetic": {}, "memory_mb": 10**9}])
+    write_job_file(tmp_path / "mount.jsonl", [{"id": "a", "command": "true"}], mounts=[str(tmp_path / "absent")])
 
     assert message in run_forerun("run", *arguments, expected_status=2).stderr
     assert not state_directory.exists()

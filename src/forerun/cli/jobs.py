@@ -1,6 +1,7 @@
 """forerun submit, wait, results, cancel, retry and delete."""
 
 import sys
+import warnings
 from pathlib import Path
 from typing import Annotated
 
@@ -19,9 +20,10 @@ from forerun.cli.options import (
 from forerun.cli.output import format_report, print_lines, write_report
 from forerun.cli.progress import show_progress
 from forerun.client.api import Client, generate_job_id
-from forerun.client.files import check_output_file
+from forerun.client.destinations import check_output_file
 from forerun.client.report import Report
-from forerun.errors import ClusterUnavailableError
+from forerun.client.waiting import WaitTimeoutError
+from forerun.errors import ClusterUnavailableError, ForerunError
 
 
 def submit_job(
@@ -32,13 +34,17 @@ def submit_job(
 ) -> None:
     """Submit a job, and print its id once a majority of stores has recorded it."""
     job_id = generate_job_id() if job_id is None else job_id
-    with Client(cluster) as client:
+    with (
+        Client(cluster) as client,
+        warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught,
+    ):
         try:
             print(client.submit(job_file, job_id=job_id, speculation=speculation is Switch.ON))
         except ClusterUnavailableError as error:
             raise ClusterUnavailableError(
                 f"{error}\nThe job may still be recorded. Submitting it again with --job-id {job_id!r} is safe."
             ) from error
+    print_lines((f"warning: {warning.message}" for warning in caught), sys.stderr)
 
 
 def wait_for_job(
@@ -66,11 +72,15 @@ def export_results(
     """Export the results committed so far. Without --ledger or --output-dir, print the ledger."""
     destination = ledger if ledger or output_directory else sys.stdout.buffer
     with Client(cluster) as client:
+        task_count = client.get_task_count(job_id)
         count = client.export_results(job_id, ledger=destination, output_directory=output_directory, follow=follow)
-        print(f"exported {count:,} commit records", file=sys.stderr)
+        remainder = f"; {task_count - count:,} tasks are not committed" if count < task_count else ""
+        print(f"exported {count:,} commit records{remainder}", file=sys.stderr)
         if follow:
             report = client.get_report(job_id)
             print_lines(format_report(report), sys.stderr)
+            if report.state == "succeeded" and remainder:
+                raise ForerunError(f"job {job_id!r} was retried after the export had ended; run this command again")
             exit_with_job_status(report)
 
 
@@ -84,8 +94,8 @@ def cancel_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
 def retry_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
     """Resume a failed or cancelled job from its committed results."""
     with Client(cluster) as client:
-        client.retry(job_id)
-    print_lines([f"job {job_id} running"])
+        is_resumed = client.retry(job_id)
+    print_lines([f"job {job_id} running" if is_resumed else f"job {job_id} is already running; retry did nothing"])
 
 
 def delete_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
@@ -96,12 +106,20 @@ def delete_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
 
 
 def wait_and_report(client: Client, job_id: str, report_path: Path | None, timeout_s: float | None = None) -> Report:
-    with show_progress() as handle_report:
-        report = client.wait(job_id, timeout_s=timeout_s, on_progress=handle_report)
+    try:
+        with show_progress() as handle_report:
+            report = client.wait(job_id, timeout_s=timeout_s, on_progress=handle_report)
+    except WaitTimeoutError as error:
+        _output_report(error.report, report_path)
+        raise
+    _output_report(report, report_path)
+    return report
+
+
+def _output_report(report: Report, report_path: Path | None) -> None:
     if report_path:
         write_report(report, report_path)
     print_lines(format_report(report))
-    return report
 
 
 def exit_with_job_status(report: Report) -> None:

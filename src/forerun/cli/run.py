@@ -22,13 +22,11 @@ from forerun.cli.options import (
 )
 from forerun.cli.output import print_lines
 from forerun.client.api import Client, generate_job_id, prepare_job
-from forerun.client.files import check_output_file, create_output_directory
+from forerun.client.destinations import check_output_file, create_output_directory
+from forerun.client.requirements import JobRequirements
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.errors import InvalidInputError
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import CompiledJob
-from forerun.job.graph import COMMAND_FLAG
 
 
 def run_job(
@@ -52,20 +50,22 @@ def run_job(
     options = ClusterOptions(workers=workers, slots=slots, schedulers=schedulers, stores=stores)
     job = prepare_job(job_file, options.resolve_defaults().schedulers)
     _check_destinations(job_file, report_path, ledger, output_directory, cluster_directory)
-    has_commands, cpus, memory_mb = _inspect_tasks(job.compiled)
+    requirements = JobRequirements.compute(job.compiled)
+    options = options.fit_task(requirements.cpus, requirements.memory_mb)
+    requirements.check_local_cluster(options.resolve_defaults())
     job_id = generate_job_id()
     directory = cluster_directory or user_state_path("forerun") / "runs" / job_id
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     holds_results = False
     try:
-        with run_local_cluster(directory, options.fit_task(cpus, memory_mb)), Client(directory) as client:
+        with run_local_cluster(directory, options), Client(directory) as client:
             client.submit(job, job_id=job_id, speculation=speculation is Switch.ON)
             holds_results = True
             del job  # Hundreds of megabytes for a large job.
             report = wait_and_report(client, job_id, report_path)
             if ledger or output_directory:
                 client.export_results(job_id, ledger=ledger, output_directory=output_directory)
-            holds_results = report.state != "succeeded" or (has_commands and not output_directory)
+            holds_results = report.state != "succeeded" or (requirements.has_commands and not output_directory)
     finally:
         if holds_results:
             print_lines(_describe_recovery(directory, job_id), sys.stderr)
@@ -90,16 +90,6 @@ def _check_destinations(
         create_output_directory(output_directory)
     for path in filter(None, (report, ledger)):
         check_output_file(path)
-
-
-def _inspect_tasks(job: CompiledJob) -> tuple[bool, int, int]:
-    """Return whether job has a command task, and its largest cpus and memory_mb."""
-    has_commands, cpus, memory_mb = False, 1, 0
-    for digest in job.manifest.graph_digests:
-        graph = decode_graph(job.blobs[digest])
-        has_commands |= bool((graph.flags & COMMAND_FLAG).any())
-        cpus, memory_mb = max(cpus, int(graph.cpus.max())), max(memory_mb, int(graph.memory_mb.max()))
-    return has_commands, cpus, memory_mb
 
 
 def _describe_recovery(directory: Path, job_id: str) -> list[str]:

@@ -2,6 +2,7 @@
 
 import os
 import time
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
@@ -17,11 +18,12 @@ from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor, ClusterStatus
 from forerun.client.report import Report
 from forerun.client.waiting import watch_job
-from forerun.cluster.options import ClusterOptions
+from forerun.cluster.options import ClusterOptions, ClusterSize
+from forerun.cluster.state import read_state
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
-from forerun.outputs import OutputFile
-from forerun.sink.records import JobState
+from forerun.outputs import OutputFile, create_directory_entry
+from forerun.sink.records import JobRecord, JobState
 from forerun.sink.schema import check_job_id
 
 if TYPE_CHECKING:
@@ -62,6 +64,7 @@ class Result:
     record: LedgerEntry
     files: dict[str, OutputFile]  # By path; empty unless the task is published.
     _client: "Client" = field(repr=False, compare=False)
+    _job: JobRecord = field(repr=False, compare=False)
 
     @property
     def id(self) -> str:
@@ -97,6 +100,7 @@ class Client:
             return ClusterMonitor(config)
 
         self._scheduler_count = len(config.schedulers)
+        self._local_size: ClusterSize | None = None  # Set by start_local_cluster.
         self._loop = LoopThread()
         self._monitor = self._loop.run(create_monitor())
         self._sink = self._monitor.sink
@@ -117,17 +121,28 @@ class Client:
         """Submit a Job or a job file, and return its id once a majority of stores has recorded it.
 
         Repeating the call with the same job_id and content changes nothing, so it is safe after an unknown outcome.
+        It issues a UserWarning if the existing job has other options, has failed or was cancelled.
         """
         job_id = generate_job_id() if job_id is None else job_id
         check_job_id(job_id)
         prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
-        self._loop.run(self._sink.submit_job(job_id, prepared.compiled, speculation, time.time() - prepared.compile_s))
+        started_at = time.time() - prepared.compile_s
+        if self._local_size:
+            from forerun.client.requirements import JobRequirements
+
+            JobRequirements.compute(prepared.compiled).check_local_cluster(self._local_size)
+        record = self._loop.run(self._sink.submit_job(job_id, prepared.compiled, speculation, started_at))
+        prefix = f"the submission changed nothing: job {job_id!r} already exists"
+        if record.speculation != speculation:
+            warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)
+        if record.state in ("failed", "cancelled"):
+            warnings.warn(f"{prefix}, in the state {record.state!r}; `retry` resumes it", stacklevel=2)
         return job_id
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None
     ) -> Report:
-        """Return the report as soon as the job has ended, or raise ClusterUnavailableError after timeout_s.
+        """Return the report as soon as the job has ended, or raise WaitTimeoutError after timeout_s.
 
         on_progress is called in this thread with a report every PROGRESS_INTERVAL_S, and with the final one.
         """
@@ -140,6 +155,10 @@ class Client:
     def get_report(self, job_id: str) -> Report:
         """Return the report so far."""
         return self._loop.run(self._monitor.create_full_report(*self._loop.run(self._sink.get_job(job_id))))
+
+    def get_task_count(self, job_id: str) -> int:
+        """Return the number of tasks in a job. Unlike get_report, this waits for no scheduler."""
+        return self._loop.run(self._sink.get_job(job_id))[0].task_count
 
     def get_status(self, *, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
         """Return the nodes, the running jobs and the latest ended_job_limit other jobs. Needs no majority."""
@@ -154,7 +173,8 @@ class Client:
         job, _ = self._loop.run(self._sink.get_job(job_id))
         for commits in self._loop.iterate(iterate_commits(self._sink, job, follow, published_only)):
             for entry in commits.entries:
-                yield Result(entry, {file.path: file for file in commits.published_files.get(entry.id, ())}, self)
+                files = commits.published_files.get(entry.id, ())
+                yield Result(entry, {file.path: file for file in files if not file.is_directory}, self, job)
 
     def read_file(self, file: OutputFile) -> bytes:
         """Return the checked content of one of a Result's files."""
@@ -164,10 +184,13 @@ class Client:
 
     def export_result(self, result: Result, output_directory: StrPath) -> Path:
         """Stream one task's published files to output_directory/<task id>/, and return that directory."""
+        directories = result.record.directories if result.record.published else None
 
         async def export_files() -> None:
-            async with open_file_exporter(self._sink, Path(output_directory)) as exporter:
-                await exporter.add_files({result.id: list(result.files.values())})
+            async with open_file_exporter(self._sink, result._job, Path(output_directory)) as exporter:
+                await exporter.add_files(
+                    {result.id: [*result.files.values(), *map(create_directory_entry, directories or ())]}
+                )
 
         self._loop.run(export_files())
         return Path(output_directory, result.id)
@@ -193,9 +216,10 @@ class Client:
         """Stop a running job and return its final state. What is committed stays."""
         return self._loop.run(self._sink.cancel_job(job_id)).state
 
-    def retry(self, job_id: str) -> None:
-        """Resume a failed or cancelled job from its committed results."""
-        self._loop.run(self._sink.retry_job(job_id))
+    def retry(self, job_id: str) -> bool:
+        """Resume a failed or cancelled job from its committed results. Returns False if it was running already."""
+        job, _ = self._loop.run(self._sink.get_job(job_id))
+        return self._loop.run(self._sink.retry_job(job_id)).run != job.run
 
     def delete(self, job_id: str) -> None:
         """Remove a job that has ended, and all of its results, from the sink."""
@@ -221,4 +245,6 @@ def start_local_cluster(
     launcher = run_local_cluster(None if directory is None else Path(directory), options)
     with ExitStack() as stack:
         cluster = call_outside_loop(lambda: stack.enter_context(launcher))
-        yield stack.enter_context(Client(cluster.directory))
+        client = stack.enter_context(Client(cluster.directory))
+        client._local_size = read_state(cluster.directory).size
+        yield client

@@ -156,9 +156,9 @@ class _LogMerger:
         mounts = {path: fingerprint.hex() for path, fingerprint in sorted(batch.mount_fingerprints.items())}
         for row in np.flatnonzero(head.flags & COMMAND_FLAG).tolist():
             entry, files = entries[row], _get_files(batch, row)
-            entry.files = {file.path: file.digest.hex() for file in files if not file.path.endswith("/")}
+            entry.files = {file.path: file.digest.hex() for file in files if not file.is_directory}
             entry.executables = [file.path for file in files if file.executable] or None
-            entry.directories = [file.path[:-1] for file in files if file.path.endswith("/")] or None
+            entry.directories = [file.path[:-1] for file in files if file.is_directory] or None
             entry.tools = Tools(mounts) if mounts else None
         published_files = {}
         for row in np.flatnonzero(head.flags & PUBLISH_FLAG).tolist():

@@ -1,15 +1,15 @@
 """Exports a job's ledger and published files: as one snapshot, or continuously with crash-safe resumption."""
 
-import os
-from contextlib import AsyncExitStack
+import json
+from contextlib import AsyncExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO
 
-from forerun.atomic import open_atomically
 from forerun.client.commits import Commits, iterate_commits
-from forerun.client.files import check_output_file, lock_exclusively, open_file_exporter
+from forerun.client.files import open_file_exporter
 from forerun.client.ledger import LINE_PREFIX, LedgerEntry, encode_entries
+from forerun.client.ledger_file import LedgerAppender, append_to_ledger, replace_ledger
 from forerun.errors import InvalidInputError
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
@@ -31,52 +31,54 @@ async def export_results(
     async with AsyncExitStack() as stack:
         exporter = None
         if output_directory:
-            exporter = await stack.enter_async_context(open_file_exporter(sink, output_directory, follow))
+            exporter = await stack.enter_async_context(open_file_exporter(sink, job, output_directory, follow))
         is_atomic = isinstance(ledger, Path) and not follow
-        if isinstance(ledger, Path):
-            path = ledger
-            check_output_file(path)
-            ledger = stack.enter_context(open_atomically(path) if is_atomic else path.open("a+b"))
-            if follow:
-                lock_exclusively(ledger.fileno(), path)
-                existing_lines = await _recover_ledger(sink, job, ledger)
-                stack.callback(os.fsync, ledger.fileno())
+        writer: BinaryIO | LedgerAppender | None
+        if not isinstance(ledger, Path):
+            writer = ledger
+        elif is_atomic:
+            writer = stack.enter_context(replace_ledger(ledger))
+        else:
+            writer = stack.enter_context(append_to_ledger(ledger))
+            existing_lines = await _recover_ledger(sink, job, writer, ledger)
         async for commits in iterate_commits(sink, job, follow, published_only=ledger is None):
             record_count += commits.record_count
             if exporter:
                 await exporter.add_files(commits.published_files)
-            if ledger:
+            if writer:
                 chunks.append(encode_entries(_select_new_entries(commits, existing_lines)))
                 buffered_bytes += len(chunks[-1])
             is_due = commits.is_latest or buffered_bytes >= MAX_BUFFERED_BYTES
             if exporter and is_due:
                 await exporter.flush()
-            if ledger and (is_due or is_atomic or not exporter):
-                ledger.writelines(chunks)
-                ledger.flush()
+            if writer and (is_due or is_atomic or not exporter):
+                writer.writelines(chunks)
+                writer.flush()
                 chunks, buffered_bytes = [], 0
     return record_count
 
 
-async def _recover_ledger(sink: SinkClient, job: JobRecord, ledger: BinaryIO) -> set[bytes]:
+async def _recover_ledger(sink: SinkClient, job: JobRecord, ledger: LedgerAppender, path: Path) -> set[bytes]:
     """Remove a torn last line and return the hashes of the others. A file with foreign content is left unchanged."""
-    ledger.seek(0)
     line_hashes = set()
     torn_line = b""
-    for line in ledger:
+    for line in ledger.read_lines():
         if line.endswith(b"\n"):
             line_hashes.add(sha256(line).digest())
         else:
             torn_line = line
     foreign_hashes = line_hashes.copy()
+    with suppress(ValueError):
+        json.loads(torn_line)  # A complete object may be the only line of another file, such as a job file.
+        foreign_hashes.add(sha256(torn_line + b"\n").digest())
     if foreign_hashes:
         async for commits in iterate_commits(sink, job):
             foreign_hashes.difference_update(map(_hash_entry, commits.entries))
     if foreign_hashes or not LINE_PREFIX.startswith(torn_line[: len(LINE_PREFIX)]):
         raise InvalidInputError(
-            f"cannot resume {ledger.name!r}: it has lines that are not commit records of job {job.id!r}"
+            f"cannot resume {str(path)!r}: it has lines that are not commit records of job {job.id!r}"
         )
-    ledger.truncate(ledger.seek(-len(torn_line), os.SEEK_END))
+    ledger.remove_suffix(len(torn_line))
     return line_hashes
 
 

@@ -1,24 +1,25 @@
-"""Checks of output paths, and atomic, durable writes of published files."""
+"""Atomic, durable writes of published files."""
 
 import asyncio
 import ctypes
-import fcntl
 import os
-import shutil
-import tempfile
+from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping
-from contextlib import ExitStack, asynccontextmanager
+from contextlib import asynccontextmanager
 from hashlib import sha256
 from pathlib import Path
+from typing import NamedTuple
 
 from forerun.atomic import sync_path
 from forerun.blocking import run_blocking
 from forerun.client.retry import add_outage_retries
+from forerun.client.staging import StagingArea, open_staging_area
 from forerun.client.verify import has_digest
-from forerun.errors import ForerunError, InvalidInputError
+from forerun.errors import ForerunError
 from forerun.job.paths import STAGING_DIRECTORY_NAME, find_path_violation, iterate_ancestors
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord
 
 MAX_CONCURRENT_DOWNLOADS = 8
 MAX_STAGED_FILES = 10_000
@@ -26,59 +27,40 @@ MAX_STAGED_BYTES = 1 << 30
 MAX_FSYNC_COUNT = 200
 
 
-def check_output_file(path: Path) -> None:
-    """Raise InvalidInputError unless open_atomically can write path."""
-    try:
-        if path.exists() and not path.is_file():
-            raise InvalidInputError(f"cannot write {str(path)!r}: it exists and is not a regular file")
-        tempfile.TemporaryFile(dir=path.resolve().parent).close()
-    except OSError as error:
-        raise InvalidInputError(f"cannot write {str(path)!r}: {error.strerror}") from error
-
-
-def create_output_directory(path: Path) -> None:
-    """Create path if it is absent. Raise InvalidInputError unless it is a writable directory."""
-    try:
-        path.mkdir(parents=True, exist_ok=True)
-        tempfile.TemporaryFile(dir=path).close()
-    except OSError as error:
-        raise InvalidInputError(f"cannot use {str(path)!r} as the output directory: {error.strerror}") from error
-
-
-def lock_exclusively(descriptor: int, path: Path) -> None:
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise InvalidInputError(f"another export is writing to {str(path)!r}") from None
+class _StagedFile(NamedTuple):
+    name: str  # In its staging directory. An empty directory has no entry there.
+    relative_path: str
+    file: OutputFile
 
 
 class FileExporter:
     """Stages published files, and renames them into place in groups once they are checked and durable."""
 
-    def __init__(self, sink: SinkClient, output_directory: Path, directory_descriptor: int, follow: bool) -> None:
+    def __init__(
+        self, sink: SinkClient, job: JobRecord, output_directory: Path, staging_area: StagingArea, follow: bool
+    ) -> None:
         self._download_blob = add_outage_retries(sink.download_blob, follow)
-        self._directory_descriptor = directory_descriptor
         self._output_directory = output_directory
-        self._staging_directory = output_directory / STAGING_DIRECTORY_NAME
-        # The directory was created under the umask, which cannot be read without a race between threads.
-        self._executable_mode = self._staging_directory.stat().st_mode & 0o777
+        self._staging_area = staging_area
+        # With one time for all files of a job, no index is older than its data, whichever task or export wrote them.
+        self._mtime = int(job.submitted_at)
         self._downloads: set[asyncio.Task[None]] = set()
-        self._staged: list[tuple[Path, str, bool]] = []  # Staging path, relative final path, executable.
-        self._staged_bytes = 0
+        self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
+        self._staged_count = self._staged_bytes = 0
 
     async def add_files(self, files_by_task: Mapping[str, list[OutputFile]]) -> None:
         """Start to export the files. They are in place and durable once flush returns."""
         for task_id, files in files_by_task.items():
             for file in files:
                 await self._stage_file(_join_export_path(task_id, file.path), file)
-                if len(self._staged) >= MAX_STAGED_FILES or self._staged_bytes >= MAX_STAGED_BYTES:
+                if self._staged_count >= MAX_STAGED_FILES or self._staged_bytes >= MAX_STAGED_BYTES:
                     await self.flush()
 
     async def flush(self) -> None:
         await self._wait_for_downloads(0)
-        if self._staged:
-            await run_blocking(self._install_staged_files)
-            self._staged, self._staged_bytes = [], 0
+        while self._staged:
+            await run_blocking(self._install_files, *self._staged.popitem())
+        self._staged_count = self._staged_bytes = 0
 
     async def cancel_downloads(self) -> None:
         for download in self._downloads:
@@ -87,15 +69,16 @@ class FileExporter:
 
     async def _stage_file(self, relative_path: str, file: OutputFile) -> None:
         path = self._output_directory / relative_path
-        if path.exists() and await run_blocking(_is_current, file, path):
+        if path.exists() and await run_blocking(self._keep_existing_file, file, path):
             return
-        staging_path = self._staging_directory / str(len(self._staged))
+        directory, name = self._staging_area.get_directory(relative_path.rpartition("/")[0]), str(self._staged_count)
         if file.data is None:
             await self._wait_for_downloads(MAX_CONCURRENT_DOWNLOADS - 1)
-            self._downloads.add(asyncio.create_task(self._download_blob(file.digest, staging_path)))
-        else:
-            staging_path.write_bytes(check_inline_data(file, file.data))
-        self._staged.append((staging_path, relative_path, file.executable))
+            self._downloads.add(asyncio.create_task(self._download_blob(file.digest, directory / name)))
+        elif not file.is_directory:
+            (directory / name).write_bytes(check_inline_data(file, file.data))
+        self._staged[directory].append(_StagedFile(name, relative_path, file))
+        self._staged_count += 1
         self._staged_bytes += file.size
 
     async def _wait_for_downloads(self, max_count: int) -> None:
@@ -105,42 +88,45 @@ class FileExporter:
                 self._downloads.remove(download)
                 download.result()
 
-    def _install_staged_files(self) -> None:
-        for staging_path, _, executable in self._staged:
-            staging_path.chmod(self._executable_mode if executable else self._executable_mode & 0o666)
-        self._sync_paths(self._staging_directory, [staging_path.name for staging_path, _, _ in self._staged])
+    def _keep_existing_file(self, file: OutputFile, path: Path) -> bool:
+        """Correct the modification time of path and return True, or return False if it must be replaced."""
+        if file.is_directory:
+            return path.is_dir()
+        status = path.stat()
+        if bool(status.st_mode & 0o100) != file.executable or not has_digest(path, file.digest.hex()):
+            return False
+        if status.st_mtime != self._mtime:
+            if path.is_symlink() or status.st_nlink > 1 or status.st_uid != os.geteuid():
+                return False
+            os.utime(path, (status.st_atime, self._mtime))
+        return True
+
+    def _install_files(self, staging_directory: Path, entries: list[_StagedFile]) -> None:
+        # The directory was created under the umask, which cannot be read without a race between threads.
+        status = staging_directory.stat()
+        files = [entry for entry in entries if not entry.file.is_directory]
+        for name, _, file in files:
+            staging_path = os.path.join(staging_directory, name)
+            os.chmod(staging_path, status.st_mode & (0o777 if file.executable else 0o666))
+            os.utime(staging_path, (status.st_mtime, self._mtime))
+        _sync_paths(staging_directory, [entry.name for entry in files], staging_directory)
         directories = {"."}
-        for staging_path, relative_path, _ in self._staged:
+        for name, relative_path, file in entries:
             path = os.path.join(self._output_directory, relative_path)
             os.makedirs(os.path.dirname(path), exist_ok=True)
-            os.replace(staging_path, path)
+            if not file.is_directory:
+                os.replace(os.path.join(staging_directory, name), path)
             directories.update(iterate_ancestors(relative_path))
-        self._sync_paths(self._output_directory, directories)
-
-    def _sync_paths(self, directory: Path, relative_paths: Collection[str]) -> None:
-        """One syncfs is faster than many fsyncs, but it also waits for the writes of other programs."""
-        if len(relative_paths) <= MAX_FSYNC_COUNT:
-            for path in relative_paths:
-                sync_path(directory / path)
-        elif ctypes.CDLL(None, use_errno=True).syncfs(self._directory_descriptor) != 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
+        _sync_paths(self._output_directory, directories, staging_directory)
 
 
 @asynccontextmanager
 async def open_file_exporter(
-    sink: SinkClient, output_directory: Path, follow: bool = False
+    sink: SinkClient, job: JobRecord, output_directory: Path, follow: bool = False
 ) -> AsyncIterator[FileExporter]:
-    """Lock output_directory for one export, and remove the temporary files of an export that was killed."""
-    create_output_directory(output_directory)
-    staging_directory = output_directory / STAGING_DIRECTORY_NAME
-    with ExitStack() as stack:
-        descriptor = os.open(output_directory, os.O_RDONLY)
-        stack.callback(os.close, descriptor)
-        lock_exclusively(descriptor, output_directory)
-        shutil.rmtree(staging_directory, ignore_errors=True)
-        staging_directory.mkdir()
-        stack.callback(shutil.rmtree, staging_directory, ignore_errors=True)
-        exporter = FileExporter(sink, output_directory, descriptor, follow)
+    """Yield the only exporter to output_directory, and flush it if the block completes."""
+    with open_staging_area(output_directory) as staging_area:
+        exporter = FileExporter(sink, job, output_directory, staging_area, follow)
         try:
             yield exporter
             await exporter.flush()
@@ -154,12 +140,23 @@ def check_inline_data(file: OutputFile, data: bytes) -> bytes:
     return data
 
 
-def _is_current(file: OutputFile, path: Path) -> bool:
-    return has_digest(path, file.digest.hex()) and bool(path.stat().st_mode & 0o100) == file.executable
+def _sync_paths(directory: Path, relative_paths: Collection[str], filesystem_path: Path) -> None:
+    """One syncfs is faster than many fsyncs, but it also waits for the writes of other programs."""
+    if len(relative_paths) <= MAX_FSYNC_COUNT:
+        for path in relative_paths:
+            sync_path(directory / path)
+        return
+    descriptor = os.open(filesystem_path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
+    finally:
+        os.close(descriptor)
 
 
 def _join_export_path(task_id: str, file_path: str) -> str:
     path = f"{task_id}/{file_path}"
-    if path.startswith(f"{STAGING_DIRECTORY_NAME}/") or any(map(find_path_violation, (task_id, file_path))):
+    is_unsafe = any(map(find_path_violation, (task_id, file_path.removesuffix("/"))))
+    if is_unsafe or path.startswith(f"{STAGING_DIRECTORY_NAME}/"):
         raise ForerunError(f"cannot export {path!r}: the path is reserved or not a safe relative path")
     return path

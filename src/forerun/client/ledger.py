@@ -1,5 +1,8 @@
 """The ledger format: JSON Lines with one line per commit record. docs/results.md describes the fields."""
 
+from hashlib import sha256
+from typing import NamedTuple
+
 from msgspec import DecodeError, Struct, json
 
 from forerun.errors import InvalidInputError
@@ -9,6 +12,14 @@ LEDGER_VERSION = 2
 # A commit record without failure domains keeps the line that it has always had, so an existing ledger can be resumed.
 VERSION_WITHOUT_DOMAINS = 1
 LINE_PREFIX = b'{"id":"'
+
+
+class ListedFile(NamedTuple):
+    """One entry of a task's file listing. The path of an empty directory ends in "/"."""
+
+    path: str
+    digest: bytes
+    executable: bool
 
 
 class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -43,6 +54,13 @@ class LedgerEntry(Struct, omit_defaults=True, gc=False):
 
     def get_file_digests(self) -> dict[str, str]:
         return {SYNTHETIC_FILE_NAME: self.digest} if self.files is None else self.files
+
+    def list_files(self) -> list[ListedFile]:
+        """Return the task's files and empty directories in order of path. Raises ValueError for a malformed digest."""
+        executables = set(self.executables or ())
+        digests = self.get_file_digests()
+        files = [ListedFile(path, bytes.fromhex(digest), path in executables) for path, digest in digests.items()]
+        return sorted([*files, *(ListedFile(f"{path}/", sha256().digest(), False) for path in self.directories or ())])
 
 
 class _Versioned(Struct):

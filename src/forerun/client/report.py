@@ -55,6 +55,7 @@ class Report(Struct, kw_only=True):
     invalidated_count: int
     stale_result_count: int
     recomputed_count: int
+    adopted_count: int
     input_mismatch_count: int
     tag_bytes: TagBytes
     largest_rollback: Rollback
@@ -98,6 +99,7 @@ def build_report(
         invalidated_count=sum(part.invalidated_count for part in counters),
         stale_result_count=sum(part.stale_result_count for part in counters),
         recomputed_count=sum(part.recomputed_count for part in counters),
+        adopted_count=sum(part.adopted_count for part in counters),
         input_mismatch_count=sum(part.input_mismatch_count for part in counters),
         tag_bytes=summarize_tag_sizes(counters),
         largest_rollback=max(

@@ -2,13 +2,17 @@
 
 import hashlib
 import os
+import stat
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from forerun.client.ledger import VERSION_WITHOUT_DOMAINS, LedgerEntry, decode_entry
+from forerun.client.destinations import describe_broken_link
+from forerun.client.ledger import VERSION_WITHOUT_DOMAINS, LedgerEntry, ListedFile, decode_entry
+from forerun.client.ledger_file import get_lock_path
 from forerun.errors import InvalidInputError
+from forerun.job.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
 from forerun.outputs import combine_input_digests, compute_listing_digest
 
 MAX_EXAMPLES_PER_KIND = 20
@@ -37,7 +41,7 @@ class Verification:
 def verify_ledger(
     ledger: str | os.PathLike[str], output_directory: str | os.PathLike[str] | None = None, *, partial: bool = False
 ) -> Verification:
-    """Check that each task committed once, was audited on another worker and read its inputs' committed digests.
+    """Check that each task committed once, was audited in another domain and read its inputs' committed digests.
 
     If output_directory is given, it must hold exactly the published files. With partial, tasks may be absent from the
     ledger unless a committed task reads them, as in the export of a job that has not succeeded.
@@ -49,7 +53,7 @@ def verify_ledger(
                 checker.check_line(line_number, line)
         checker.check_completeness(partial)
         if output_directory is not None:
-            _check_files(Path(output_directory), Path(ledger), checker.published_digests, checker.verification)
+            _check_files(Path(output_directory), Path(ledger), checker.published_files, checker.verification)
     except OSError as error:
         raise InvalidInputError(f"cannot verify: {error}") from error
     return checker.verification
@@ -58,7 +62,7 @@ def verify_ledger(
 class _LedgerChecker:
     def __init__(self) -> None:
         self.verification = Verification()
-        self.published_digests: dict[str, str] = {}  # By path in the output directory.
+        self.published_files: dict[str, ListedFile] = {}  # By path in the output directory.
         self._first_entry: LedgerEntry | None = None
         self._digests: dict[str, bytes] = {}  # By task id.
         self._deferred: list[LedgerEntry] = []  # Entries that precede one of their inputs.
@@ -93,7 +97,8 @@ class _LedgerChecker:
         first = self._first_entry = self._first_entry or entry
         if entry.job_id != first.job_id or entry.task_count != first.task_count:
             add_difference("different job", f"job_id or task_count differs between {first.id!r} and {entry.id!r}")
-        if entry.id in self._digests:
+        is_new = entry.id not in self._digests
+        if not is_new:
             add_difference("committed twice", f"task {entry.id!r}")
         self._check_audit(entry)
         try:
@@ -101,14 +106,14 @@ class _LedgerChecker:
         except KeyError:
             self._deferred.append(entry)
         digest = self._digests[entry.id] = bytes.fromhex(entry.digest)
-        if entry.files is not None:
-            executables = set(entry.executables or ())
-            listing = [(path, bytes.fromhex(entry.files[path]), path in executables) for path in sorted(entry.files)]
-            if compute_listing_digest(listing) != digest:
-                add_difference("wrong digest", f"the files of task {entry.id!r} do not hash to its digest")
-        if entry.published:
-            for path, file_digest in entry.get_file_digests().items():
-                self.published_digests[f"{entry.id}/{path}"] = file_digest
+        if entry.files is None and not entry.published:
+            return
+        files = entry.list_files()
+        if entry.files is not None and compute_listing_digest(files) != digest:
+            add_difference("wrong digest", f"the files of task {entry.id!r} do not hash to its digest")
+        for file in files if entry.published else ():
+            if self.published_files.setdefault(path := f"{entry.id}/{file.path}", file) is not file and is_new:
+                add_difference("published twice", f"{path!r}, by task {entry.id!r} and by another")
 
     def _check_audit(self, entry: LedgerEntry) -> None:
         add_difference = self.verification.add_difference
@@ -131,29 +136,48 @@ class _LedgerChecker:
 
 
 def _check_files(
-    output_directory: Path, ledger: Path, expected_digests: dict[str, str], verification: Verification
+    output_directory: Path, ledger: Path, expected_files: dict[str, ListedFile], verification: Verification
 ) -> None:
     # Only paths found in the directory are opened, so a ledger cannot direct a read outside of it.
-    found_paths = set(_list_files(output_directory)) - {os.path.relpath(ledger.resolve(), output_directory.resolve())}
-    for path in sorted(expected_digests.keys() - found_paths):
-        verification.add_difference("missing file", repr(path))
+    expected_directories = {ancestor for path in expected_files for ancestor in iterate_ancestors(path)}
+    own_paths = [
+        os.path.relpath(path, output_directory.resolve()) for path in (ledger.resolve(), get_lock_path(ledger))
+    ]
+    found_paths = set(_list_files(output_directory, expected_directories)).difference(own_paths)
+    for path in sorted(expected_files.keys() - found_paths):
+        verification.add_difference("missing directory" if path.endswith("/") else "missing file", repr(path))
     for path in sorted(found_paths):
-        if path not in expected_digests:
-            verification.add_difference("extra file", repr(path))
+        if path.endswith("/"):
             continue
-        verification.file_count += 1
-        if not has_digest(os.path.join(output_directory, path), expected_digests[path]):
-            verification.add_difference("altered file", f"the SHA-256 of {path!r} is not {expected_digests[path]}")
+        file, full_path = expected_files.get(path), os.path.join(output_directory, path)
+        verification.file_count += file is not None
+        if file and has_digest(full_path, file.digest.hex()):
+            if file.executable and not os.stat(full_path).st_mode & stat.S_IXUSR:
+                verification.add_difference("altered file", f"{path!r} is not executable")
+        elif broken_link := describe_broken_link(Path(full_path)):
+            verification.add_difference("altered file" if file else "extra file", broken_link)
+        elif file:
+            verification.add_difference("altered file", f"the SHA-256 of {path!r} is not {file.digest.hex()}")
+        else:
+            verification.add_difference("extra file", repr(path))
 
 
-def _list_files(directory: str | Path, prefix: str = "") -> Iterator[str]:
-    """Yield the relative path of everything under directory that is not a directory. Symlinks are not followed."""
+def _list_files(directory: str | Path, expected_directories: set[str], prefix: str = "") -> Iterator[str]:
+    """Yield the relative path of everything under directory, with a final "/" for a directory.
+
+    As in an export, a symbolic link is followed if it stands for one of expected_directories, so no loop is entered.
+    """
     with os.scandir(directory) as entries:
         for entry in entries:
-            if entry.is_dir(follow_symlinks=False):
-                yield from _list_files(entry.path, f"{prefix}{entry.name}/")
-            else:
-                yield prefix + entry.name
+            path = prefix + entry.name
+            is_expected = path in expected_directories
+            if not (
+                os.path.isdir(entry) if is_expected and entry.is_symlink() else entry.is_dir(follow_symlinks=False)
+            ):
+                yield path
+            elif is_expected or entry.name != STAGING_DIRECTORY_NAME:
+                yield f"{path}/"
+                yield from _list_files(entry.path, expected_directories, f"{path}/")
 
 
 def has_digest(path: str | Path, hex_digest: str) -> bool:

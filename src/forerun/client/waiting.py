@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncGenerator
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -14,6 +15,13 @@ from forerun.errors import ClusterUnavailableError
 from forerun.sink.tasks import discard_tasks
 
 MIN_FIRST_REPLY_TIMEOUT_S = 3.0  # So that timeout_s=0 still returns the report of a job that has ended.
+FINAL_REPORT_TIMEOUT_S = 2.0
+
+
+class WaitTimeoutError(ClusterUnavailableError):
+    """A job was still running when timeout_s expired."""
+
+    report: Report  # The latest one.
 
 
 async def watch_job(
@@ -38,7 +46,8 @@ async def watch_job(
                 if ending.done():
                     break
                 if not sampling.done():
-                    raise ClusterUnavailableError(f"job {job_id!r} has not ended within the timeout of {timeout_s} s")
+                    yield await _get_report_at_timeout(monitor, report, timeout_s)
+                    return
                 report = sampling.result()
                 yield report
                 sampling = asyncio.create_task(_sample_progress(monitor, report, interval_s))
@@ -46,6 +55,18 @@ async def watch_job(
         finally:
             discard_tasks([ending, sampling])
     yield await monitor.create_full_report(*progress)
+
+
+async def _get_report_at_timeout(monitor: ClusterMonitor, report: Report, timeout_s: float | None) -> Report:
+    """Return the full report if the job has just ended. Otherwise raise WaitTimeoutError with the latest report."""
+    with suppress(TimeoutError, ClusterUnavailableError):
+        async with asyncio.timeout(FINAL_REPORT_TIMEOUT_S):
+            report = await monitor.create_full_report(*await monitor.sink.get_job(report.job_id))
+        if report.state != "running":
+            return report
+    error = WaitTimeoutError(f"job {report.job_id!r} has not ended within the timeout of {timeout_s} s")
+    error.report = report
+    raise error
 
 
 async def _sample_progress(monitor: ClusterMonitor, previous: Report, delay_s: float | None) -> Report:

@@ -1,18 +1,18 @@
 """Runs one node in this process. `python -m forerun.cluster.node ROLE NAME` is the local launcher's entry point."""
 
 import asyncio
-import fcntl
 import logging
 import os
 import signal
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from pkgutil import resolve_name
 
 import uvloop
 from msgspec import Struct
 
+from forerun.cluster.locks import hold_lock_file
 from forerun.cluster.logs import create_log_handler
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
@@ -44,29 +44,23 @@ def run_node(config: ClusterConfig, node: NodeConfig, log_file: Path | None) -> 
     os.umask(0o077)
     raise_descriptor_limit()
     limit_malloc_arenas()
-    try:
-        _lock_data_directory(node.data_dir)
-        logging.basicConfig(level=logging.INFO, handlers=[create_log_handler(node.name, log_file)], force=True)
-    except OSError as error:
-        raise InvalidInputError(f"cannot start {node.name}: {error}") from error
-    logging.captureWarnings(True)
-    logging.raiseExceptions = False  # Otherwise a full disk turns every record into a traceback on stderr.
-    logger.info("starting %s", node.role, extra={"address": node.address, "pid": os.getpid()})
-    try:
-        uvloop.run(_serve_until_signal(config, node))
-    except Exception:
-        logger.exception("node failed")
-        raise
-    logger.info("stopped")
-
-
-def _lock_data_directory(data_dir: Path) -> None:
-    """Hold an exclusive lock on data_dir until the process exits."""
-    data_dir.mkdir(parents=True, exist_ok=True)
-    try:
-        fcntl.flock(os.open(data_dir, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise InvalidInputError(f"data directory {data_dir} is in use by another node") from None
+    with ExitStack() as stack:
+        try:
+            node.data_dir.mkdir(parents=True, exist_ok=True)
+            conflict_message = f"data directory {node.data_dir} is in use by another node"
+            stack.enter_context(hold_lock_file(node.data_dir / "node.lock", conflict_message))
+            logging.basicConfig(level=logging.INFO, handlers=[create_log_handler(node.name, log_file)], force=True)
+        except OSError as error:
+            raise InvalidInputError(f"cannot start {node.name}: {error}") from error
+        logging.captureWarnings(True)
+        logging.raiseExceptions = False  # Otherwise a full disk turns every record into a traceback on stderr.
+        logger.info("starting %s", node.role, extra={"address": node.address, "pid": os.getpid()})
+        try:
+            uvloop.run(_serve_until_signal(config, node))
+        except Exception:
+            logger.exception("node failed")
+            raise
+        logger.info("stopped")
 
 
 async def _serve_until_signal(config: ClusterConfig, node: NodeConfig) -> None:

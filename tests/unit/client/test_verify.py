@@ -65,7 +65,8 @@ def test_intact_ledger_passes_in_any_order(records, verify):
         (1, {"digest": "00" * 32}, {"wrong input digest"}),
         (2, {"inputs": ["reference", "source"]}, {"wrong input digest"}),
         (2, {"files": {"d/calls": "00" * 32}}, {"wrong digest", "altered file"}),
-        (2, {"executables": ["d/calls"]}, {"wrong digest"}),
+        (2, {"executables": ["d/calls"]}, {"wrong digest", "altered file"}),
+        (2, {"directories": ["empty"]}, {"wrong digest", "missing directory"}),
         (0, {"published": False}, {"extra file"}),
         (3, {"job_id": "other"}, {"different job"}),
         (3, {"digest": "not hexadecimal"}, {"malformed line", "missing lines"}),
@@ -104,3 +105,10 @@ def test_unknown_version_and_missing_ledger_are_invalid_input(records, verify, t
             verify([record])
     with pytest.raises(InvalidInputError, match="missing"):
         verify_ledger(tmp_path / "missing")
+
+
+def test_one_path_cannot_satisfy_two_tasks(records, verify):
+    digest = sha256(b"other variants")
+    listing = b"calls\0\0" + digest.digest()
+    records[3] = create_record("s/call/d", listing, published=True, files={"calls": digest.hexdigest()})
+    assert verify(records) == {"published twice"}

@@ -1,0 +1,133 @@
+"""Exports to unusual destinations, and exports that overlap."""
+
+import fcntl
+import os
+import stat
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from forerun import Client, InvalidInputError, Job, verify_ledger
+from tests.cluster.support import TIMEOUT_S, read_ledger, start_forerun, wait_until, write_gated_job
+
+
+@pytest.fixture(scope="module")
+def job_id(shared_cluster):
+    job = Job()
+    command = "seq 500000 > a.bam; echo 1 > a.bai; echo true > run; chmod +x run"
+    bam = job.add_command("s1/align", command, outputs=["a.bam", "a.bai", "run"], publish=True)
+    job.add_command("s1/index", "wc -l < {bam} > a.csi", bam=bam["a.bam"], outputs="a.csi")
+    job.add_command("s2/split", "mkdir d; for i in {1..300}; do seq $i 2000 > d/$i; done; cp d/1 d/0", outputs="d")
+    with Client(shared_cluster.directory) as client:
+        report = client.wait(client.submit(job), timeout_s=TIMEOUT_S)
+    assert report.state == "succeeded"
+    return report.job_id
+
+
+@pytest.fixture
+def output(tmp_path):
+    return tmp_path / "output"
+
+
+@pytest.fixture
+def export_and_verify(client, job_id, tmp_path, output):
+    def export_job():
+        client.export_results(job_id, ledger=tmp_path / "ledger", output_directory=output)
+        verification = verify_ledger(tmp_path / "ledger", output)
+        assert (verification.differences, verification.file_count) == ([], 305)
+        assert list(tmp_path.rglob(".forerun*")) == []
+
+    return export_job
+
+
+def test_index_is_never_older_than_its_bam(export_and_verify, output):
+    bam, indexes = output / "s1/align/a.bam", [output / "s1/align/a.bai", output / "s1/index/a.csi"]
+    for change_files in (lambda: None, bam.unlink, bam.touch, lambda: os.utime(indexes[0], (1, 1))):
+        change_files()
+        export_and_verify()
+        assert all(index.stat().st_mtime_ns >= bam.stat().st_mtime_ns for index in indexes)
+
+
+def test_output_directory_and_subdirectory_may_be_links_to_another_filesystem(export_and_verify, output, tmp_path):
+    (tmp_path / "target").mkdir()
+    output.symlink_to("target")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other_directory:
+        (output / "s1").symlink_to(other_directory)
+        export_and_verify()
+        assert sorted(os.listdir(other_directory)) == ["align", "index"]
+        Path(other_directory, "loop").symlink_to(".")
+        assert verify_ledger(tmp_path / "ledger", output).differences == ["extra file: 's1/loop'"]
+
+
+def test_files_take_the_group_of_a_setgid_directory(export_and_verify, output):
+    groups = [4001, 4002] if os.geteuid() == 0 else [os.getegid(), max([os.getegid(), *os.getgroups()])]
+    for directory, group in zip([output, output / "s1"], groups, strict=True):
+        directory.mkdir()
+        os.chown(directory, -1, group)
+        directory.chmod(0o2775)
+    export_and_verify()
+    for name, group in zip(["s2", "s1"], groups, strict=True):
+        for path in (output / name).rglob("*"):
+            assert (path.stat().st_gid, bool(path.stat().st_mode & stat.S_ISGID)) == (group, path.is_dir())
+
+
+@pytest.mark.parametrize("name", ["output", "output/s1", "ledger"])
+def test_error_names_a_broken_link(export_and_verify, tmp_path, name):
+    link = tmp_path / name
+    link.parent.mkdir(exist_ok=True)
+    link.symlink_to("unmounted/share")
+    with pytest.raises(InvalidInputError, match=f"symbolic link '{link}' to 'unmounted/share'"):
+        export_and_verify()
+
+
+def test_every_lock_is_on_a_writable_regular_file_as_nfs_requires(export_and_verify, monkeypatch):
+    locked_files, lock_file = [], fcntl.flock
+
+    def record_lock(file, operation):
+        locked_files.append((stat.S_IFMT(os.fstat(file.fileno()).st_mode), file.writable()))
+        lock_file(file, operation)
+
+    monkeypatch.setattr(fcntl, "flock", record_lock)
+    export_and_verify()
+    assert locked_files == [(stat.S_IFREG, True)] * 2
+
+
+def test_follower_leaves_a_foreign_file_of_one_unterminated_line_unchanged(client, job_id, tmp_path):
+    (tmp_path / "job.jsonl").write_text(line := '{"id":"a","command":"true"}')
+    with pytest.raises(InvalidInputError, match="not commit records"):
+        client.export_results(job_id, ledger=tmp_path / "job.jsonl", follow=True)
+    assert (tmp_path / "job.jsonl").read_text() == line
+
+
+@pytest.fixture
+def follower(client, shared_cluster, tmp_path, output):
+    """The id of a gated job, and a `results --follow` process that has written its first line."""
+    job_id, ledger = client.submit(write_gated_job(tmp_path)), tmp_path / "ledger"
+    options = ["--cluster", shared_cluster.directory, "--follow", "--ledger", ledger, "--output-dir", output]
+    with start_forerun("results", job_id, *options) as process:
+        wait_until(lambda: ledger.exists() and ledger.read_bytes())
+        yield job_id, process
+
+
+def test_export_to_the_destination_of_a_follower_is_refused(follower, client, tmp_path, output):
+    job_id, process = follower
+    (tmp_path / "link").symlink_to("ledger")
+    for destination in ({"ledger": tmp_path / "ledger"}, {"ledger": tmp_path / "link"}, {"output_directory": output}):
+        with pytest.raises(InvalidInputError, match="another export is writing"):
+            client.export_results(job_id, **destination)
+    assert verify_ledger(tmp_path / "ledger", output, partial=True).differences == []
+    (tmp_path / "gate").touch()
+    assert process.wait(TIMEOUT_S) == 0
+    assert len(read_ledger(tmp_path / "ledger")) == 3
+
+
+@pytest.mark.parametrize(
+    "change_ledger", [Path.unlink, lambda path: path.write_text(""), lambda path: (path.unlink(), path.touch())]
+)
+def test_follower_fails_if_another_program_changes_its_ledger(follower, tmp_path, change_ledger):
+    _, process = follower
+    change_ledger(tmp_path / "ledger")
+    (tmp_path / "gate").touch()
+    assert "another program" in process.communicate(timeout=TIMEOUT_S)[1]
+    assert process.returncode == 2
