@@ -1,7 +1,6 @@
 """A cluster whose nodes run the commands of docs/deployment.md, and the faults that tests apply to them."""
 
 import errno
-import json
 import os
 import re
 import shutil
@@ -9,25 +8,44 @@ import signal
 import subprocess
 import sys
 import threading
+from collections import defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
+
+import msgspec
 
 from forerun import Client
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
-from tests.cluster.support import wait_until
+from tests.cluster.support import TIMEOUT_S, wait_until
 from tests.faults.checker import find_violations, summarize_history
 from tests.faults.history import HistoryFile
 from tests.faults.load import Load, read_all_jobs
 from tests.faults.recorder import RecordingClient
 
+REPOSITORY = Path(__file__).resolve().parents[2]  # Nodes start here, so that they can import the wrappers in tests.
 SLOT_COUNT = 4
+# Followed by a shell script, which may mount filesystems and set the hostname without affecting other processes.
+NAMESPACE_PREFIX = ["unshare", "--map-root-user", "--mount", "--uts", "sh", "-c"]
 # Followed by a directory and a command, which gets a private tmpfs there. etcd preallocates 128 MB.
-TMPFS_PREFIX = [
-    *("unshare", "--map-root-user", "--mount", "sh", "-c"),
-    'mkdir -p "$0" && mount -t tmpfs -o size=300m tmpfs "$0" && exec "$@"',
-]
+TMPFS_PREFIX = [*NAMESPACE_PREFIX, 'mkdir -p "$0" && mount -t tmpfs -o size=300m tmpfs "$0" && exec "$@"']
+
+
+def build_bind_prefix(source, target):
+    """Return the prefix of a command that sees source at the path target."""
+    return [*NAMESPACE_PREFIX, 'mount --bind "$0" "$1" && shift && exec "$@"', source, target]
+
+
+@dataclass
+class LaunchOptions:
+    """A node's command is: *prefix python -m *module ROLE ... *options. A repeated option overrides the default."""
+
+    prefix: Sequence = ()
+    module: Sequence = ("forerun",)
+    options: Sequence = ()
 
 
 class FaultCluster:
@@ -38,13 +56,14 @@ class FaultCluster:
         self.network = network
         self.stores = [f"store-{index}" for index in range(store_count)]
         self.schedulers = [f"scheduler-{index}" for index in range(scheduler_count)]
-        self.workers = [f"worker-{index}" for index in range(worker_count)]
+        self.workers = []
+        self.launch_options = defaultdict(LaunchOptions)
+        self._define_workers(worker_count)
         self.config_directory = directory / "config"
         self.history = HistoryFile(directory / "history.jsonl")
         self.history.path.touch()
         self.processes = {}
         self._tmpfs_nodes = tmpfs_nodes
-        self._slot_counts = {}
         self._loads = []
         self._resources = ExitStack()
         members = self.stores + self.schedulers
@@ -84,22 +103,32 @@ class FaultCluster:
     def start_nodes(self, *names, bootstrap=False):
         for name in names:
             role, host, data_dir = name.split("-")[0], self.network.get_address(name), self.directory / "data" / name
-            command = [*TMPFS_PREFIX, data_dir] if name in self._tmpfs_nodes else []
-            command += ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", "forerun", role, "--name", name]
+            launch = self.launch_options[name]
+            command = [*TMPFS_PREFIX, data_dir] if name in self._tmpfs_nodes else [*launch.prefix]
+            command += ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", *launch.module, role, "--name", name]
             command += ["--config", self.config_directory, "--data-dir", data_dir, "--listen-host", host]
-            if role == "worker":
-                command += ["--port", "0", "--slots", str(self._slot_counts.get(name, SLOT_COUNT))]
-                command += ["--failure-domain", name]
-            elif role == "store" and bootstrap:
+            command += launch.options
+            if role == "store" and bootstrap:
                 command.append("--bootstrap")
             with self.network.enter_host(name), open(self.directory / f"{name}.log", "ab") as log:
-                self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+                self.processes[name] = subprocess.Popen(
+                    command, cwd=REPOSITORY, stdout=log, stderr=log, start_new_session=True
+                )
 
-    def add_workers(self, count, slot_count=SLOT_COUNT):
+    def add_workers(self, count, **keywords):
+        """Start count more workers and return their names. keywords are those of _define_workers."""
+        names = self._define_workers(count, **keywords)
+        self.start_nodes(*names)
+        return names
+
+    def _define_workers(self, count, slot_count=SLOT_COUNT, domain="{name}", options=(), **launch_fields):
+        """By default each worker is its own failure domain. domain=None omits --failure-domain."""
         names = [f"worker-{len(self.workers) + index}" for index in range(count)]
         self.workers = self.workers + names
-        self._slot_counts.update(dict.fromkeys(names, slot_count))
-        self.start_nodes(*names)
+        for name in names:
+            domain_options = [] if domain is None else ["--failure-domain", domain.format(name=name)]
+            all_options = ["--port", "0", "--slots", str(slot_count), *domain_options, *options]
+            self.launch_options[name] = LaunchOptions(options=all_options, **launch_fields)
         return names
 
     def signal_nodes(self, signal_number, *names):
@@ -113,6 +142,11 @@ class FaultCluster:
         for name in names:
             assert self.processes.pop(name).wait() == -signal.SIGKILL, f"{name} exited by itself"
 
+    def wait_for_exits(self, *names):
+        for name in names:
+            assert self.processes[name].wait(TIMEOUT_S) == 0, f"{name} failed; the logs are in {self.directory}"
+            del self.processes[name]
+
     @contextmanager
     def keep_killed(self, *names):
         self.kill_nodes(*names)
@@ -124,6 +158,15 @@ class FaultCluster:
         self.signal_nodes(signal.SIGSTOP, *names)
         yield
         self.signal_nodes(signal.SIGCONT, *names)
+
+    @contextmanager
+    def keep_isolated(self, *names):
+        """Cut each of names off from every other node."""
+        for name in names:
+            self.network.drop_packets(set(self.nodes) - {name}, [name])
+        self.network.drop_packets(names, set(self.nodes) - set(names))
+        yield
+        self.network.heal_partitions()
 
     # Disks
 
@@ -175,6 +218,9 @@ class FaultCluster:
     def find_leader(self):
         return wait_until(lambda: [store.name for store in self.get_status().stores if store.is_leader])[0]
 
+    def find_busiest_scheduler(self):
+        return max(self.get_status().schedulers, key=lambda scheduler: scheduler.partition_count).name
+
     def wait_until_ready(self):
         """Wait until every store is ready and every scheduler has exactly the running workers."""
 
@@ -187,8 +233,16 @@ class FaultCluster:
         wait_until(is_ready)
 
     def read_log(self, name):
-        lines = (self.directory / f"{name}.log").read_text().split("\n")[:-1]
-        return [json.loads(line) for line in lines if line.startswith('{"time"')]
+        """Return a node's log entries. Lines that are not JSON, such as a thread's traceback, form a critical one."""
+        entries, other_lines = [], []
+        for line in (self.directory / f"{name}.log").read_text().split("\n")[:-1]:
+            try:
+                entries.append(msgspec.json.decode(line, type=dict))
+            except msgspec.DecodeError:
+                other_lines.append(line)
+        if other_lines:
+            entries.append({"level": "critical", "node": name, "logger": "not JSON", "message": "\n".join(other_lines)})
+        return entries
 
     def count_messages(self, name, pattern):
         return sum(bool(re.search(pattern, entry["message"])) for entry in self.read_log(name))
@@ -207,8 +261,13 @@ class FaultCluster:
         assert summarize_history(self.history.read_events())["commits"] > 0
 
     def list_problems(self):
-        """Return one example of each kind of violation, and of each internal error or alarm in the logs."""
-        problems = {violation.kind: violation for violation in find_violations(self.history.read_events())}
+        """Return one example of each kind of violation, and the problems in the logs."""
+        violations = {violation.kind: violation for violation in find_violations(self.history.read_events())}
+        return [*map(str, violations.values()), *self.list_log_problems()]
+
+    def list_log_problems(self):
+        """Return each logger's first internal error or alarm."""
+        problems = {}
         for entry in (entry for name in self.nodes for entry in self.read_log(name)):
             if entry["level"] == "critical" or ("traceback" in entry and not _is_tls_close_race(entry)):
                 problems.setdefault(entry["logger"], entry)

@@ -1,17 +1,38 @@
+import os
+import shutil
+import subprocess
 from contextlib import closing, contextmanager
 
 import pytest
 
-from tests.faults.cluster import FaultCluster
+from tests.faults.cluster import NAMESPACE_PREFIX, FaultCluster
 from tests.faults.network import LoopbackNetwork, NamespaceNetwork, find_missing_namespace_support
+
+pytest.register_assert_rewrite("tests.faults.jobs")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """With CI=true, a skipped fault test fails: it would leave a promise unchecked."""
+    report = yield
+    if report.skipped and os.environ.get("CI") == "true":
+        report.outcome, report.longrepr = "failed", f"CI=true forbids skipping a fault test: {report.longrepr}"
+    return report
 
 
 @pytest.fixture
-def run_cluster(tmp_path):
-    """A context manager that yields a ready FaultCluster, and checks its history and logs when the block ends."""
+def require_mount_namespaces(tmp_path):
+    command = [*NAMESPACE_PREFIX, 'mount -t tmpfs tmpfs "$0"', tmp_path]
+    if not shutil.which("unshare") or subprocess.run(command, check=False).returncode:
+        pytest.skip("this user cannot mount a filesystem in a namespace")
+
+
+@pytest.fixture
+def open_cluster(tmp_path):
+    """A context manager that yields a ready FaultCluster, and checks its logs when the block ends."""
 
     @contextmanager
-    def run(namespaces=False, **options):
+    def open_ready_cluster(namespaces=False, **options):
         if namespaces and (reason := find_missing_namespace_support()):
             pytest.skip(reason)
         with (
@@ -22,10 +43,24 @@ def run_cluster(tmp_path):
             try:
                 cluster.wait_until_ready()
                 yield cluster
-                cluster.finish_history()
             except Exception as error:  # A timeout is usually only a symptom.
                 error.add_note("\n".join(cluster.list_problems()))
                 raise
+            problems = cluster.list_log_problems()
+            assert not problems, "\n".join([f"the logs are in {cluster.directory}", *problems])
+
+    return open_ready_cluster
+
+
+@pytest.fixture
+def run_cluster(open_cluster):
+    """Like open_cluster, and also checks the history, whose jobs must be synthetic."""
+
+    @contextmanager
+    def run(**options):
+        with open_cluster(**options) as cluster:
+            yield cluster
+            cluster.finish_history()
             cluster.check_history()
 
     return run

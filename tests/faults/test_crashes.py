@@ -7,7 +7,7 @@ from random import Random
 
 import pytest
 
-from tests.cluster.support import TIMEOUT_S, wait_until
+from tests.cluster.support import wait_until
 from tests.faults.cluster import SLOT_COUNT, FaultCluster
 from tests.faults.history import SCHEDULERS
 from tests.faults.load import DAY_MS, create_task, generate_tasks
@@ -129,9 +129,7 @@ def test_workers_join_and_drain(run_cluster):
         wait_until_used(cluster, cluster.add_workers(2))
         load.wait_until_mid_job()
         cluster.signal_nodes(signal.SIGTERM, *old_workers)
-        for name in old_workers:
-            assert cluster.processes[name].wait(TIMEOUT_S) == 0
-            del cluster.processes[name]
+        cluster.wait_for_exits(*old_workers)
 
 
 def test_overlapping_random_faults_on_five_stores(run_cluster):

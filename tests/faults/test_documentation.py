@@ -1,7 +1,6 @@
 import re
-from pathlib import Path
 
-REPOSITORY = Path(__file__).resolve().parents[2]
+from tests.faults.cluster import REPOSITORY
 
 
 def test_guarantees_cite_only_tests_that_exist():
