@@ -131,3 +131,19 @@ def test_follower_fails_if_another_program_changes_its_ledger(follower, tmp_path
     (tmp_path / "gate").touch()
     assert "another program" in process.communicate(timeout=TIMEOUT_S)[1]
     assert process.returncode == 2
+
+
+def test_empty_directories_are_exported_and_verified(client, tmp_path, output):
+    job = Job()
+    job.add_command("qc", "mkdir -p failed d/a/b; touch d/a.txt d/a0", outputs=["failed", "d"])
+    job_id = client.wait(client.submit(job), timeout_s=TIMEOUT_S).job_id
+    client.export_results(job_id, ledger=tmp_path / "ledger", output_directory=output)
+
+    (record,) = read_ledger(tmp_path / "ledger")
+    assert (list(record["files"]), record["directories"]) == (["d/a.txt", "d/a0"], ["d/a/b", "failed"])
+    assert verify_ledger(tmp_path / "ledger", output).differences == []
+    (output / "qc/failed").rmdir()
+    assert verify_ledger(tmp_path / "ledger", output).differences == ["missing directory: 'qc/failed/'"]
+    (result,) = client.iterate_results(job_id)
+    assert list(result.files) == ["d/a.txt", "d/a0"]
+    assert (client.export_result(result, output) / "failed").is_dir()

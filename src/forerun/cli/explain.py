@@ -31,6 +31,8 @@ def _format_explanation(explanation: Explanation) -> Iterator[str]:
     yield f"task {task.id}: {task.state}"
     if task.attempt:
         yield f"  attempt {task.attempt}: worker {task.worker or '-'}, auditor {task.auditor or '-'}"
+    if task.worker_domain:
+        yield f"  failure domains: {task.worker_domain}, {task.auditor_domain}"
     if task.committed_at is not None:
         yield f"  digest {task.digest}"
         yield f"  committed at {datetime.fromtimestamp(task.committed_at).astimezone().isoformat(' ', 'milliseconds')}"

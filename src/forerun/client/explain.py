@@ -13,7 +13,7 @@ MAX_RECORD_LENGTH = 100_000
 
 _STATE_REASONS: dict[TaskState, str] = {
     "waiting": "It waits for the outputs of its inputs.",
-    "ready": "It waits for free slots on two workers.",
+    "ready": "It waits for free slots in two failure domains.",
     "throttled": "The speculation policy defers it until more of its ancestry is verified.",
     "running": "Its primary execution has not ended.",
     "unaudited": "It waits for the verdict of its audit.",
@@ -30,8 +30,10 @@ class TaskStatus(Struct):
     attempt: int = 0
     worker: str | None = None
     auditor: str | None = None
-    digest: str | None = None  # Only once committed.
+    digest: str | None = None  # This and the next fields are set only once it is committed.
     committed_at: float | None = None
+    worker_domain: str | None = None
+    auditor_domain: str | None = None
 
 
 class UnverifiedAttempt(Struct, frozen=True):
@@ -126,4 +128,6 @@ async def _apply_commit_records(monitor: ClusterMonitor, catalog: JobCatalog, st
                     auditor=batch.auditors[row],
                     digest=get_row_digest(batch, row).hex(),
                     committed_at=batch.committed_at,
+                    worker_domain=batch.domains.get(batch.workers[row]),
+                    auditor_domain=batch.domains.get(batch.auditors[row]),
                 )

@@ -1,18 +1,16 @@
 """Atomic, durable writes of published files."""
 
-import asyncio
 import ctypes
 import os
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager
-from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
 from forerun.atomic import sync_path
 from forerun.blocking import run_blocking
-from forerun.client.retry import add_outage_retries
+from forerun.client.downloads import FileDownloader
 from forerun.client.staging import StagingArea, open_staging_area
 from forerun.client.verify import has_digest
 from forerun.errors import ForerunError
@@ -21,7 +19,6 @@ from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 
-MAX_CONCURRENT_DOWNLOADS = 8
 MAX_STAGED_FILES = 10_000
 MAX_STAGED_BYTES = 1 << 30
 MAX_FSYNC_COUNT = 200
@@ -39,12 +36,11 @@ class FileExporter:
     def __init__(
         self, sink: SinkClient, job: JobRecord, output_directory: Path, staging_area: StagingArea, follow: bool
     ) -> None:
-        self._download_blob = add_outage_retries(sink.download_blob, follow)
+        self.downloader = FileDownloader(sink, follow)
         self._output_directory = output_directory
         self._staging_area = staging_area
         # With one time for all files of a job, no index is older than its data, whichever task or export wrote them.
         self._mtime = int(job.submitted_at)
-        self._downloads: set[asyncio.Task[None]] = set()
         self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
         self._staged_count = self._staged_bytes = 0
 
@@ -57,36 +53,21 @@ class FileExporter:
                     await self.flush()
 
     async def flush(self) -> None:
-        await self._wait_for_downloads(0)
+        await self.downloader.flush()
         while self._staged:
             await run_blocking(self._install_files, *self._staged.popitem())
         self._staged_count = self._staged_bytes = 0
-
-    async def cancel_downloads(self) -> None:
-        for download in self._downloads:
-            download.cancel()
-        await asyncio.gather(*self._downloads, return_exceptions=True)
 
     async def _stage_file(self, relative_path: str, file: OutputFile) -> None:
         path = self._output_directory / relative_path
         if path.exists() and await run_blocking(self._keep_existing_file, file, path):
             return
         directory, name = self._staging_area.get_directory(relative_path.rpartition("/")[0]), str(self._staged_count)
-        if file.data is None:
-            await self._wait_for_downloads(MAX_CONCURRENT_DOWNLOADS - 1)
-            self._downloads.add(asyncio.create_task(self._download_blob(file.digest, directory / name)))
-        elif not file.is_directory:
-            (directory / name).write_bytes(check_inline_data(file, file.data))
+        if not file.is_directory:
+            await self.downloader.add_file(file, directory / name)
         self._staged[directory].append(_StagedFile(name, relative_path, file))
         self._staged_count += 1
         self._staged_bytes += file.size
-
-    async def _wait_for_downloads(self, max_count: int) -> None:
-        while len(self._downloads) > max_count:
-            done, _ = await asyncio.wait(self._downloads, return_when=asyncio.FIRST_COMPLETED)
-            for download in done:
-                self._downloads.remove(download)
-                download.result()
 
     def _keep_existing_file(self, file: OutputFile, path: Path) -> bool:
         """Correct the modification time of path and return True, or return False if it must be replaced."""
@@ -131,13 +112,7 @@ async def open_file_exporter(
             yield exporter
             await exporter.flush()
         finally:
-            await exporter.cancel_downloads()
-
-
-def check_inline_data(file: OutputFile, data: bytes) -> bytes:
-    if sha256(data).digest() != file.digest:
-        raise ForerunError(f"the inline content of {file.path!r} does not match its digest {file.digest.hex()}")
-    return data
+            await exporter.downloader.cancel_downloads()
 
 
 def _sync_paths(directory: Path, relative_paths: Collection[str], filesystem_path: Path) -> None:

@@ -1,12 +1,15 @@
 import asyncio
+import json
 from unittest.mock import create_autospec
 
 import pytest
 from msgspec.structs import replace
 
 from forerun.client.commits import iterate_commits
+from forerun.client.ledger import encode_entries
 from forerun.errors import BlobUnavailableError
 from forerun.job.compiler import compile_tasks
+from forerun.outputs import FileSet
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, JobRecord
 
@@ -63,3 +66,32 @@ def test_published_only_omits_other_entries_and_counts_every_record():
 
 def test_batches_with_internal_dependencies_are_ordered_by_inputs_despite_clock_skew():
     assert [entry.id for commits in read_chain(published_only=False) for entry in commits.entries] == list("0123")
+
+
+def test_each_line_shows_the_domains_and_mounts_of_its_own_batch():
+    compiled = compile_tasks([{"id": name, "command": "true", "group": "g"} for name in "abc"])
+    job = JobRecord("job", 5, "job", compiled.manifest_digest, b"", 3, 1, True, "succeeded", 1, 0, 0)
+    batches = [
+        CommitBatch(1, 1.5, [index], [1], bytes(32), bytes(32), ["w0"], ["w1"], [FileSet([], name)])
+        for index, name in enumerate("abc")
+    ]
+    for batch, fingerprint in zip(batches[1:], (b"\x01", b"\x02"), strict=True):
+        batch.domains, batch.mount_fingerprints = {"w1": "host-1", "w0": "host-0"}, {"/tools": fingerprint}
+    sink = create_autospec(SinkClient, instance=True)
+    sink.read_logs.return_value = {0: [b"a", b"b", b"c"]}
+    sink.read_blob.side_effect = compiled.blobs.get
+    sink.read_batches.return_value = batches
+
+    async def list_lines():
+        return [encode_entries(commits.entries).decode() async for commits in iterate_commits(sink, job)]
+
+    old_line, *new_lines = asyncio.run(list_lines())
+    # A follower resumes a version 1 ledger only if every byte of such a line stays the same.
+    assert old_line == (
+        f'{{"id":"a","attempt":1,"digest":"{"0" * 64}","worker":"w0","auditor":"w1","committed_at":1.5,"inputs":[],'
+        f'"input_digest":"{"0" * 64}","job_id":"job","task_count":3,"format_version":1,"group":"g","published":true,'
+        '"files":{}}\n'
+    )
+    for record, fingerprint in zip(map(json.loads, new_lines), ("01", "02"), strict=True):
+        assert (record["format_version"], record["worker_domain"], record["auditor_domain"]) == (2, "host-0", "host-1")
+        assert record["tools"] == {"mounts": {"/tools": fingerprint}}
