@@ -9,7 +9,7 @@ from collections import Counter, defaultdict, deque
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
+from msgspec.structs import asdict
 
 from forerun.workloads import check_ledger
 from tests.cluster.support import write_job_file
@@ -19,6 +19,7 @@ PROMISE_BY_KIND = {
     "committed without its inputs": "P1",
     "committed before its audit": "P1",
     "audited on the same worker": "P1",
+    "audited in the same failure domain": "P1",
     "corrupt attempt committed": "P1",
     "commit retracted": "P1",
     "file of an uncommitted task": "P1",
@@ -81,7 +82,8 @@ def _get_task_ids(read):
 
 
 def _check_read(read, tasks, expected, submitted_at):
-    for kind, task_id in check_ledger.find_record_violations(expected, map(msgspec.structs.asdict, read.records)):
+    lines = ({name: value for name, value in asdict(record).items() if value is not None} for record in read.records)
+    for kind, task_id in check_ledger.find_record_violations(expected, lines):
         if kind != check_ledger.NOT_COMMITTED:
             yield kind, task_id
     committed = _get_task_ids(read)

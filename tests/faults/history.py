@@ -19,6 +19,8 @@ class Record(Struct, frozen=True, array_like=True):
     worker: str
     auditor: str
     committed_at: float
+    worker_domain: str | None = None
+    auditor_domain: str | None = None
 
 
 class Operation(Struct, tag=True, omit_defaults=True):

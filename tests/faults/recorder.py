@@ -98,7 +98,7 @@ class RecordingClient:
         ledger, output_directory = self.get_export_paths(operation.job_id)
         if ledger.exists():
             lines = map(json.decode, ledger.read_bytes().split(b"\n")[:-1])  # A kill may leave a torn last line.
-            operation.records = [Record(*(line[name] for name in Record.__struct_fields__)) for line in lines]
+            operation.records = [Record(*(line.get(name) for name in Record.__struct_fields__)) for line in lines]
         operation.files = {
             str(path.relative_to(output_directory)): sha256(path.read_bytes()).hexdigest()
             for path in output_directory.rglob("*")

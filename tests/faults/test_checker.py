@@ -2,6 +2,8 @@
 
 import logging
 import shutil
+import subprocess
+import sys
 from contextlib import closing
 from hashlib import sha256, shake_256
 
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 
 from forerun.cluster.logs import create_log_handler
 from tests.faults.checker import PROMISE_BY_KIND, find_violations
+from tests.faults.cluster import REPOSITORY
 from tests.faults.history import SCHEDULERS, HistoryFile, Isolation, Operation, Record
 from tests.faults.load import create_task
 from tests.faults.recorder import retry_operation
@@ -63,6 +66,10 @@ ILLEGAL_HISTORIES = [
     ("committed without its inputs", [create_read(20, RECORD_B), SUCCESS]),
     ("committed before its audit", [create_read(2, RECORD_A), SUCCESS]),
     ("audited on the same worker", [create_read(10, replace(RECORD_A, auditor="worker-0")), SUCCESS]),
+    (
+        "audited in the same failure domain",
+        [create_read(10, replace(RECORD_A, worker_domain="host", auditor_domain="host")), SUCCESS],
+    ),
     ("corrupt attempt committed", [create_read(10, replace(RECORD_A, attempt=1)), SUCCESS]),
     ("commit retracted", [create_read(10, RECORD_A), replace(create_read(12), client="other"), SUCCESS]),
     (
@@ -125,3 +132,21 @@ def test_critical_log_entry_is_detected(run_cluster):
         cluster.start_load(client_count=1)
         with closing(create_log_handler("scheduler-0", cluster.directory / "scheduler-0.log")) as handler:
             handler.emit(logging.makeLogRecord({"levelname": "CRITICAL", "msg": "seeded alarm"}))
+
+
+def test_log_line_that_is_not_json_is_detected(open_cluster):
+    with (
+        pytest.raises(AssertionError, match="Exception in thread"),
+        open_cluster(worker_count=0) as cluster,
+        open(cluster.directory / "scheduler-0.log", "a") as log,
+    ):
+        log.write("Exception in thread Thread-1:\n")
+
+
+@pytest.mark.parametrize(("variable", "expected_summary"), [("", "1 skipped"), ("true", "1 failed")])
+def test_skipped_fault_test_fails_in_continuous_integration(tmp_path, variable, expected_summary):
+    test = "tests/faults/test_partitions.py::test_minority_with_every_scheduler_and_worker_commits_nothing"
+    command = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "--basetemp", tmp_path, test]
+    environment = {"CI": variable, "PATH": str(tmp_path)}  # The test finds none of the programs that it needs.
+    process = subprocess.run(command, cwd=REPOSITORY, env=environment, capture_output=True, text=True, check=False)
+    assert expected_summary in process.stdout
