@@ -1,0 +1,77 @@
+"""Runs all cases under forerun once for the whole test session, however many processes pytest-xdist starts."""
+
+import fcntl
+import json
+import os
+import subprocess
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pytest
+
+from tests.differential.cases import MODES, load_cases
+from tests.differential.plain_bash import BASH, SYSTEM_PATH, WITHOUT_CAPABILITIES, run_program
+
+TIMEOUT_S = 480
+# State that a worker can inherit from a login shell, nohup or a service manager. None of it may reach a command.
+WORKER_PROLOGUE = """
+umask 077
+trap '' HUP QUIT USR1 USR2 ALRM
+export TZ=Asia/Tokyo LC_ALL=POSIX TAR_OPTIONS=--exclude=*.fq POSIXLY_CORRECT=1
+exec "$@"
+"""
+
+
+@pytest.fixture
+def plain_root():
+    """The directory in which plain bash runs. tmp_path is too long to hold a Unix socket."""
+    with TemporaryDirectory() as directory:
+        yield Path(directory)
+
+
+@pytest.fixture(scope="session")
+def job_directory(tmp_path_factory):
+    """Holds data/ and, in confined/ and unconfined/, each job's log, report.json, ledger.jsonl and results/."""
+    base_directory = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        base_directory = base_directory.parent
+    directory = base_directory / "differential"
+    with open(base_directory / "differential.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not directory.exists():
+            directory.mkdir()
+            process = run_program([*BASH, Path(__file__).with_name("create_data.sh")], directory, {"PATH": SYSTEM_PATH})
+            assert process.returncode == 0, f"create_data.sh needs the packages that .ci/run lists: {process.stderr}"
+            run_jobs(directory)
+    for mode in MODES:
+        assert (directory / mode / "ledger.jsonl").exists(), (directory / mode / "log").read_text()[-2000:]
+    return directory
+
+
+def run_jobs(directory):
+    """The two jobs run concurrently, because both spend most of their time waiting for idle processes."""
+    tasks = {task["id"]: task for case in load_cases() for task in case.tasks}
+    with ExitStack() as stack:
+        processes = {}
+        for mode in MODES:
+            (directory / mode).mkdir()
+            lines = [{"job": {"confined": mode == "confined"}}, *tasks.values()]
+            (directory / f"{mode}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+            processes[mode] = stack.enter_context(start_job(directory, mode))
+            stack.callback(processes[mode].kill)
+        for process in processes.values():
+            process.wait(TIMEOUT_S)
+
+
+def start_job(directory, mode):
+    # Under root, one of the clusters runs without capabilities, so that both kinds of worker are tested.
+    arguments = [*(WITHOUT_CAPABILITIES if mode == "unconfined" else []), *BASH, "-c", WORKER_PROLOGUE, "bash"]
+    arguments += [sys.executable, "-m", "forerun", "run", directory / f"{mode}.jsonl"]
+    arguments += ["--workers=2", "--slots=8", "--schedulers=1"]
+    arguments += ["--output-dir=results", "--ledger=ledger.jsonl", "--report=report.json"]
+    environment = os.environ | {"XDG_STATE_HOME": str(directory / mode / "state")}
+    environment.pop("FORERUN_CLUSTER", None)
+    with open(directory / mode / "log", "w") as log:
+        return subprocess.Popen(arguments, cwd=directory / mode, env=environment, stdout=log, stderr=log)
