@@ -74,21 +74,31 @@ class BlobCache:
 
         await self._run_exclusively(digests, self.directory.select_missing, fetch_missing_blobs)
 
-    async def install_blobs(self, paths: Mapping[bytes, Path]) -> None:
-        """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists."""
+    async def install_blobs(self, paths: Mapping[bytes, Path], finish: Callable[[], None]) -> None:
+        """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists.
+
+        The blocking function finish runs last, in the same thread, because each switch to a thread costs CPU time.
+        """
         remaining_paths = dict(paths)
 
         def move_files(missing: list[bytes]) -> None:
             for digest in missing:
                 os.replace(remaining_paths.pop(digest), self.directory.get_path(digest))
             self.directory.register_files(missing)
+            if not remaining_paths:
+                finish()
+
+        def delete_remaining_files() -> None:
+            for path in remaining_paths.values():
+                path.unlink()
+            finish()
 
         # The output may be a recomputation of the very blob that is damaged here.
         self.suspect_blobs(paths)
         await self.hash_suspect_blobs(paths)
         await self._run_exclusively(paths, self.directory.select_missing, lambda own: run_disk_io(move_files, own))
         if remaining_paths:
-            await run_blocking(lambda: list(map(os.unlink, remaining_paths.values())))
+            await run_blocking(delete_remaining_files)
 
     def suspect_blobs(self, digests: Iterable[bytes]) -> None:
         """Require a new hash of each of digests before its next use."""

@@ -198,9 +198,7 @@ class Executor:
         if not (blob_paths and isinstance(output, FileSet)):
             return output
         key = PinKey(request.job_key, request.partition, request.task, compute_output_digest(output))
-        async with self._cache.hold_blobs(blob_paths):
-            await self._cache.install_blobs(blob_paths)
-            await self._pins.pin_output(key, output)
+        await self._pins.pin_output(key, output, blob_paths)
         return replace(output, sources=[self._address])
 
 

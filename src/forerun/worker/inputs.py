@@ -183,4 +183,4 @@ def _build_unavailable_error(failures: _Failures) -> ExecutionError:
 
 
 def _list_unreachable(errors: Iterable[BlobUnavailableError]) -> list[str]:
-    return sorted({address for error in errors for address in getattr(error, "unreachable_sources", ())})
+    return sorted({address for error in errors for address in error.unreachable_sources})

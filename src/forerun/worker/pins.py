@@ -1,7 +1,8 @@
 """The task outputs and external files that a worker keeps until they are released, also across restarts."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 from forerun.blocking import run_blocking
 from forerun.job.spec import ExternalFile
@@ -46,18 +47,19 @@ class PinTable:
                 self._add_pin(record)
                 self._append_record(record)
 
-    async def pin_output(self, key: PinKey, file_set: FileSet) -> None:
-        """Pin held blobs so that the pin survives a kill. A cancellation pins nothing."""
+    async def pin_output(self, key: PinKey, file_set: FileSet, blob_paths: Mapping[bytes, Path]) -> None:
+        """Move blob_paths into the cache and pin them so that they survive a kill. A cancellation pins nothing."""
         record = _build_record(key, file_set)
-        self._append_record(record)
-        try:
-            await run_blocking(self._log.write_records)
-        except asyncio.CancelledError:
+        async with self._cache.hold_blobs(blob_paths):
+            self._append_record(record)
+            try:
+                await self._cache.install_blobs(blob_paths, self._log.write_records)
+            except BaseException:
+                if not self._is_pinned(key):
+                    self._append_record(PinRecord(key, []))
+                raise
             if not self._is_pinned(key):
-                self._append_record(PinRecord(key, []))
-            raise
-        if not self._is_pinned(key):
-            self._add_pin(record)
+                self._add_pin(record)
 
     async def write_pins(self) -> None:
         """Return once every pin survives a kill."""

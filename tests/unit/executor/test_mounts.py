@@ -136,6 +136,7 @@ def test_equal_installations_agree(worker, peer, root, tmp_path):
     (other / "bin" / "tool").chmod(0o775)
     for name in ("lib/__pycache__/a.pyc", "lib/module.pyc", "old/__pycache__/a.pyc", "conda-meta/history", ".nfs00a1"):
         write_file(other / name)
+    write_file(other / "var" / "cache" / "fontconfig" / "le64.cache-9")
     os.mkfifo(other / "fifo")
     assert get_fingerprint(worker, root) == get_fingerprint(peer, other) != b""
 
@@ -281,6 +282,24 @@ def test_hanging_mount_is_unreadable_and_blocks_one_thread(harness, worker, root
     assert walk_gate.walk_count == 1
     walk_gate.set()
     harness.wait_until(lambda: get_fingerprint(worker, root) == fingerprint)
+
+
+@pytest.mark.parametrize("filesystem", ["network"], indirect=True)
+def test_large_file_is_revalidated_despite_cached_attributes(worker, root, filesystem, read_sizes, monkeypatch):
+    path = root / "genome.fa"
+    write_file(path, "A" * (2 << 20))
+    fingerprint = get_fingerprint(worker, root)
+    cached_statuses = {bytes(path): path.lstat()}
+    lstat, open_file = os.lstat, os.open
+
+    def open_and_revalidate(path, *arguments, **options):
+        cached_statuses.pop(path, None)
+        return open_file(path, *arguments, **options)
+
+    monkeypatch.setattr(os, "lstat", lambda path, **options: cached_statuses.get(path) or lstat(path, **options))
+    monkeypatch.setattr(os, "open", open_and_revalidate)
+    write_file(path, "T" * (3 << 20))
+    assert get_fingerprint(worker, root) != fingerprint
 
 
 def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):

@@ -5,10 +5,15 @@ import re
 import stat
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 # A directory with this entry is the cache of a worker, perhaps of another worker or cluster.
 CACHE_MARKER = ".forerun-cache"
+
+# An NFS client caches stat data, and revalidates it when a file is opened. So lstat is never older than what a
+# command opened here. Only a file that takes many reads can be overwritten unnoticed while it is open.
+MIN_REVALIDATED_BYTES = 1 << 20
 
 _MAX_GROUP_FILES = 64
 # These differ between equal installations, or come and go while a tool is merely used.
@@ -16,6 +21,7 @@ _IGNORED_NAME_PATTERN = re.compile(
     rb"__pycache__|conda-meta|\.git|lost\+found|\.snapshots?|\.zfs|\.DS_Store"
     rb"|\.nfs[0-9a-f]+|\.fuse_hidden[0-9a-f]+|\..+\.sw[op]"
 )
+_FONT_CACHE_SUFFIX = b"cache/fontconfig"
 
 
 class FileGroup(NamedTuple):
@@ -53,7 +59,8 @@ def walk_mount(
         for name in () if marker in entries else sorted(entries):
             path = directory + b"/" + name
             is_bytecode = name.endswith(b".pyc") and name[:-1] in entries  # Python 2 keeps it beside the source.
-            if is_bytecode or _IGNORED_NAME_PATTERN.fullmatch(name) or root + path in excluded_paths:
+            is_ignored = is_bytecode or _IGNORED_NAME_PATTERN.fullmatch(name) or path.endswith(_FONT_CACHE_SUFFIX)
+            if is_ignored or root + path in excluded_paths:
                 continue
             if entries[name]:
                 pending.append(path)
@@ -70,10 +77,19 @@ def _group_files(root: bytes, paths: list[bytes]) -> Iterator[FileGroup]:
     files = []
     for path in paths:
         try:
-            status = os.lstat(root + path)
+            status = _read_status(root + path)
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             continue
         if stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
             files.append((path, status))
     if files:
         yield FileGroup(root, files)
+
+
+def _read_status(path: bytes) -> os.stat_result:
+    status = os.lstat(path)
+    if status.st_size < MIN_REVALIDATED_BYTES or not stat.S_ISREG(status.st_mode):
+        return status
+    with suppress(PermissionError):
+        os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+    return os.lstat(path)

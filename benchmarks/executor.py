@@ -1,0 +1,115 @@
+"""Measure one worker's executor, without a scheduler. Run from the repository root.
+
+python -m benchmarks.executor inputs    # per execution: a 100 MB input, and chains of 16 KiB outputs
+python -m benchmarks.executor restart   # a restart with 50,000 pinned outputs
+python -m benchmarks.executor mounts    # fingerprints of 100,000 small files and of a sparse terabyte
+"""
+
+import argparse
+import asyncio
+import os
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from unittest.mock import patch
+
+import psutil
+import uvloop
+
+from forerun.job.spec import SyntheticSpec
+from tests.unit.executor.harness import JOB_KEY, Harness, Worker, create_request
+
+
+def measure_calls(label: str, function: Callable[[], object], call_count: int = 1) -> None:
+    process = psutil.Process()
+    started_at, cpu_s, read_bytes = time.perf_counter(), time.process_time(), process.io_counters().read_chars
+    for _ in range(call_count):
+        function()
+    print(
+        f"{label}: {(time.perf_counter() - started_at) / call_count * 1e3:.2f} ms, "
+        f"{(time.process_time() - cpu_s) / call_count * 1e3:.2f} ms of CPU, "
+        f"{(process.io_counters().read_chars - read_bytes) / call_count / 1e6:.1f} MB read, "
+        f"RSS {process.memory_info().rss / 1e6:.0f} MB"
+    )
+
+
+def restart_worker(harness: Harness) -> Worker:
+    worker = harness.workers.pop()
+    harness.runner.run(worker.executor.close())
+    return harness.start_worker(worker.data_dir)
+
+
+def measure_inputs(harness: Harness) -> None:
+    worker = harness.start_worker()
+    reference = worker.run_command("head -c 100000000 /dev/zero > out")
+    measure_calls("command with a 100 MB input", lambda: worker.run_command("touch out", inputs=[reference]), 50)
+    outputs = []
+
+    def extend_chain() -> None:
+        task = len(outputs)
+        request = create_request(SyntheticSpec(str(task), output_bytes=16384), outputs[-1:], task=task)
+        request.input_tasks = [task - 1] if outputs else []
+        outputs.append(worker.run(request).output)
+
+    measure_calls("synthetic task with 16 KiB", extend_chain, 3000)
+
+
+def measure_restart(harness: Harness) -> None:
+    worker = harness.start_worker()
+    for task in range(50_000):
+        worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
+    measure_calls("restart", lambda: restart_worker(harness))
+    executor = harness.workers[-1].executor
+    measure_calls("list_replicas", lambda: executor.list_replicas(JOB_KEY, 0))
+    assert sum(is_complete for _, _, is_complete in executor.list_replicas(JOB_KEY, 0)) == 50_000
+
+
+def measure_mount(harness: Harness, root: Path) -> None:
+    fingerprints = set()
+
+    def read_fingerprint() -> None:
+        fingerprints.update(
+            harness.runner.run(harness.workers[-1].executor.get_mount_fingerprints([str(root)])).values()
+        )
+
+    time.sleep(1)  # Digests of newer files are not saved.
+    harness.start_worker()
+    measure_calls(f"{root.name}, first", read_fingerprint)
+    measure_calls(f"{root.name}, watched", read_fingerprint, 1000)
+    os.utime(next(root.glob("*/*")), (1, 1))
+    time.sleep(1)
+    measure_calls(f"{root.name}, one file touched", read_fingerprint)
+    restart_worker(harness)
+    with patch("forerun.worker.mounts.scanner.LOCAL_FILESYSTEMS", frozenset()):
+        measure_calls(f"{root.name}, restarted", read_fingerprint)
+        measure_calls(f"{root.name}, unwatched", read_fingerprint, 5)
+    assert len(fingerprints) == 1 and all(fingerprints)
+
+
+def measure_mounts(harness: Harness) -> None:
+    for name, file_count, size in (("environment", 100_000, 20_000), ("terabyte", 1000, 10**9)):
+        root = harness.directory / name
+        for index in range(file_count):
+            path = root / str(index // 10) / f"{index}.data"
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with open(path, "wb") as file:
+                file.truncate(size)
+        measure_mount(harness, root)
+
+
+def main() -> None:
+    scenarios = {"inputs": measure_inputs, "restart": measure_restart, "mounts": measure_mounts}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenario", choices=scenarios)
+    scenario = scenarios[parser.parse_args().scenario]
+    with tempfile.TemporaryDirectory() as directory, asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+        harness = Harness(runner, Path(directory))
+        try:
+            scenario(harness)
+        finally:
+            harness.close()
+
+
+if __name__ == "__main__":
+    main()
