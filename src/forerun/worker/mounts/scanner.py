@@ -10,8 +10,6 @@ from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-import psutil
-
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.outputs import DIGEST_BYTES
@@ -211,6 +209,8 @@ def _encode_stat_data(group: FileGroup) -> tuple[bytes, bytes]:
 
 def _list_filesystems(root: Path) -> set[str]:
     """Return the types of the filesystem that holds root and of those mounted below it."""
+    import psutil  # Most workers never see a mount, and 600 of them may share a machine.
+
     types = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
     root_type = next((types[path] for path in (root, *root.parents) if path in types), "unknown")
     return {root_type, *(name for path, name in types.items() if path.is_relative_to(root))}

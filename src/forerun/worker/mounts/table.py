@@ -2,15 +2,16 @@
 
 import asyncio
 import logging
-import threading
 import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
 from forerun.net.messages import ErrorKind
 from forerun.worker.mounts.scanner import MountScanner, MountState
+from forerun.worker.mounts.threads import DaemonThreadPool
 from forerun.worker.mounts.watcher import ChangeWatcher
 from forerun.worker.request import ExecutionError
 
@@ -24,9 +25,10 @@ RECENT_STATE_S = 1.0
 class _MountMonitor:
     """Shares the scans of one mount among callers. A hanging mount blocks one daemon thread and nothing else."""
 
-    def __init__(self, scanner: MountScanner) -> None:
+    def __init__(self, scanner: MountScanner, threads: DaemonThreadPool) -> None:
         self._last_state = MountState(b"")
         self._scanner = scanner
+        self._threads = threads
         self._waiters: list[asyncio.Future[MountState]] = []  # For the scan that has not started yet.
         self._task: asyncio.Task[None] | None = None
         self._is_stalled = False
@@ -61,7 +63,7 @@ class _MountMonitor:
         while self._waiters:
             waiters, self._waiters = self._waiters, []
             scan: asyncio.Future[MountState] = asyncio.get_running_loop().create_future()
-            threading.Thread(target=self._run_scan, args=[scan], name="mount-scan", daemon=True).start()
+            self._threads.start_call(partial(self._run_scan, scan))
             while not scan.done():
                 progress_count = self._scanner.progress_count
                 await asyncio.wait([scan], timeout=STALL_TIMEOUT_S)
@@ -98,6 +100,7 @@ class MountTable:
         self._directory = directory
         self._private_paths = private_paths
         self._watcher: ChangeWatcher | None = None
+        self._threads = DaemonThreadPool()
         self._monitors: dict[str, _MountMonitor] = {}
         self._guarded_mounts: list[Mapping[str, bytes]] = []  # Of each running execution.
 
@@ -144,7 +147,8 @@ class MountTable:
         if path not in self._monitors:
             self._watcher = self._watcher or ChangeWatcher()
             digests_path = self._directory / sha256(path.encode()).hexdigest()
-            self._monitors[path] = _MountMonitor(MountScanner(path, self._private_paths, digests_path, self._watcher))
+            scanner = MountScanner(path, self._private_paths, digests_path, self._watcher)
+            self._monitors[path] = _MountMonitor(scanner, self._threads)
         return self._monitors[path]
 
 
