@@ -86,3 +86,40 @@ The ledger export and the ledger check are no faster, because nothing below help
   12.3 s, and 11% does not justify a second code path in the checker.
 
 A substantial gain in either needs several processes, which remains untried.
+
+## Concurrent exports
+
+A follower locked the ledger's inode, and a snapshot took no lock and renamed a new inode over it. The follower then appended to
+a deleted file and exited 0. The output directory was locked with `flock` on the directory, which NFS keeps local to a client.
+
+| Option | Outcome |
+| --- | --- |
+| Lock the existing ledger in a snapshot too | Rejected: an absent ledger has no inode, and creating one shows readers an empty ledger. |
+| `O_EXCL` lock files | Rejected: a killed export blocks the next, and no process can tell whether a holder on another host lives. |
+| POSIX record locks | Rejected: they do not exclude two threads of one client. |
+| `flock` on a writable file beside the ledger, and in the staging directory | Chosen. Linux sends it to the NFS server. |
+
+A snapshot is written into its lock file and renamed, so a kill leaves one file that the next export reuses. Locks do not stop
+`mv` or `>`, so a follower also compares the path's inode and size with its own around every append. Each export stages under a
+random name, so on a mount without locks one cannot install the other's file. No NFS server was used in testing: the test
+checks only that each lock is of the kind that NFS forwards.
+
+## Modification times
+
+A small index is complete before its BAM, so it was older, and htslib warns about that.
+
+| Option | Outcome |
+| --- | --- |
+| Write known index suffixes last | Rejected: it needs a list, and fails when a later export repairs only the BAM. |
+| One time for each task, not earlier than its inputs' | Rejected: a repair must touch all descendants, and a BAM and its index may come from sibling tasks. |
+| The commit time | Rejected: two schedulers have two clocks. |
+| The job's submission time for every file | Chosen. It needs no state, and holds for any order of exports. |
+
+The cost is that the modification time no longer says when a file arrived. The ledger and the change time do.
+
+## Linked and setgid directories
+
+The writability check failed for an output directory that is a link, because `tempfile` opens it with `O_NOFOLLOW`. Beyond that,
+one staging directory cannot serve all destinations: a rename fails across mounts, and keeps the group and ACL of the directory
+in which the file was created. Copying after `EXDEV` would write every BAM twice. There is now one staging directory for each
+combination of mount, setgid group and default ACL.

@@ -47,7 +47,7 @@ def test_page_follows_jobs_on_a_real_cluster(shared_cluster, client, tmp_path):
         listeners = [each for each in psutil.Process(process.pid).net_connections() if each.status == "LISTEN"]
         assert [listener.laddr.ip for listener in listeners] == ["127.0.0.1"]
         with open_page(url) as page:
-            expect(page.locator("#workers-note")).to_have_text("3 workers · 1 host · 12 slots")
+            expect(page.locator("#workers-note")).to_have_text("3 workers · 3 failure domains · 12 slots")
             expect(page.locator("#stores .ready")).to_have_count(3)
             expect(page.locator("#schedulers .ready")).to_have_count(2)
 

@@ -204,3 +204,20 @@ def test_commands_while_nodes_are_down(tmp_path, start_cluster):
         stdout, _ = submission.communicate(timeout=TIMEOUT_S)
     assert "No majority" in overview and "store-1 (unreachable)" in overview
     assert (submission.returncode, stdout) == (3, "")
+
+
+def test_status_says_that_all_workers_share_one_failure_domain(tmp_path, start_cluster):
+    cluster = start_cluster(workers=2, schedulers=1)
+    os.killpg(cluster.get_node("worker-1").pid, signal.SIGTERM)
+    options = [
+        "--config",
+        cluster.directory,
+        "--data-dir",
+        tmp_path / "data",
+        "--port",
+        0,
+        "--listen-host",
+        "127.0.0.1",
+    ]
+    with start_forerun("worker", *options, "--failure-domain", "worker-0"), Client(cluster.directory) as client:
+        wait_until(lambda: any("every worker is in 'worker-0'" in each for each in client.get_status().problems))

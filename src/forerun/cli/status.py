@@ -68,7 +68,7 @@ def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str
         if lists_healthy or each.state != "healthy"
     ]
     if rows:
-        yield from format_table(("WORKER", "HOST", "STATE", "SLOTS", "ASSIGNED", "EXECUTIONS", "BLAMED"), rows)
+        yield from format_table(("WORKER", "DOMAIN", "STATE", "SLOTS", "ASSIGNED", "EXECUTIONS", "BLAMED"), rows)
     states = "".join(f", {count:,} {state}" for state, count in Counter(each.state for each in workers).items())
     yield f"{len(workers):,} workers with {sum(each.slots for each in workers):,} slots{states}"
 

@@ -101,6 +101,7 @@ class ClusterMonitor:
         stores, schedulers = await asyncio.gather(
             self.sink.get_store_statuses(), self.call_schedulers(GetStatus(include_workers=True), SchedulerStatus)
         )
+        workers = merge_workers(schedulers)
         problems = []
         try:
             async with asyncio.timeout(None if has_majority(stores) else ELECTION_TIMEOUT_S):
@@ -112,7 +113,12 @@ class ClusterMonitor:
             problems.append("No scheduler answers, so no task can start.")
         elif (worker_count := max(scheduler.worker_count for scheduler in schedulers)) < 2:
             problems.append(f"An attempt needs two workers, and {worker_count} respond to the schedulers.")
-        return ClusterStatus(stores, self.summarize_schedulers(schedulers), merge_workers(schedulers), jobs, problems)
+        elif len(domains := {worker.host for worker in workers}) == 1:
+            problems.append(
+                f"An audit needs a second failure domain, but every worker is in {domains.pop()!r}. "
+                "Start a worker on another machine, or with another --failure-domain."
+            )
+        return ClusterStatus(stores, self.summarize_schedulers(schedulers), workers, jobs, problems)
 
     async def read_jobs(self, ended_job_limit: int | None) -> list[tuple[JobRecord, list[PartitionSummary]]]:
         async def read_job(job: JobRecord) -> tuple[JobRecord, list[PartitionSummary]] | None:

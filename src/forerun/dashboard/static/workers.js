@@ -14,7 +14,7 @@ export function renderWorkers({ workers }) {
   const matches = workers.filter(({ name, host, state }) => `${name} ${host} ${state}`.toLowerCase().includes(query));
   const totals = [
     formatQuantity(workers.length, "worker"),
-    formatQuantity(new Set(workers.map((worker) => worker.host)).size, "host"),
+    formatQuantity(new Set(workers.map((worker) => worker.host)).size, "failure domain"),
     formatQuantity(workers.reduce((sum, worker) => sum + worker.slots, 0), "slot"),
   ];
   renderChildren("workers-note", totals.join(" · "));
@@ -41,7 +41,7 @@ function createLegendEntry(workers, state) {
 function createSquare(worker) {
   const activity = worker.assigned_count ? "busy" : "idle";
   const slotText = formatQuantity(worker.slots, "slot");
-  const title = `${worker.name} on ${worker.host}: ${worker.state}, ${activity}, ${slotText}`;
+  const title = `${worker.name} in ${worker.host}: ${worker.state}, ${activity}, ${slotText}`;
   return createElement("i", { class: `${worker.state} ${activity}`, title });
 }
 
