@@ -147,3 +147,15 @@ def test_empty_directories_are_exported_and_verified(client, tmp_path, output):
     (result,) = client.iterate_results(job_id)
     assert list(result.files) == ["d/a.txt", "d/a0"]
     assert (client.export_result(result, output) / "failed").is_dir()
+
+
+def test_one_result_never_overwrites_another_through_a_link(client, output):
+    job = Job()
+    for name in ("tumor", "normal"):
+        job.add_synthetic(name)
+    job_id = client.wait(client.submit(job), timeout_s=TIMEOUT_S).job_id
+    (output / "tumor").mkdir(parents=True)
+    (output / "normal").symlink_to("tumor")
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match="overwrite another result"):
+            client.export_results(job_id, output_directory=output)

@@ -4,7 +4,7 @@ import ctypes
 import os
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,7 +13,7 @@ from forerun.blocking import run_blocking
 from forerun.client.downloads import FileDownloader
 from forerun.client.staging import StagingArea, open_staging_area
 from forerun.client.verify import has_digest
-from forerun.errors import ForerunError
+from forerun.errors import ForerunError, InvalidInputError
 from forerun.job.paths import STAGING_DIRECTORY_NAME, find_path_violation, iterate_ancestors
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
@@ -43,6 +43,7 @@ class FileExporter:
         self._mtime = int(job.submitted_at)
         self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
         self._staged_count = self._staged_bytes = 0
+        self._digests_by_inode: dict[tuple[int, int], bytes] = {}  # Of the files that this export wrote or kept.
 
     async def add_files(self, files_by_task: Mapping[str, list[OutputFile]]) -> None:
         """Start to export the files. They are in place and durable once flush returns."""
@@ -80,6 +81,7 @@ class FileExporter:
             if path.is_symlink() or status.st_nlink > 1 or status.st_uid != os.geteuid():
                 return False
             os.utime(path, (status.st_atime, self._mtime))
+        self._digests_by_inode[status.st_dev, status.st_ino] = file.digest
         return True
 
     def _install_files(self, staging_directory: Path, entries: list[_StagedFile]) -> None:
@@ -96,9 +98,21 @@ class FileExporter:
             path = os.path.join(self._output_directory, relative_path)
             os.makedirs(os.path.dirname(path), exist_ok=True)
             if not file.is_directory:
-                os.replace(os.path.join(staging_directory, name), path)
+                self._replace_file(os.path.join(staging_directory, name), path, file.digest)
             directories.update(iterate_ancestors(relative_path))
         _sync_paths(self._output_directory, directories, staging_directory)
+
+    def _replace_file(self, staging_path: str, path: str, digest: bytes) -> None:
+        with suppress(FileNotFoundError):
+            status = os.lstat(path)
+            if self._digests_by_inode.pop((status.st_dev, status.st_ino), digest) != digest and status.st_nlink == 1:
+                raise InvalidInputError(
+                    f"cannot export {path!r}: it would overwrite another result of this job, because two directories "
+                    "are links to the same one, or because the filesystem ignores case"
+                )
+        status = os.stat(staging_path)
+        os.replace(staging_path, path)
+        self._digests_by_inode[status.st_dev, status.st_ino] = digest
 
 
 @asynccontextmanager

@@ -33,7 +33,7 @@ class Row:
 
     @property
     def is_comment(self) -> bool:
-        return self.cells[0].startswith("#") and not is_formula_error(self.cells[0])
+        return _starts_comment(self.cells[0])
 
     @property
     def starts_section(self) -> bool:
@@ -70,7 +70,8 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
     body = list(takewhile(lambda row: not _ends_table(row, header), rows[header_index + 1 :]))
     for row in body:
         _check_quotes(row, delimiter, len(header.cells))
-    data_rows = [row for row in body if not row.is_comment]
+    first_index = next(index for index, cell in enumerate(header.cells) if cell)  # Empty columns may precede the table.
+    data_rows = [row for row in body if not any(map(_starts_comment, row.cells[: first_index + 1]))]
     max_cell_count = _count_cells(header, delimiter)  # A spreadsheet pads the header if a column of notes has no name.
     for row in data_rows:
         if _is_second_header(row, header, sample_column, known_columns):
@@ -102,6 +103,10 @@ def _parse_rows(lines: list[str], delimiter: str) -> Iterator[Row]:
             yield Row(index + 1, lines[index : index + line_count], cells, section, follows_empty_row, syntax_error)
         follows_empty_row = not cells
         index += line_count
+
+
+def _starts_comment(cell: str) -> bool:
+    return cell.startswith("#") and not is_formula_error(cell)
 
 
 def _get_section_name(cells: list[str]) -> str | None:

@@ -103,6 +103,7 @@ def list_lanes(samples):
     "text",
     [
         "path,sample\n#old,T1\nnew,T3\n",
+        ",path,sample\n,#old,T1\n#,old,T2\n,new,T3\n",
         '"path","sample"\n"#old","T1"\n"new","T3"\n',
         "sample,path\n  # T1,old\nT3,new\n# the end, with, many, commas\n",
         'sample,path\n# he said, "redo it\nT3,new\n',
