@@ -2,7 +2,9 @@
 
 import asyncio
 import inspect
+import itertools
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -10,24 +12,32 @@ import sys
 import time
 from contextlib import asynccontextmanager, closing, suppress
 from functools import wraps
+from hashlib import sha256
+from pathlib import Path
 
 import psutil
 import uvloop
+from msgspec import msgpack
 
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.server import register_blob_handlers
 from forerun.cluster.ports import is_port_free, reserve_ports
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.config import load_cluster_config
+from forerun.errors import ClusterUnavailableError
 from forerun.job.compiler import compile_tasks
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import BlobSet, StoreBlobs
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommitBatch, Ownership, PartitionSummary
+from forerun.sink.pool import StorePool
+from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, ListJobs, LogEntry, Segment
+from forerun.sink.records import Assignment, CommitBatch, Counters, JobRecord, Ownership, PartitionSummary
+from forerun.sink.schema import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.etcd.process import set_parent_death_signal
+from forerun.store.ordering.entries import REQUEST_ID_BYTES, append_entry
 
 TIMEOUT_S = 120
 
@@ -54,9 +64,9 @@ async def wait_until(condition):
 
 
 class StoreCluster:
-    def __init__(self, directory, store_count):
+    def __init__(self, directory, store_count, ports=None):
         self.directory = directory
-        ports = reserve_ports(directory, store_count * (PORTS_PER_STORE + 1) + 1)
+        ports = ports or reserve_ports(directory, store_count * (PORTS_PER_STORE + 1) + 1)
         addresses = [f"127.0.0.1:{port}" for port in ports]
         self.config_directory = directory / "config"
         create_cluster_files(self.config_directory, addresses[: -1 : PORTS_PER_STORE + 1], addresses[-1:])
@@ -91,6 +101,12 @@ class StoreCluster:
     async def get_acknowledgement(self, name):
         return {name: await self.call_store(Role.STORE, StoreBlobs("none", BlobSet()), int, name)}
 
+    async def run_command(self, command):
+        """Put command into etcd as a store would, and return once it is durable."""
+        async with self.connect_etcd(await self.find_leader()) as etcd:
+            await append_entry(etcd, os.urandom(REQUEST_ID_BYTES), msgpack.encode(command))
+        await self.scheduler.put_worker_record("absent", None)
+
     def get_data_dir(self, name):
         return self.directory / name
 
@@ -100,9 +116,11 @@ class StoreCluster:
     def list_blobs(self, name):
         return {bytes.fromhex(path.name) for path in (self.get_data_dir(name) / "blobs").glob("?" * 64)}
 
-    def start_stores(self, *names, bootstrap=False, command_prefix=()):
+    def start_stores(self, *names, bootstrap=False, command_prefix=(), fault=None):
+        """fault names one of the faults of faulty_store.py."""
+        program = [Path(__file__).with_name("faulty_store.py"), fault] if fault else ["-m", "forerun"]
         for name in names:
-            command = [*command_prefix, sys.executable, "-m", "forerun", "store", "--config", self.config_directory]
+            command = [*command_prefix, sys.executable, *program, "store", "--config", self.config_directory]
             command += ["--name", name, "--data-dir", self.get_data_dir(name), "--listen-host", "127.0.0.1"]
             command += ["--metrics-address", self.metrics_addresses[name], *(["--bootstrap"] if bootstrap else [])]
             with open(self.directory / f"{name}.log", "ab") as log:
@@ -180,8 +198,8 @@ class StoreCluster:
 
 
 @asynccontextmanager
-async def run_stores(directory, store_count=3, start=True):
-    cluster = StoreCluster(directory, store_count)
+async def run_stores(directory, store_count=3, start=True, ports=None):
+    cluster = StoreCluster(directory, store_count, ports)
     try:
         if start:
             cluster.start_stores(*cluster.names, bootstrap=True)
@@ -189,6 +207,46 @@ async def run_stores(directory, store_count=3, start=True):
         yield cluster
     finally:
         await cluster.close()
+
+
+@asynccontextmanager
+async def run_load(cluster):
+    """Append to two logs and submit jobs. Every read must show exactly what the sink has acknowledged."""
+    jobs = [await cluster.submit_job("load", 2)]
+    writers = [await cluster.claim_partition(jobs[0], partition) for partition in range(2)]
+    is_finished = False
+
+    async def append_and_read(writer):
+        digests = []
+        while not is_finished:
+            await writer.append_batch()
+            digests.append(sha256(BATCH_FORMAT.encode(writer.batches[-1])).digest())
+            assert await writer.read_digests() == digests
+            await asyncio.sleep(0.02)
+
+    async def submit_and_list(pool):
+        while not is_finished:
+            jobs.append(await cluster.submit_job(f"load-{len(jobs)}"))
+            for link in pool.links.values():  # A damaged store must refuse, or be right.
+                with suppress(ClusterUnavailableError):
+                    assert await link.client.call(ListJobs(), tuple[list[JobRecord], bool], 1) == (jobs, True)
+            await asyncio.sleep(0.2)
+
+    with closing(StorePool(cluster.get_config(Role.CLIENT))) as pool:
+        async with asyncio.TaskGroup() as tasks:
+            for coroutine in (*map(append_and_read, writers), submit_and_list(pool)):
+                tasks.create_task(coroutine)
+            yield writers
+            is_finished = True
+    for writer in writers:
+        await writer.check_log()
+    assert await cluster.client.list_jobs() == jobs
+    await cluster.client.blobs.read_blobs([job.manifest_digest for job in jobs])
+
+
+async def wait_for_appends(writers, count=3):
+    lengths = {writer: len(writer.batches) + count for writer in writers}
+    await wait_until(lambda: all(len(writer.batches) >= length for writer, length in lengths.items()))
 
 
 @asynccontextmanager
@@ -235,3 +293,26 @@ class LogWriter:
 def compile_job(prefix, partition_count=1):
     tasks = [{"id": f"{prefix.encode().hex()[:200]}-{index}", "synthetic": {}} for index in range(partition_count)]
     return compile_tasks(tasks, partition_count, partitions=range(partition_count))
+
+
+async def restore_long_job(client, job_id, partition_count, log_length, counters=None):
+    """Create a finished job whose logs repeat a few batches in random order. Return it, and its logs by partition."""
+    compiled = compile_job(job_id, partition_count)
+    blobs = dict(compiled.blobs)
+
+    def add_blob(data):
+        blobs[digest := sha256(data).digest()] = data
+        return digest
+
+    entries = [LogEntry(add_blob(BATCH_FORMAT.encode(CommitBatch(1, index))), None) for index in range(16)]
+    logs = {partition: random.choices(entries, k=log_length) for partition in range(partition_count)}
+    bounds = list(itertools.pairwise([*range(0, log_length, SEGMENT_LENGTH), log_length]))
+    segments = [
+        [Segment(end, add_blob(SEGMENT_FORMAT.encode(log[start:end]))) for start, end in bounds]
+        for log in logs.values()
+    ]
+    digests = compiled.manifest_digest, compiled.manifest.content_digest
+    job = JobRecord(job_id, 0, "", *digests, partition_count, partition_count, True, "succeeded", 1, 0, time.time())
+    summaries = [PartitionSummary(settled=True, counters=counters or Counters())] * partition_count
+    image = JobImage(Assignment(job, [Ownership()] * partition_count), summaries, [log_length] * partition_count)
+    return await client.restore_job(image, segments, blobs), logs

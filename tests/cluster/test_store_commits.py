@@ -17,6 +17,7 @@ from forerun.net.tls import Role, create_context
 from forerun.sink import blob_protocol, protocol
 from forerun.sink.blobs import MAX_INLINE_BLOB_BYTES
 from forerun.sink.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
+from forerun.store.ordering.protocol import AdmitMember, ReadSnapshot
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
 
@@ -169,7 +170,11 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.CancelJob(job), {Role.CLIENT}),
             (protocol.DeleteJob(job), {Role.CLIENT}),
             (protocol.ExcludeStores(["store-1"]), {Role.CLIENT}),
-            (protocol.AdmitMember("store-1"), {Role.STORE}),
+            (AdmitMember("store-1"), {Role.STORE}),
+            (ReadSnapshot("store-1", 1, 0), {Role.STORE}),
+            (protocol.PinMounts(job, {}), {Role.SCHEDULER}),
+            (protocol.PutWorkerRecord("a", None, 0), {Role.SCHEDULER}),
+            (protocol.RestoreJob(await cluster.client.get_job_image("job"), [], blobs, 0), {Role.CLIENT}),
             (blob_protocol.StoreBlobs("job", blobs), {Role.STORE}),
             (protocol.ReadLogs(job, {}), {Role.CLIENT, Role.SCHEDULER}),
             (WriteBlobs({sha256(b"").digest(): b""}), {Role.CLIENT, Role.SCHEDULER}),

@@ -6,11 +6,15 @@ import shutil
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.errors import ClusterUnavailableError
 from forerun.net.tls import Role
-from forerun.store.etcd.client import EtcdError, delete_key, get_range, put_key
-from forerun.store.etcd.process import build_flags, find_etcd, get_peer_url, run_with_etcd
+from forerun.sink.protocol import CancelJob
+from forerun.store.etcd.client import EtcdError
+from forerun.store.etcd.process import SNAPSHOT_INTERVAL_ENTRIES, EtcdLauncher, find_etcd, get_peer_url
+from forerun.store.ordering.files import RecordFile
+from tests.cluster.disk_damage import flip_bits_at
 from tests.cluster.store_harness import compile_job, run_async, run_stores, wait_until
 from tests.cluster.support import run_forerun
 
@@ -37,9 +41,9 @@ async def test_unsupervised_etcd_loses_writes_when_a_member_returns_with_an_old_
 
         async def start_members(*names):
             for name in names:
-                flags = build_flags(config.get_member(name), "127.0.0.1", config.etcd_credentials)
-                flags |= {"data-dir": cluster.get_data_dir(name), "initial-cluster": initial_cluster}
-                members[name] = asyncio.create_task(run_with_etcd(find_etcd(), flags, asyncio.Event().wait))
+                launcher = EtcdLauncher(find_etcd(), config.get_member(name), "127.0.0.1", config.etcd_credentials)
+                flags = {"data-dir": cluster.get_data_dir(name), "initial-cluster": initial_cluster}
+                members[name] = asyncio.create_task(launcher.run_etcd(flags, asyncio.Event().wait))
             await wait_until(lambda: write_key(b"started"))
 
         async def stop_members(*names):
@@ -49,7 +53,7 @@ async def test_unsupervised_etcd_loses_writes_when_a_member_returns_with_an_old_
 
         async def write_key(key):
             try:
-                return await etcd.run_transaction([], [put_key(key)])
+                return await etcd.put_key(key, bytes)
             except EtcdError:
                 return None
 
@@ -62,7 +66,7 @@ async def test_unsupervised_etcd_loses_writes_when_a_member_returns_with_an_old_
         await stop_members("store-0", "store-1")
         cluster.replace_disk("store-1", image)
         await start_members("store-1", "store-2")
-        assert await etcd.read_ranges(get_range(b"acknowledged")) == [[]]
+        assert [item.key for item in await etcd.read_all_keys()] == [b"started"]
         await stop_members(*members)
 
 
@@ -129,32 +133,89 @@ async def test_crashes_during_a_join(tmp_path):
 
 
 @run_async
-async def test_recovery_from_a_snapshot_and_a_torn_log(tmp_path):
+async def test_join_from_an_etcd_snapshot_even_if_the_leader_is_damaged(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer = await start_writer(cluster)
         async with cluster.connect_etcd("store-0") as etcd:
-            while not any(cluster.get_data_dir("store-2").glob("etcd/*/member/wal/*1-*.wal")):
-                await etcd.run_transaction([], [delete_key(b"x" * (4 << 20))])  # Fills the first WAL segment.
-            while not any(cluster.get_data_dir("store-0").glob("etcd/*/member/snap/*.snap")):
-                writes = (etcd.run_transaction([], [put_key(b"filler")]) for _ in range(64))
-                await asyncio.gather(*writes, return_exceptions=True)
+            while (await etcd.get_status()).raft_index < SNAPSHOT_INTERVAL_ENTRIES + 100:
+                await asyncio.gather(*(etcd.probe_quorum() for _ in range(64)), return_exceptions=True)
         await writer.append_batches(50)  # The leader now lacks the start of its log, and sends a snapshot instead.
         await cluster.restart_stores("store-1")
         await writer.append_batch()
 
+        # A running member never reads its list of members from its database. One that receives the database does.
+        leader = await cluster.find_leader()
+        (path,) = cluster.get_data_dir(leader).glob("etcd/*/member/snap/db")
+        assert flip_bits_at(path, b'"peerURLs"')
+        for name in [*sorted(set(cluster.names) - {leader}), leader]:
+            await cluster.restart_stores(name)
+            await check_recovery(cluster, writer)
+
+
+@run_async
+async def test_torn_writes_on_every_store(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await start_writer(cluster)
         await cluster.kill_stores(*cluster.names)
-        for segment in (max(directory.glob("*.wal")) for directory in tmp_path.glob("store-*/etcd/*/member/wal")):
-            content = segment.read_bytes().rstrip(b"\0")
-            segment.write_bytes(content + bytes(-len(content) % 8) + (4096).to_bytes(8, "little") + b"\x08\x02\x10")
-        cluster.replace_disk("store-1")  # Each remaining log has two segments and a snapshot of its own.
+        for name in cluster.names:
+            path = cluster.get_data_dir(name) / "records"
+            file = RecordFile(path.parent)
+            file.write_snapshot(snapshot := file.load_copy().snapshot)
+            file.append_changes(snapshot.head, {("table", "key"): b"torn" * 2000})
+            content = path.read_bytes()
+            path.write_bytes(content.rstrip(b"\0")[:-4096].ljust(len(content), b"\0"))
+        cluster.replace_disk("store-1")
         cluster.start_stores(*cluster.names)
         await check_recovery(cluster, writer)
 
+
+@run_async
+async def test_disk_from_interrupted_cold_starts_does_not_outrank_current_ones(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await cluster.kill_stores("store-2", "store-1", "store-0")
+        cluster.start_stores("store-1", "store-2")
+        for _ in range(2):
+            cluster.start_stores("store-0", fault="write_snapshot")
+            await wait_until(lambda: cluster.processes["store-0"].poll())
+            await cluster.kill_stores("store-0")
+        image = cluster.get_data_dir("store-0").rename(tmp_path / "image")
+        cluster.start_stores("store-0")
+        writer = await start_writer(cluster)
+        revision = (await cluster.scheduler.watch_assignments(0)).revision
+
+        await cluster.wait_until_ready()
         await cluster.kill_stores(*cluster.names)
-        (segment,) = tmp_path.glob("store-*/etcd/*/member/wal/*1-*.wal")
-        cluster.replace_disk(segment.relative_to(tmp_path).parts[0])  # Each remaining log has a received snapshot.
+        cluster.replace_disk("store-0", image)
         cluster.start_stores(*cluster.names)
         await check_recovery(cluster, writer)
+        job = await cluster.submit_job("later")
+        assert revision < job.key <= (await cluster.scheduler.watch_assignments(revision)).revision
+
+
+@run_async
+async def test_two_of_five_stores_are_no_majority_whatever_etcd_counts(tmp_path):
+    async with run_stores(tmp_path, 5) as cluster, cluster.connect_etcd("store-0") as etcd:
+        writer = await start_writer(cluster)
+        await cluster.kill_stores("store-3", "store-4")
+        for member in await etcd.list_members():
+            if member.name in ("store-3", "store-4"):  # As if they had crashed while rejoining.
+                await etcd.remove_member(member.id)
+        client = cluster.connect(Role.CLIENT, outage_timeout_s=1)
+
+        async def check_unavailable(*operations):
+            await etcd.probe_quorum()
+            results = await asyncio.gather(*operations, return_exceptions=True)
+            assert all(isinstance(result, ClusterUnavailableError) for result in results), results
+
+        cluster.get_etcd_process("store-2").suspend()
+        await check_unavailable(client.submit_job("other", compile_job("other"), True, 0))
+        await cluster.kill_stores("store-2")
+        cancellation = cluster.call_store(Role.CLIENT, CancelJob(replace(writer.job, run=0)), object)
+        await check_unavailable(client.list_jobs(), client.read_logs(writer.job, {0: 0}), cancellation)
+
+        cluster.start_stores("store-3")
+        await writer.append_batch()
+        await writer.check_log()
 
 
 @run_async
@@ -174,6 +235,11 @@ async def test_operator_override(tmp_path):
 
         recover_without("store-2")
         await writer.append_batches(3)
+        await cluster.kill_stores("store-1")  # The exclusion does not apply to the next outage.
+        cluster.start_stores("store-1")
+        for name in ("store-0", "store-1"):
+            await cluster.wait_for_status(name, lambda status: "waiting for store-2, which" in status.detail)
+        assert (await cluster.get_statuses())["store-0"].state == "no quorum"
         await cluster.kill_stores("store-0", "store-1")
         cluster.start_stores(*cluster.names)  # The excluded store's log must not outrank the recovered one.
         await check_recovery(cluster, writer)

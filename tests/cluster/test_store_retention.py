@@ -9,10 +9,6 @@ from pathlib import Path
 import pytest
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.sink.blob_protocol import BlobSet
-from forerun.sink.protocol import AppendBatch, LogEntry
-from forerun.sink.records import PartitionSummary
-from forerun.store.metadata import Metadata
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
 
@@ -58,31 +54,6 @@ async def test_collection_spares_concurrent_submissions_of_the_same_blobs(tmp_pa
             assert sum(compiled.blobs.keys() <= cluster.list_blobs(name) for name in cluster.names) >= 2
             await delete_job(cluster, f"job-{index}")
             await asyncio.sleep(index / 1000)  # Moves the next submission across the phases of the collection.
-
-
-@run_async
-async def test_new_incarnation_revokes_acknowledgements(tmp_path):
-    async with run_stores(tmp_path) as cluster, cluster.connect_etcd("store-0") as etcd:
-        writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        entry = LogEntry(writer.job.manifest_digest, None)
-        request = AppendBatch(writer.job, 0, writer.ownership, 0, entry, PartitionSummary(), BlobSet())
-
-        acknowledgements = await cluster.get_acknowledgement("store-1")
-        await cluster.restart_stores("store-1")
-        assert not await Metadata(etcd).append_entry(request, acknowledgements)
-
-        garbage = await cluster.submit_job("garbage")
-        await wait_until(lambda: garbage.manifest_digest in cluster.list_blobs("store-0"))
-        acknowledgements = await cluster.get_acknowledgement("store-0")
-        await delete_job(cluster, "garbage")
-        await wait_until(lambda: garbage.manifest_digest not in cluster.list_blobs("store-0"))
-        assert not await Metadata(etcd).append_entry(request, acknowledgements)
-        assert await writer.read_digests() == []
-
-        async def append_with_current_incarnation():
-            return await Metadata(etcd).append_entry(request, await cluster.get_acknowledgement("store-0"))
-
-        await wait_until(append_with_current_incarnation)
 
 
 @run_async

@@ -3,10 +3,14 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import TYPE_CHECKING
+
+from msgspec import Struct
+from msgspec.structs import replace
 
 from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
@@ -15,7 +19,7 @@ from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
-from forerun.sink.protocol import JobProgress, LogEntry
+from forerun.sink.protocol import JobImage, JobProgress, LogEntry, Segment
 from forerun.sink.records import (
     Assignments,
     CommitBatch,
@@ -43,6 +47,7 @@ class SinkClient:
         self._pool = StorePool(config, outage_timeout_s)
         self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s)
         self._heartbeats: dict[str, Heartbeat] = {}
+        self._assignment_revision = 0
 
     async def close(self) -> None:
         self._pool.close()
@@ -51,42 +56,55 @@ class SinkClient:
 
     async def submit_job(self, job_id: str, compiled: "CompiledJob", speculation: bool, started_at: float) -> JobRecord:
         """Return once a majority has recorded the job. started_at is the time.time() at which submit_s begins."""
-        check_job_id(job_id)
-        staged: BlobSet | None = None
-        job: JobRecord | None = None
-        while job is None:
-            reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
-            if isinstance(reply, JobRecord):
-                job = reply
-                break
-            staged = staged or await self.blobs.stage_submission(
-                job_id, compiled.manifest_digest, {**compiled.files, **compiled.blobs}
-            )
+
+        def build_request(staged: BlobSet, deletion_revision: int) -> protocol.SubmitJob:
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
-            try:
-                job = await self._pool.call_any(protocol.SubmitJob(draft, staged, reply), JobRecord | None)
-            except MissingUploadError:
-                staged = None
+            return protocol.SubmitJob(draft, staged, deletion_revision)
+
+        job = await self._create_job(
+            job_id, compiled.manifest_digest, {**compiled.files, **compiled.blobs}, build_request
+        )
         if job.content_digest != compiled.manifest.content_digest:
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
+
+    async def restore_job(
+        self, image: JobImage, segments: list[list[Segment]], blobs: Mapping[bytes, bytes | Path]
+    ) -> JobRecord:
+        """Create a job with existing logs, unless its id is taken. blobs must hold every blob that it refers to."""
+        job = image.assignment.job
+        return await self._create_job(job.id, job.manifest_digest, blobs, partial(protocol.RestoreJob, image, segments))
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
         return _require_job(job_id, await self._change_job(protocol.CancelJob, job_id))
 
-    async def retry_job(self, job_id: str) -> JobRecord:
-        """Start the next run of a failed or cancelled job. A running job is left as it is."""
-        return _require_job(job_id, await self._change_job(protocol.RetryJob, job_id))
+    async def retry_job(self, job_id: str, accept_changed_mounts: bool = False) -> JobRecord:
+        """Start the next run of a failed or cancelled job. A running job is left as it is.
+
+        accept_changed_mounts clears the pinned mounts, and starts the next run of a running job too.
+        """
+        return _require_job(
+            job_id, await self._change_job(lambda job: protocol.RetryJob(job, accept_changed_mounts), job_id)
+        )
 
     async def delete_job(self, job_id: str) -> None:
         """Remove a job that has ended. The stores free its space in the background."""
         if await self._change_job(protocol.DeleteJob, job_id) is not None:
             raise InvalidInputError(f"job {job_id!r} was retried meanwhile, and was not deleted")
 
-    async def list_jobs(self) -> list[JobRecord]:
-        """Return every job, in the order of submission."""
-        return await self._pool.call_any(protocol.ListJobs(), list[JobRecord])
+    async def list_jobs(self, deleted: bool = False) -> list[JobRecord]:
+        """Return every job, or the last record of every deleted one, in the order of submission."""
+        jobs: list[JobRecord] = []
+        is_last = False
+        while not is_last:
+            request = protocol.ListJobs(jobs[-1].key if jobs else 0, deleted)
+            page, is_last = await self._pool.call_any(request, tuple[list[JobRecord], bool])
+            jobs += page
+        return jobs
+
+    async def get_job_image(self, job_id: str) -> JobImage:
+        return await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)
 
     async def get_job(self, job_id: str) -> JobProgress:
         return await self.wait_for_job(job_id, 0)
@@ -134,7 +152,26 @@ class SinkClient:
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[bytes]]:
         """Return each partition's batch digests from its start index on, linearizably and at one revision."""
-        return await self._pool.call_any(protocol.ReadLogs(job, dict(start_indices)), dict[int, list[bytes]])
+        logs = await self.read_log_entries(job, start_indices)
+        return {partition: [entry.batch_digest for entry in entries] for partition, entries in logs.items()}
+
+    async def read_log_entries(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
+        """Like read_logs. Logs only grow, so the lengths that come with the first page fix the revision."""
+        logs: dict[int, list[LogEntry]] = {partition: [] for partition in start_indices}
+        next_indices, end_indices = dict(start_indices), None
+        while next_indices or end_indices is None:
+            page, lengths = await self._pool.call_any(
+                protocol.ReadLogs(job, next_indices), tuple[dict[int, list[LogEntry]], dict[int, int]]
+            )
+            end_indices = end_indices or lengths
+            for partition, entries in page.items():
+                logs[partition] += entries[: end_indices[partition] - next_indices[partition]]
+            next_indices = {
+                partition: index
+                for partition, entries in logs.items()
+                if (index := start_indices[partition] + len(entries)) < end_indices[partition]
+            }
+        return logs
 
     async def read_batches(self, digests: Sequence[bytes]) -> list[CommitBatch]:
         blobs = await self.blobs.read_blobs(digests)
@@ -148,10 +185,23 @@ class SinkClient:
 
     async def watch_assignments(self, known_revision: int) -> Assignments:
         """Return the first Assignments newer than known_revision. With 0, return the current ones at once."""
-        assignments: Assignments | None = None
-        while assignments is None:
-            assignments = await self._pool.call_any(protocol.WatchAssignments(known_revision), Assignments | None)
-        return assignments
+        first, is_last = await self._read_assignment_page(known_revision, 0)
+        jobs = first.jobs
+        while not is_last:
+            page, is_last = await self._read_assignment_page(first.revision - 1, jobs[-1].job.key)
+            jobs += page.jobs
+        return replace(first, jobs=[each for each in jobs if each.job.key <= first.revision])
+
+    async def pin_mounts(self, job: JobRecord, fingerprints: dict[str, bytes]) -> None:
+        """Pin each path that has no fingerprint yet. Has no effect if job.run has ended. Outlasts outages."""
+        await retry_write(math.inf, lambda: self._pool.call_any(protocol.PinMounts(job, fingerprints), None))
+
+    async def put_worker_record(self, name: str, value: bytes | None) -> None:
+        """Write an entry of Assignments.worker_records, or delete it with None. Outlasts outages."""
+        revision: int | None = self._assignment_revision
+        while revision is not None:
+            request = protocol.PutWorkerRecord(name, value, revision)
+            revision = await retry_write(math.inf, partial(self._pool.call_any, request, int | None))
 
     async def exchange_heartbeat(self, name: str, heartbeat: Heartbeat) -> dict[str, Heartbeat]:
         """Record heartbeat on a majority and return every scheduler's latest. Does not retry."""
@@ -205,12 +255,43 @@ class SinkClient:
 
         await retry_write(math.inf, append_once)
 
-    async def _change_job(
-        self, request_type: type[protocol.CancelJob | protocol.RetryJob | protocol.DeleteJob], job_id: str
-    ) -> JobRecord | None:
+    async def _read_assignment_page(self, known_revision: int, after_key: int) -> protocol.AssignmentPage:
+        # A later page may be newer than the first. No page is older than an earlier one, so owners never go back.
+        request = protocol.WatchAssignments(
+            known_revision and max(known_revision, self._assignment_revision - 1), after_key
+        )
+        page: protocol.AssignmentPage | None = None
+        while page is None:
+            page = await self._pool.call_any(request, protocol.AssignmentPage | None)
+        self._assignment_revision = page[0].revision
+        return page
+
+    async def _create_job(
+        self,
+        job_id: str,
+        manifest_digest: bytes,
+        blobs: Mapping[bytes, bytes | Path],
+        build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
+    ) -> JobRecord:
+        """Return the job that has job_id, which is the new one unless the id was taken."""
+        check_job_id(job_id)
+        staged: BlobSet | None = None
+        job: JobRecord | None = None
+        while job is None:
+            reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
+            if isinstance(reply, JobRecord):
+                return reply
+            staged = staged or await self.blobs.stage_submission(job_id, manifest_digest, blobs)
+            try:
+                job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
+            except MissingUploadError:
+                staged = None
+        return job
+
+    async def _change_job(self, build_request: Callable[[JobRecord], Struct], job_id: str) -> JobRecord | None:
         # The request names the job's present run, so a delayed copy cannot affect a later one.
         job, _ = await self.get_job(job_id)
-        current: JobRecord | None = await self._pool.call_any(request_type(job), JobRecord | None)
+        current: JobRecord | None = await self._pool.call_any(build_request(job), JobRecord | None)
         return current
 
 

@@ -6,12 +6,15 @@ from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import Digest
 from forerun.sink.blob_protocol import BlobSet
-from forerun.sink.records import Heartbeat, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, Ownership, PartitionSummary
 
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
+AssignmentPage = tuple[Assignments, bool]  # With some of the jobs, and whether they are the last.
 
 MAX_POLL_S = 5.0
+SEGMENT_LENGTH = 1024
+MAX_WORKER_RECORD_BYTES = 512
 
 
 # Requests of clients and schedulers.
@@ -26,7 +29,10 @@ class GetStoreStatus(Struct, tag=True):
 
 
 class ListJobs(Struct, tag=True):
-    """Answered by a list of JobRecord."""
+    """Answered by a list of the next JobRecord in the order of their keys, and whether they are the last."""
+
+    after_key: int = 0
+    deleted: bool = False  # Selects the tombstones instead.
 
 
 class GetJob(Struct, tag=True):
@@ -37,13 +43,41 @@ class GetJob(Struct, tag=True):
 
 
 class ReadLogs(Struct, tag=True):
-    """Answered by the batch digests of each partition in start_indices."""
+    """Answered, for each partition in start_indices, by a page of LogEntry and by the length of its log."""
 
     job: JobRecord
     start_indices: dict[Index, Index]
 
 
 # Requests of clients.
+
+
+class Segment(Struct, frozen=True, array_like=True):
+    """A blob with at most SEGMENT_LENGTH consecutive entries of a log, from the previous segment's end_index on."""
+
+    end_index: Index
+    digest: Digest
+
+
+class JobImage(Struct, frozen=True):
+    """Everything that the sink records about a job at one revision, apart from the entries of its logs."""
+
+    assignment: Assignment
+    summaries: list[PartitionSummary]
+    log_lengths: list[int]
+
+
+class GetJobImage(Struct, tag=True):
+    job_id: str
+
+
+class RestoreJob(Struct, tag=True):
+    """Like SubmitJob, for a job from a backup. It gets a new key."""
+
+    image: JobImage
+    segments: list[list[Segment]]  # Every entry of each partition's log.
+    blobs: BlobSet
+    deletion_revision: int
 
 
 class PrepareSubmission(Struct, tag=True):
@@ -61,7 +95,7 @@ class SubmitJob(Struct, tag=True):
 
 
 class CancelJob(Struct, tag=True):
-    """Answered by the current JobRecord, or None if the job was deleted. Has no effect unless job is current."""
+    """Answered by the current JobRecord, or None if the job was deleted. Affects only the run of job."""
 
     job: JobRecord
 
@@ -70,6 +104,7 @@ class RetryJob(Struct, tag=True):
     """Answered like CancelJob."""
 
     job: JobRecord
+    accept_changed_mounts: bool = False
 
 
 class DeleteJob(Struct, tag=True):
@@ -88,9 +123,23 @@ class ExcludeStores(Struct, tag=True):
 
 
 class WatchAssignments(Struct, tag=True):
-    """Answered by Assignments newer than known_revision, or by None after MAX_POLL_S."""
+    """Answered by an AssignmentPage newer than known_revision, or by None after MAX_POLL_S."""
 
     known_revision: int
+    after_key: int = 0
+
+
+class PinMounts(Struct, tag=True):
+    job: JobRecord
+    fingerprints: dict[str, bytes]
+
+
+class PutWorkerRecord(Struct, tag=True):
+    """Answered by None if the record now has value, or else by the known_revision with which to send it again."""
+
+    name: str
+    value: bytes | None
+    known_revision: int  # Keeps a delayed copy of this request from undoing a later write.
 
 
 class ExchangeHeartbeat(Struct, tag=True):
@@ -109,7 +158,7 @@ class ClaimPartition(Struct, tag=True):
 
 
 class LogEntry(Struct, frozen=True, array_like=True):
-    """One element of a partition's log in etcd."""
+    """One element of a partition's log."""
 
     batch_digest: Digest
     published_list_digest: Digest | None  # A blob that lists the digests of the batch's published blobs.
@@ -123,20 +172,3 @@ class AppendBatch(Struct, tag=True):
     entry: LogEntry
     summary: PartitionSummary
     blobs: BlobSet
-
-
-# Requests of other stores.
-
-
-class GetMemberReport(Struct, tag=True):
-    """Answered by MemberReport."""
-
-
-class AdmitMember(Struct, tag=True):
-    """Replaces the store's etcd member with a learner. Answered by the new list of EtcdMember."""
-
-    name: str
-
-
-class PromoteMember(Struct, tag=True):
-    member_id: int

@@ -80,7 +80,7 @@ class JobRecord(Struct, frozen=True):
     """A submitted job."""
 
     id: str
-    key: int  # Identifies the job in messages: the etcd revision that created it, so never reused.
+    key: int  # Identifies the job in messages: the revision that created it, so never reused.
     name: str
     manifest_digest: bytes
     content_digest: bytes
@@ -110,7 +110,7 @@ class Assignment(Struct, frozen=True):
 
 
 class Assignments(Struct, frozen=True):
-    """Every running job at one etcd revision."""
+    """Every running job at one revision."""
 
     revision: int
     jobs: list[Assignment]
@@ -126,7 +126,7 @@ class Heartbeat(Struct, frozen=True):
     worker_count: int  # Workers that respond to this scheduler.
 
 
-StoreState = Literal["unreachable", "waiting", "catching up", "no quorum", "ready"]
+StoreState = Literal["unreachable", "waiting", "catching up", "no quorum", "faulty", "ready"]
 
 
 class StoreStatus(Struct, frozen=True):
@@ -135,6 +135,6 @@ class StoreStatus(Struct, frozen=True):
     name: str
     address: str
     state: StoreState
-    detail: str = ""  # A sentence that says what a store that is not ready waits for.
+    detail: str = ""  # What a store that is not ready waits for, or the damage that a ready one has repaired.
     is_leader: bool = False
     etcd_bytes: int = 0

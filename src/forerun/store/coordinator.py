@@ -1,4 +1,4 @@
-"""Coordinates a write that has blobs: first a majority of stores makes them durable, then etcd orders it."""
+"""Coordinates a write that has blobs: first a majority of stores makes them durable, then the record follows."""
 
 import logging
 import time
@@ -6,7 +6,7 @@ import time
 from msgspec.structs import replace
 
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, FencedError
-from forerun.sink.protocol import AppendBatch, SubmitJob
+from forerun.sink.protocol import AppendBatch, RestoreJob, SubmitJob
 from forerun.sink.records import JobRecord
 from forerun.store.blob_service import BlobService
 from forerun.store.metadata import Metadata
@@ -30,6 +30,11 @@ class Coordinator:
         submit_s = request.job.submit_s + time.monotonic() - started_at
         job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=time.time())
         return await self._metadata.create_job(job, request.deletion_revision, acknowledgements)
+
+    async def restore_job(self, request: RestoreJob) -> JobRecord | None:
+        image = request.image
+        acknowledgements = await self._blobs.replicate_submission(image.assignment.job, request.blobs)
+        return await self._metadata.restore_job(image, request.segments, request.deletion_revision, acknowledgements)
 
     async def append_batch(self, request: AppendBatch) -> None:
         try:

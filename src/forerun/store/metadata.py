@@ -1,32 +1,25 @@
-"""Every etcd transaction on jobs, owners, logs and incarnations."""
+"""The reads and writes of jobs, logs and incarnations that the rest of a store uses."""
 
-from collections.abc import Mapping
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import TypeVar
 
-from msgspec.structs import replace
+from msgspec import msgpack
 
-from forerun.errors import FencedError, InvalidInputError
-from forerun.sink import schema
-from forerun.sink.protocol import AppendBatch, JobProgress, LogEntry
-from forerun.sink.records import JobRecord, Ownership, PartitionSummary
-from forerun.store.etcd.client import (
-    Comparison,
-    EtcdClient,
-    KeyValue,
-    Operation,
-    compare_create_revision,
-    compare_existence,
-    compare_mod_revision,
-    compare_value,
-    compare_version,
-    delete_key,
-    delete_range,
-    get_key,
-    get_range,
-    nest_transaction,
-    put_key,
-)
+from forerun.errors import InvalidInputError
+from forerun.sink.protocol import AppendBatch, JobImage, LogEntry, Segment
+from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary
+from forerun.sink.schema import SEGMENT_FORMAT, check_job_id
+from forerun.store import commands, tables
+from forerun.store.catalog import Acknowledgements as Acknowledgements
+from forerun.store.ordering.replication import ReplicatedRecords
+from forerun.store.ordering.table import RecordReader
 
-Acknowledgements = Mapping[str, int]  # Store name -> the incarnation under which it made a write's blobs durable.
+T = TypeVar("T")
+
+MAX_PAGE_BYTES = 4 << 20
+MAX_PAGE_ENTRIES = 16_384
 
 
 class UnknownJobError(InvalidInputError):
@@ -34,219 +27,144 @@ class UnknownJobError(InvalidInputError):
 
 
 class Metadata:
-    """Reads are linearizable. Each write is a compare-and-swap, and repeating it returns the same outcome."""
+    """Reads are linearizable, and a write returns once it is durable. Repeating a write has no further effect."""
 
-    def __init__(self, etcd: EtcdClient) -> None:
-        self._etcd = etcd
+    def __init__(self, records: ReplicatedRecords, read_blobs: Callable[[list[bytes]], Awaitable[list[bytes]]]) -> None:
+        self._records = records
+        self._read_blobs = read_blobs
 
     async def list_jobs(self) -> list[JobRecord]:
-        (items,) = await self._etcd.read_ranges(get_range(schema.JOBS_PREFIX))
-        return sorted((schema.decode_job(item.value, item.create_revision) for item in items), key=lambda job: job.key)
+        return [assignment.job for assignment in (await self._records.read_records()).read_table(tables.JOBS).values()]
 
-    async def get_job(self, job_id: str) -> JobProgress:
-        job_items, summary_items = await self._etcd.read_ranges(
-            get_key(schema.get_job_key(job_id)), get_range(schema.get_job_prefix(schema.SUMMARIES_PREFIX, job_id))
-        )
-        job = _decode_job(job_items)
-        if job is None:
+    async def list_tombstones(self) -> list[JobRecord]:
+        return list((await self._records.read_records()).read_table(tables.TOMBSTONES).values())
+
+    async def read_job_page(self, after_key: int, deleted: bool) -> tuple[list[JobRecord], bool]:
+        records = await self._records.read_records()
+        keys = records.list_keys(tables.TOMBSTONES if deleted else tables.JOBS)
+        del keys[: bisect_right(keys, tables.format_job_key(after_key))]
+        if deleted:
+            return take_page(records.require_record(tables.TOMBSTONES, key) for key in keys)
+        return take_page(records.require_record(tables.JOBS, key).job for key in keys)
+
+    async def list_sealed_digests(self) -> Mapping[int, list[bytes]]:
+        digests = defaultdict[int, list[bytes]](list)
+        for log_key, segments in (await self._records.read_records()).read_table(tables.SEGMENTS).items():
+            digests[tables.parse_log_key(log_key)[0]] += (segment.digest for segment in segments)
+        return dict(digests)
+
+    async def get_job_image(self, job_id: str) -> JobImage:
+        records = await self._records.read_records()
+        if (assignment := tables.find_assignment(records, job_id)) is None:
             raise UnknownJobError(f"no job has the id {job_id!r}")
-        summaries = [PartitionSummary() for _ in range(job.partition_count)]
-        for item in summary_items:
-            run, summary = schema.SUMMARY_FORMAT.decode(item.value)
-            if run != job.run:
-                summary = replace(summary, settled=False, failed_count=0, blocked_count=0)
-            summaries[schema.parse_partition_key(item.key)[1]] = summary
-        return job, summaries
+        logs = tables.list_log_states(records, assignment.job)
+        return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs])
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
-        reads = [
-            get_range(schema.get_log_prefix(job, partition), schema.get_log_key(job, partition, start_index))
-            for partition, start_index in start_indices.items()
-        ]
-        job_items, *logs = await self._etcd.read_ranges(get_key(schema.get_job_key(job.id)), *reads)
-        if _decode_job(job_items, job.key) is None:
+        """Return a page of entries from start_indices on. It is empty only at the end."""
+        return (await self.read_log_page(job, start_indices, 1 << 62))[0]
+
+    async def read_log_page(
+        self, job: JobRecord, start_indices: Mapping[int, int], max_count: int = MAX_PAGE_ENTRIES
+    ) -> tuple[dict[int, list[LogEntry]], dict[int, int]]:
+        """Return at most max_count entries from start_indices on, and the lengths of those logs."""
+        records = await self._records.read_records()
+        if (current := tables.get_assignment(records, job.key)) is None:
             raise UnknownJobError(f"job {job.id!r} was deleted")
+        lengths, parts, remaining_count = {}, {}, max_count
+        for partition, start_index in start_indices.items():
+            commands.check_partition(current.job, partition)
+            log = tables.get_log_state(records, job.key, partition)
+            indices = range(start_index, log.length)[:remaining_count]
+            remaining_count -= len(indices)
+            lengths[partition] = log.length
+            parts[partition] = _locate_entries(records, tables.format_log_key(job.key, partition), log, indices)
+        digests = [digest for slices, _ in parts.values() for digest, _ in slices]
+        blobs = dict(zip(digests, await self._read_blobs(digests), strict=True)) if digests else {}
         return {
-            partition: [schema.LOG_ENTRY_FORMAT.decode(item.value) for item in items]
-            for partition, items in zip(start_indices, logs, strict=True)
-        }
+            partition: [entry for digest, part in slices for entry in SEGMENT_FORMAT.decode(blobs[digest])[part]] + tail
+            for partition, (slices, tail) in parts.items()
+        }, lengths
 
     async def prepare_submission(self, job_id: str) -> JobRecord | int:
-        job_items, deletion_items = await self._etcd.read_ranges(
-            get_key(schema.get_job_key(job_id)), get_key(schema.DELETION_REVISION_KEY)
-        )
-        return _decode_job(job_items) or _get_mod_revision(deletion_items)
+        records = await self._records.read_records()
+        assignment = tables.find_assignment(records, job_id)
+        return assignment.job if assignment else tables.get_counter(records, tables.JOB_DELETION_REVISION)
 
     async def create_job(
         self, job: JobRecord, deletion_revision: int, acknowledgements: Acknowledgements
     ) -> JobRecord | None:
         """Return the job that has job.id, or None if deletion_revision or an acknowledgement is outdated."""
-        key = schema.get_job_key(job.id)
-        comparisons = [
-            compare_existence(key, False),
-            compare_mod_revision(schema.DELETION_REVISION_KEY, deletion_revision),
-            *_compare_incarnations(acknowledgements),
-        ]
-        result = await self._etcd.run_transaction(comparisons, [*_put_job(job), get_key(key)], [get_key(key)])
-        return _decode_job(result.get_ranges()[0])
+        count = job.partition_count
+        image = JobImage(Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count)
+        return await self.restore_job(image, [[]] * count, deletion_revision, acknowledgements)
 
-    async def cancel_job(self, job: JobRecord) -> JobRecord | None:
-        is_running = job.state == "running"
-        return await self._change_job(job, _put_job(replace(job, state="cancelled")) if is_running else [])
-
-    async def retry_job(self, job: JobRecord) -> JobRecord | None:
-        if job.state == "succeeded":
-            raise InvalidInputError(f"job {job.id!r} has succeeded; only a failed or cancelled job can be retried")
-        operations = [
-            *_put_job(replace(job, state="running", run=job.run + 1)),
-            delete_range(schema.get_job_prefix(schema.OUTCOMES_PREFIX, job.id)),
-        ]
-        return await self._change_job(job, [] if job.state == "running" else operations)
-
-    async def delete_job(self, job: JobRecord) -> JobRecord | None:
-        if job.state == "running":
-            raise InvalidInputError(f"job {job.id!r} is running; cancel it before you delete it")
-        prefixes = (schema.OWNERS_PREFIX, schema.LOGS_PREFIX, schema.SUMMARIES_PREFIX, schema.OUTCOMES_PREFIX)
-        operations = [
-            delete_key(schema.get_job_key(job.id)),
-            *(delete_range(schema.get_job_prefix(prefix, job.id)) for prefix in prefixes),
-            put_key(schema.DELETION_REVISION_KEY),
-            put_key(schema.CONTROL_REVISION_KEY),
-        ]
-        return await self._change_job(job, operations)
-
-    async def claim_partition(self, job: JobRecord, partition: int, ownership: Ownership) -> bool:
-        key = schema.get_partition_key(schema.OWNERS_PREFIX, job, partition)
-        value = schema.OWNER_FORMAT.encode((job.run, ownership))
-        result = await self._etcd.run_transaction(
-            [*_compare_running_job(job), compare_version(key, ownership.epoch - 1)],  # Only claims write the key.
-            [put_key(key, value), put_key(schema.CONTROL_REVISION_KEY)],
-            _read_fences(job, partition),
+    async def restore_job(
+        self, image: JobImage, segments: list[list[Segment]], deletion_revision: int, acknowledgements: Acknowledgements
+    ) -> JobRecord | None:
+        """Like create_job, for a job that has logs."""
+        check_job_id(image.assignment.job.id)
+        return await self._records.run_command(
+            commands.CreateJob(image, segments, deletion_revision, dict(acknowledgements))
         )
-        return result.succeeded or _describe_fence(job, ownership, *result.get_ranges()) is None
 
     async def append_entry(self, request: AppendBatch, acknowledgements: Acknowledgements) -> bool:
-        """The commit point. Return False if only an acknowledgement is outdated. Raises FencedError."""
-        job, partition, log_index = request.job, request.partition, request.log_index
-        log_key = schema.get_log_key(job, partition, log_index)
-        owner_key = schema.get_partition_key(schema.OWNERS_PREFIX, job, partition)
-        summary_key = schema.get_partition_key(schema.SUMMARIES_PREFIX, job, partition)
-        comparisons = [
-            *_compare_running_job(job),
-            compare_value(owner_key, schema.OWNER_FORMAT.encode((job.run, request.ownership))),
-            compare_existence(log_key, False),
-            *([compare_existence(schema.get_log_key(job, partition, log_index - 1), True)] if log_index else []),
-            *_compare_incarnations(acknowledgements),
-        ]
-        writes = [
-            put_key(log_key, schema.LOG_ENTRY_FORMAT.encode(request.entry)),
-            put_key(summary_key, schema.SUMMARY_FORMAT.encode((job.run, request.summary))),
-            *(_settle_partition(job, partition, request.summary) if request.summary.settled else []),
-        ]
-        result = await self._etcd.run_transaction(comparisons, writes, _read_append_state(request))
-        return result.succeeded or _is_appended(request, result.get_ranges())
+        """Commit a batch. Return False if only an acknowledgement is outdated. Raises FencedError."""
+        is_appended = await self._records.run_command(_build_append_command(request, acknowledgements))
+        return is_appended or await self.is_entry_appended(request)
 
     async def is_entry_appended(self, request: AppendBatch) -> bool:
         """Return whether an earlier copy of request has committed. Raises FencedError if none ever can."""
-        return _is_appended(request, await self._etcd.read_ranges(*_read_append_state(request)))
+        command = _build_append_command(request, {})
+        _, log = command.check_fences(await self._records.read_records())
+        if request.log_index >= log.length:
+            return False
+        try:
+            logs, _ = await self.read_log_page(request.job, {request.partition: request.log_index}, 1)
+        except UnknownJobError:
+            raise command.create_error("the job was deleted") from None
+        if logs[request.partition][0] != request.entry:
+            raise command.create_error("another batch has that index")
+        return True
 
     async def register_incarnation(self, store_name: str) -> int:
         """Return a new incarnation of a store. Its earlier acknowledgements can no longer commit anything."""
-        key = schema.get_incarnation_key(store_name)
-        (items,) = await self._etcd.read_ranges(get_key(key))
-        result = await self._etcd.run_transaction(
-            [compare_mod_revision(key, _get_mod_revision(items))], [put_key(key), get_key(key)], [get_key(key)]
-        )
-        return _get_mod_revision(result.get_ranges()[0])
-
-    async def _change_job(self, job: JobRecord, operations: list[Operation]) -> JobRecord | None:
-        read = get_key(schema.get_job_key(job.id))
-        if operations:
-            result = await self._etcd.run_transaction(_compare_job(job), [*operations, read], [read])
-        else:
-            result = await self._etcd.run_reads([read])
-        return _decode_job(result.get_ranges()[0], job.key)
+        previous = (await self._records.read_records()).get_record(tables.INCARNATIONS, store_name)
+        return await self._records.run_command(commands.RegisterIncarnation(store_name, previous))
 
 
-def _settle_partition(job: JobRecord, partition: int, summary: PartitionSummary) -> list[Operation]:
-    """Return operations that record the partition's outcome, and end the job if every other has one too."""
-    keys = [schema.get_partition_key(schema.OUTCOMES_PREFIX, job, index) for index in range(job.partition_count)]
-    own_key = keys.pop(partition)
-    fail_job = nest_transaction([compare_existence(key, True) for key in keys], _put_job(replace(job, state="failed")))
-    if summary.failed_count or summary.blocked_count:
-        return [put_key(own_key, b"failed"), fail_job]
-    end_job = nest_transaction(
-        [compare_value(key, b"succeeded") for key in keys], _put_job(replace(job, state="succeeded")), [fail_job]
+def take_page(items: Iterable[T]) -> tuple[list[T], bool]:
+    """Return the first items that fill MAX_PAGE_BYTES, and whether they are all."""
+    page: list[T] = []
+    byte_count = 0
+    for item in items:
+        if byte_count >= MAX_PAGE_BYTES:
+            return page, False
+        page.append(item)
+        byte_count += len(msgpack.encode(item))
+    return page, True
+
+
+def _locate_entries(
+    records: RecordReader, log_key: str, log: tables.LogState, indices: range
+) -> tuple[list[tuple[bytes, slice]], list[LogEntry]]:
+    """Return the slices of segments that hold the sealed entries among indices, and the other entries."""
+    slices, start_index = [], 0
+    if indices and indices.start < log.sealed_length:
+        for segment in records.require_record(tables.SEGMENTS, log_key):
+            if indices.start < segment.end_index and start_index < indices.stop:
+                slices.append((segment.digest, slice(max(indices.start - start_index, 0), indices.stop - start_index)))
+            start_index = segment.end_index
+    return slices, tables.list_entries(records, log_key, range(max(indices.start, log.sealed_length), indices.stop))
+
+
+def _build_append_command(request: AppendBatch, acknowledgements: Acknowledgements) -> commands.AppendEntry:
+    return commands.AppendEntry(
+        request.job,
+        request.partition,
+        request.ownership,
+        request.log_index,
+        request.entry,
+        request.summary,
+        dict(acknowledgements),
     )
-    return [put_key(own_key, b"succeeded"), end_job]
-
-
-def _read_append_state(request: AppendBatch) -> list[Operation]:
-    job, partition = request.job, request.partition
-    log_indices = (request.log_index, max(request.log_index - 1, 0))
-    return [*_read_fences(job, partition), *(get_key(schema.get_log_key(job, partition, i)) for i in log_indices)]
-
-
-def _is_appended(request: AppendBatch, state: list[list[KeyValue]]) -> bool:
-    job_items, owner_items, entry_items, previous_items = state
-    reason = _describe_fence(request.job, request.ownership, job_items, owner_items)
-    if entry_items and _decode_job(job_items, request.job.key):
-        if schema.LOG_ENTRY_FORMAT.decode(entry_items[0].value) == request.entry:
-            return True
-        reason = reason or "another batch has that index"
-    elif request.log_index and not previous_items:
-        reason = reason or "the log is shorter"
-    if reason:
-        raise FencedError(
-            f"cannot append log_index={request.log_index} to partition {request.partition} "
-            f"of job {request.job.id!r}: {reason}"
-        )
-    return False
-
-
-def _read_fences(job: JobRecord, partition: int) -> list[Operation]:
-    return [
-        get_key(schema.get_job_key(job.id)),
-        get_key(schema.get_partition_key(schema.OWNERS_PREFIX, job, partition)),
-    ]
-
-
-def _describe_fence(
-    job: JobRecord, ownership: Ownership, job_items: list[KeyValue], owner_items: list[KeyValue]
-) -> str | None:
-    """Return why ownership is not current, or None if it is."""
-    current = _decode_job(job_items, job.key)
-    if current is None:
-        return "the job was deleted"
-    if current != replace(job, state="running"):
-        return f"run {job.run} has ended; run {current.run} is {current.state}"
-    if not owner_items or schema.OWNER_FORMAT.decode(owner_items[0].value) != (job.run, ownership):
-        return f"{ownership.scheduler} does not own the partition in epoch {ownership.epoch}"
-    return None
-
-
-def _compare_job(job: JobRecord) -> list[Comparison]:
-    key = schema.get_job_key(job.id)
-    return [compare_create_revision(key, job.key), compare_value(key, schema.encode_job(job))]
-
-
-def _compare_running_job(job: JobRecord) -> list[Comparison]:
-    return _compare_job(replace(job, state="running"))
-
-
-def _compare_incarnations(acknowledgements: Acknowledgements) -> list[Comparison]:
-    return [compare_mod_revision(schema.get_incarnation_key(name), value) for name, value in acknowledgements.items()]
-
-
-def _put_job(job: JobRecord) -> list[Operation]:
-    return [put_key(schema.get_job_key(job.id), schema.encode_job(job)), put_key(schema.CONTROL_REVISION_KEY)]
-
-
-def _decode_job(items: list[KeyValue], expected_key: int | None = None) -> JobRecord | None:
-    if not items or expected_key not in (None, items[0].create_revision):
-        return None
-    return schema.decode_job(items[0].value, items[0].create_revision)
-
-
-def _get_mod_revision(items: list[KeyValue]) -> int:
-    return items[0].mod_revision if items else 0

@@ -4,10 +4,12 @@ import asyncio
 import shutil
 import time
 from collections.abc import Callable, Collection
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack
+from functools import partial
 from typing import NoReturn, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
@@ -20,59 +22,60 @@ from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
 from forerun.sink.records import StoreState, StoreStatus
 from forerun.sink.tasks import run_until_first
-from forerun.store.assignments import AssignmentMirror
+from forerun.store import commands, tables
+from forerun.store.assignments import follow_deletions, wait_for_assignments, wait_for_job_end
 from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
-from forerun.store.etcd.client import EtcdClient, EtcdError
-from forerun.store.etcd.supervisor import Supervisor
+from forerun.store.etcd.directories import MemberDirectories
+from forerun.store.etcd.process import find_etcd
 from forerun.store.metadata import Metadata
+from forerun.store.ordering.service import OrderingService
+from forerun.store.upgrade.reader import load_legacy_copy
 
 RequestT = TypeVar("RequestT", bound=Struct)
 
 _CLIENTS = {Role.CLIENT}
 _SCHEDULERS = {Role.SCHEDULER}
-_STORES = {Role.STORE}
 _SINK_USERS = _CLIENTS | _SCHEDULERS
-_ETCD_STATUS_TIMEOUT_S = 0.5
 
 
 async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
     """Run a store until cancelled."""
     if config.etcd_credentials is None:
         raise InvalidInputError(f"a store needs the configuration file of role {Role.STORE}, not {config.role}")
+    program = await asyncio.to_thread(find_etcd)
     async with AsyncExitStack() as stack:
-        # The supervisor has its own client, so that its quorum probes do not queue behind requests.
-        port = config.get_member(node.name).etcd_client_port
-        etcd, supervisor_etcd = EtcdClient(port, config.etcd_credentials), EtcdClient(port, config.etcd_credentials)
-        stack.push_async_callback(etcd.close)
-        stack.push_async_callback(supervisor_etcd.close)
+        load_legacy = partial(load_legacy_copy, MemberDirectories(node.data_dir))
+        ordering = OrderingService(
+            config, node, program, config.etcd_credentials, commands.execute_command, load_legacy
+        )
+        stack.push_async_callback(ordering.close)
         pool = StorePool(config)
         stack.callback(pool.close)
-        supervisor = Supervisor(config, node, config.etcd_credentials, supervisor_etcd, pool)
-        store = _Store(config, node, etcd, pool, supervisor)
+        store = _Store(config, node, pool, ordering)
         stack.callback(store.close)
         stack.callback(Listener(node.listen_address, config.credentials, store.server.get_acceptors()).close)
         await stack.enter_async_context(serve_metrics(node.metrics_address, config.credentials, store.get_samples))
-        await supervisor.run_member(store.serve_requests)
+        await ordering.run_member(store.serve_requests)
 
 
 class _Store:
-    def __init__(
-        self, config: ClusterConfig, node: NodeConfig, etcd: EtcdClient, pool: StorePool, supervisor: Supervisor
-    ) -> None:
+    def __init__(self, config: ClusterConfig, node: NodeConfig, pool: StorePool, ordering: OrderingService) -> None:
         self.server = RpcServer()
         self._node = node
-        self._etcd = etcd
-        self._supervisor = supervisor
-        self._metadata = Metadata(etcd)
-        self._blobs = BlobService(config, node, pool, self._metadata, supervisor.excluded_stores)
+        self._store_index = list(pool.links).index(node.name)
+        self._ordering = ordering
+        self._records = ordering.records
+        self._metadata = Metadata(ordering.records, lambda digests: self._blobs.read_blobs(digests))
+        self._blobs: BlobService = BlobService(config, node, pool, self._metadata, ordering.exchange.excluded_stores)
         self._coordinator = Coordinator(self._blobs, self._metadata)
-        self._mirror = AssignmentMirror(etcd, self._blobs.release_pin, self._blobs.request_collection)
         self._heartbeats = HeartbeatTable()
         self._is_serving = False
+        ordering.register_handlers(self.server)
         self._blobs.register_handlers(self.server)
         self._register_node_handlers()
-        self._register_sink_handlers()
+        self._register_client_handlers()
+        self._register_scheduler_handlers()
 
     def close(self) -> None:
         self.server.close()
@@ -81,54 +84,61 @@ class _Store:
     async def serve_requests(self) -> NoReturn:
         self._is_serving = True
         try:
-            await run_until_first(self._mirror.follow_changes(), self._blobs.run_maintenance())
+            incarnation = self._records.get_records().get_record(tables.INCARNATIONS, self._node.name)
+            self._ordering.damage_log.check_loaded_revision(incarnation or 0)
+            await asyncio.to_thread(MemberDirectories(self._node.data_dir).retire_legacy_directories)
+            await run_until_first(
+                self._blobs.run_maintenance(),
+                follow_deletions(self._records, self._handle_deletion),
+            )
         finally:
             self._is_serving = False
+
+    def _handle_deletion(self) -> None:
+        for job in self._records.get_records().read_table(tables.TOMBSTONES).values():
+            self._blobs.release_pin(job.id)
+        self._blobs.request_collection()
 
     def get_samples(self) -> list[Sample]:
         coordinator = self._coordinator
         return [
             Sample("store_ready", "1 if the store acknowledges writes.", self._is_ready()),
-            Sample("store_etcd_starts_total", "Starts of the etcd member.", self._supervisor.start_count),
             Sample("store_free_bytes", "Free space under data_dir.", shutil.disk_usage(self._node.data_dir).free),
             Sample("store_appends_total", "Commits that this store coordinated.", coordinator.append_count),
             Sample("store_append_seconds_total", "Total duration of those commits.", coordinator.append_seconds),
             Sample("store_fenced_appends_total", "Commits refused for an old epoch or run.", coordinator.fenced_count),
+            *self._ordering.get_samples(),
             *self._blobs.get_samples(),
         ]
 
     def _register_node_handlers(self) -> None:
         """Register the requests that a store answers in every state."""
-        register, supervisor = self.server.register, self._supervisor
+        register = self.server.register
         register(protocol.ProbeStore, lambda _: self._is_ready(), set(Role))
         register(protocol.GetStoreStatus, lambda _: self._get_status(), _SINK_USERS)
         register(protocol.ExcludeStores, self._exclude_stores, _CLIENTS)
-        register(protocol.GetMemberReport, lambda _: supervisor.report, _STORES)
-        register(protocol.AdmitMember, lambda request: supervisor.admit_member(request.name), _STORES)
-        register(protocol.PromoteMember, lambda request: self._etcd.promote_member(request.member_id), _STORES)
 
-    def _register_sink_handlers(self) -> None:
-        register, metadata, coordinator = self._register_sink_handler, self._metadata, self._coordinator
-        register(protocol.ListJobs, lambda _: metadata.list_jobs(), _SINK_USERS)
+    def _register_client_handlers(self) -> None:
+        register, metadata, run_command = self._register_sink_handler, self._metadata, self._records.run_command
+        register(protocol.ListJobs, lambda page: metadata.read_job_page(page.after_key, page.deleted), _SINK_USERS)
         register(protocol.GetJob, self._get_job, _SINK_USERS)
-        register(protocol.ReadLogs, self._read_logs, _SINK_USERS)
+        register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
+        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id), _CLIENTS)
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(request.job_id), _CLIENTS)
-        register(protocol.SubmitJob, coordinator.submit_job, _CLIENTS)
-        register(protocol.CancelJob, lambda request: metadata.cancel_job(request.job), _CLIENTS)
-        register(protocol.RetryJob, lambda request: metadata.retry_job(request.job), _CLIENTS)
-        register(protocol.DeleteJob, lambda request: metadata.delete_job(request.job), _CLIENTS)
-        register(protocol.ExchangeHeartbeat, self._exchange_heartbeat, _SCHEDULERS)
-        register(protocol.AppendBatch, coordinator.append_batch, _SCHEDULERS)
-        register(
-            protocol.WatchAssignments,
-            lambda request: self._mirror.wait_for_assignments(request.known_revision),
-            _SCHEDULERS,
-        )
-        register(
-            protocol.ClaimPartition,
-            lambda request: metadata.claim_partition(request.job, request.partition, request.ownership),
-            _SCHEDULERS,
-        )
+        register(protocol.SubmitJob, self._coordinator.submit_job, _CLIENTS)
+        register(protocol.RestoreJob, self._coordinator.restore_job, _CLIENTS)
+        register(protocol.CancelJob, lambda request: run_command(commands.CancelJob(request.job)), _CLIENTS)
+        register(protocol.RetryJob, lambda request: run_command(commands.RetryJob(**asdict(request))), _CLIENTS)
+        register(protocol.DeleteJob, lambda request: run_command(commands.DeleteJob(request.job)), _CLIENTS)
+
+    def _register_scheduler_handlers(self) -> None:
+        register, run_command, roles = self._register_sink_handler, self._records.run_command, _SCHEDULERS
+        register(protocol.ExchangeHeartbeat, self._exchange_heartbeat, roles)
+        register(protocol.AppendBatch, self._coordinator.append_batch, roles)
+        register(protocol.WatchAssignments, partial(wait_for_assignments, self._records), roles)
+        register(protocol.ClaimPartition, lambda claim: run_command(commands.ClaimPartition(**asdict(claim))), roles)
+        register(protocol.PinMounts, lambda pin: run_command(commands.PinMounts(**asdict(pin))), roles)
+        register(protocol.PutWorkerRecord, lambda put: run_command(commands.PutWorkerRecord(**asdict(put))), roles)
 
     def _register_sink_handler(
         self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
@@ -143,40 +153,37 @@ class _Store:
         self.server.register(request_type, handle_request, roles)
 
     def _get_state(self) -> tuple[StoreState, str]:
+        ordering = self._ordering
         if not self._is_serving:
-            return "waiting", self._supervisor.wait_reason
-        if not self._supervisor.report.has_quorum:
-            return "no quorum", self._supervisor.wait_reason
-        if problem := self._blobs.describe_problem():
+            return "waiting", ordering.describe_disk_problem() or ordering.exchange.wait_reason
+        if not ordering.has_majority:
+            return "no quorum", ordering.exchange.wait_reason
+        if problem := ordering.describe_disk_problem():
+            return "faulty", problem
+        if problem := self._records.last_error:
             return "catching up", problem
-        return "ready", ""
+        if problem := self._blobs.describe_problem():
+            return "faulty" if self._blobs.has_caught_up else "catching up", problem
+        return "ready", ordering.damage_log.describe_repair()
 
     def _is_ready(self) -> bool:
         return self._get_state()[0] == "ready"
 
     async def _get_status(self) -> StoreStatus:
-        is_leader, etcd_bytes = False, 0
-        if self._is_serving:
-            with suppress(EtcdError, TimeoutError):
-                async with asyncio.timeout(_ETCD_STATUS_TIMEOUT_S):
-                    status = await self._etcd.get_status()
-                is_leader, etcd_bytes = status.leader == status.header.member_id, status.database_bytes
+        status = await self._ordering.get_etcd_status() if self._is_serving else None
+        is_leader, etcd_bytes = (status.is_leader, status.database_bytes) if status else (False, 0)
         return StoreStatus(self._node.name, self._node.address, *self._get_state(), is_leader, etcd_bytes)
 
     def _exclude_stores(self, request: protocol.ExcludeStores) -> None:
         if not self._is_ready():  # The override applies to the present outage only.
-            self._supervisor.excluded_stores.update(request.names)
+            self._ordering.exchange.excluded_stores.update(request.names)
 
     async def _get_job(self, request: protocol.GetJob) -> protocol.JobProgress:
-        job, summaries = await self._metadata.get_job(request.job_id)
-        if job.state != "running" or not request.wait_s:
-            return job, summaries
-        await self._mirror.wait_for_job_end(job, request.wait_s)
-        return await self._metadata.get_job(request.job_id)
-
-    async def _read_logs(self, request: protocol.ReadLogs) -> dict[int, list[bytes]]:
-        logs = await self._metadata.read_logs(request.job, request.start_indices)
-        return {partition: [entry.batch_digest for entry in log] for partition, log in logs.items()}
+        image = await self._metadata.get_job_image(request.job_id)
+        if image.assignment.job.state == "running" and request.wait_s:
+            await wait_for_job_end(self._records, image.assignment.job, request.wait_s)
+            image = await self._metadata.get_job_image(request.job_id)
+        return image.assignment.job, image.summaries
 
     def _exchange_heartbeat(self, request: protocol.ExchangeHeartbeat) -> AgedHeartbeats:
         return self._heartbeats.exchange_heartbeat(request.scheduler, request.heartbeat, time.monotonic())

@@ -1,86 +1,136 @@
-from itertools import product
+"""The start-up decisions: exhaustively, with seeded bugs, and in the cases that the model does not have."""
+
+import inspect
+import itertools
 
 import pytest
 
-from forerun.sink.heartbeats import merge_heartbeats
-from forerun.sink.records import Heartbeat
-from forerun.store.etcd.startup import (
-    OVERRIDE_TERM_INCREMENT,
-    RECOVERY_TERM_INCREMENT,
-    STALLED_PROBE_COUNT,
-    Bootstrap,
-    Join,
+from forerun.store.ordering import startup
+from forerun.store.ordering.position import Head, PositionTracker, select_newest
+from forerun.store.ordering.startup import (
+    Found,
     MemberReport,
-    Recover,
+    Propose,
     Wait,
+    decide_admission,
     decide_start,
     should_stop,
 )
-from forerun.store.etcd.wal import LogPosition
+from tests.unit.store.startup_model import Model, ViolationError, create_head
 
-EMPTY = MemberReport("stopped")
-FOUNDER = MemberReport("stopped", may_bootstrap=True)
-ISOLATED = MemberReport("running")
-HEALTHY = MemberReport("running", has_quorum=True)
-
-
-def create_report(term, index, cluster_id=1):
-    return MemberReport("stopped", position=LogPosition(term, index), cluster_id=cluster_id)
-
-
-OLD, NEW = create_report(2, 90), create_report(3, 10)
-
-
-def name_reports(reports):
-    return dict(zip("abcde", reports, strict=False))
-
-
-@pytest.mark.parametrize(
-    ("reports", "excluded", "expected"),
-    [
-        ((NEW, HEALTHY, None), "", Join(["b"])),
-        ((NEW, OLD, EMPTY), "", Recover(RECOVERY_TERM_INCREMENT)),
-        ((NEW, OLD, None), "c", Recover(OVERRIDE_TERM_INCREMENT)),
-        ((FOUNDER, EMPTY, FOUNDER), "", Bootstrap()),
-        ((NEW, OLD, None), "", "waiting for c, which may hold"),
-        ((NEW, None, None), "bc", "waiting for b, c, which may hold"),
-        ((OLD, OLD, NEW), "c", "waiting for c, which holds"),
-        ((FOUNDER, FOUNDER, OLD), "", "waiting for c, which holds"),
-        ((FOUNDER, FOUNDER, None), "", "waiting for c, which may hold"),
-        ((NEW, OLD, ISOLATED), "", "waiting for c to reach a quorum"),
-        ((EMPTY, EMPTY, EMPTY), "", "no store holds a log"),
-        ((NEW, OLD, create_report(1, 1, cluster_id=2)), "", "different etcd clusters"),
-    ],
-)
-def test_start_decision(reports, excluded, expected):
-    decision = decide_start("a", name_reports(reports), set(excluded))
-    assert expected in decision.reason if isinstance(expected, str) else decision == expected
+# Name -> the function, a piece of its source, the replacement, and the arguments of the smallest Model that notices.
+SEEDED_BUGS = {
+    "oldest copy wins": ("_decide_cold_start", "select_newest(", "(lambda x: min(x, key=repr))(", (3, 1, 1)),
+    "a majority starts alone": ("list_required_absent_stores", "if store not in excluded", "if False", (3, 1, 1)),
+    "generation ignores promises": (
+        "_decide_cold_start",
+        "max(report.promised_generation for",
+        "max(_get_copy_generation(report) for",
+        (3, 1, 0),
+    ),
+    "founder waits for no support": ("decide_start", "if not isinstance(decision, Found):", "if True:", (3, 1, 0)),
+    "founder waits for no flush": ("decide_start", "len(present) - len(failed)", "len(present)", (3, 1, 0)),
+    "promise is forgotten": ("apply_inspection", "max(promise,", "max(0,", (3, 1, 0)),
+    "old promise binds for ever": ("_decide_join", "if is_promise_void", "if False", (3, 0, 0, False, 3)),
+    "member never stops": ("should_stop", "if not can_restart(name, reports, excluded)", "if True", (3, 1, 0)),
+    "voter is removed": ("decide_admission", "[*learners, name] if", "list(members) if", (3, 1, 0)),
+}
 
 
-def test_exactly_one_store_starts_a_stopped_cluster():
-    for reports in map(name_reports, product([FOUNDER, OLD, NEW], repeat=5)):
-        (starter,) = (name for name in reports if not isinstance(decide_start(name, reports), Wait))
-        assert reports[starter] == next(report for report in (NEW, OLD, FOUNDER) if report in reports.values())
+@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 0, 2, False, 3), (5, 0, 1)])
+def test_no_interleaving_loses_a_write_or_stops_the_stores(bounds):
+    assert Model(*bounds).explore_states() > 1_000
 
 
-@pytest.mark.parametrize(
-    ("others", "voters", "stalled_count", "expected"),
-    [
-        ((OLD, OLD), "abc", 1, True),
-        ((OLD, ISOLATED), "ab", 1, True),
-        ((OLD, ISOLATED), "abc", 1, False),  # An election is in progress.
-        ((OLD, ISOLATED), "abc", STALLED_PROBE_COUNT, True),
-        ((HEALTHY, None), "abc", 1, False),
-        ((HEALTHY, None), "abc", STALLED_PROBE_COUNT, True),
-        ((OLD, None), "abc", STALLED_PROBE_COUNT, False),  # Store c may only be cut off.
-    ],
-)
-def test_stop_decision(others, voters, stalled_count, expected):
-    assert should_stop(name_reports([ISOLATED, *others]), (), set(voters), stalled_count) == expected
+@pytest.mark.parametrize("bug", SEEDED_BUGS)
+def test_model_finds_a_seeded_bug(monkeypatch, bug):
+    name, original, replacement, bounds = SEEDED_BUGS[bug]
+    source = inspect.getsource(getattr(startup, name))
+    assert source.count(original) == 1
+    definitions = {}
+    exec(source.replace(original, replacement), vars(startup), definitions)
+    monkeypatch.setattr(startup, name, definitions[name])
+    with pytest.raises(ViolationError):
+        Model(*bounds).explore_states()
 
 
-def test_merged_heartbeats_never_go_back_within_an_incarnation():
-    delayed_reply = {"a": (Heartbeat(1, 3, 0), 0.0), "b": (Heartbeat(1, 9, 0), 5.0)}
-    other_reply = {"a": (Heartbeat(1, 4, 0), 1.0), "b": (Heartbeat(2, 1, 0), 0.1)}
-    merged = merge_heartbeats([delayed_reply, other_reply], {"a": Heartbeat(1, 5, 0), "b": Heartbeat(1, 9, 0)})
-    assert merged == {"a": Heartbeat(1, 5, 0), "b": Heartbeat(2, 1, 0)}
+def test_model_finds_that_a_majority_of_etcd_voters_is_not_enough():
+    model = Model(3, 1, 1)
+    model.count_required_flushes = lambda state, generation: len(state.list_voters(generation)) // 2 + 1
+    with pytest.raises(ViolationError, match="lost an acknowledged write"):
+        model.explore_states()
+
+
+def build_history(length, wrong_index=None):
+    heads = [Head(1).start_generation(1, 0)]
+    for index in range(length):
+        heads.append(heads[-1].advance(bytes([index]), b"wrong" if index == wrong_index else b"", b""))
+    return heads
+
+
+@pytest.mark.parametrize("store_count", [3, 5])
+def test_copies_that_misapplied_an_acknowledged_command_never_win(store_count):
+    correct = build_history(3)
+    histories = [correct, *(build_history(4, wrong_index) for wrong_index in range(3))]
+    ancestors = {head: history[: index + 1] for history in histories for index, head in enumerate(history)}
+    for faulty_count in range(store_count // 2 + 1):
+        for intact in itertools.combinations_with_replacement(correct, store_count - faulty_count):
+            for faulty in itertools.combinations_with_replacement(ancestors, faulty_count):
+                # A faulty store with a correct copy may have flushed any position before its disk was rolled back.
+                flushed = [
+                    *(ancestors[head] for head in intact),
+                    *(correct if x in correct else ancestors[x] for x in faulty),
+                ]
+                acknowledged = [head for head in correct if 2 * sum(head in each for each in flushed) > store_count]
+                assert acknowledged[-1] in ancestors[select_newest([*faulty, *intact])]
+
+
+def test_position_is_durable_only_with_the_same_digest_on_a_majority():
+    correct, wrong = ([head.position for head in build_history(3, index)] for index in (None, 1))
+    pending = {position.revision: position for position in correct}
+    tracker = PositionTracker("abcde")
+    for name, position in zip("abcd", (correct[3], correct[3], wrong[3], correct[1]), strict=True):
+        tracker.record_flush(name, position)
+    assert tracker.find_durable_revision(correct[2].revision, pending) == 0
+    assert tracker.find_durable_revision(correct[3].revision, pending) == correct[1].revision
+    assert tracker.list_disputing_stores(correct[1].revision) == ["c"]
+
+
+def test_empty_cluster_needs_bootstrap_and_no_damaged_disk():
+    reports = dict.fromkeys("abc", MemberReport("stopped"))
+    assert "--bootstrap" in decide_start("a", reports).reason
+    reports["b"] = MemberReport("stopped", may_bootstrap=True)
+    assert decide_start("a", reports) == Propose(1)
+    reports["c"] = MemberReport("stopped", is_damaged=True)
+    assert "c are damaged" in decide_start("a", reports).reason
+
+
+def test_store_with_a_full_disk_supplies_the_newest_copy_to_another_founder():
+    old, new = create_head(1, b""), create_head(1, b"1")
+    reports = {
+        "a": MemberReport("stopped", new, promised_generation=1, proposal_id=7, failure_count=1),
+        "b": MemberReport("proposing", old, promised_generation=1, proposal_id=7, generation=2),
+        "c": MemberReport("stopped", old, promised_generation=2, proposal_id=7),
+    }
+    assert decide_start("b", reports) == Found(2, "a", new)
+
+
+def test_exclusion_never_leaves_a_minority_and_sinks_are_never_mixed():
+    report = MemberReport("stopped", create_head(1, b""), promised_generation=1)
+    assert decide_start("a", {"a": report, "b": report, "c": None}, "c") == Propose(2)
+    assert isinstance(decide_start("a", {"a": report, "b": None, "c": None}, "bc"), Wait)
+    foreign = MemberReport("stopped", Head(2, records_hash=b"\1"))
+    assert "different clusters" in decide_start("a", {"a": report, "b": report, "c": foreign}).reason
+
+
+def test_learner_is_removed_only_once_its_store_has_stopped_joining():
+    members, joining = {"a": False, "b": True, "c": False}, MemberReport("joining", generation=1)
+    assert decide_admission("c", 1, members, {"b": None, "c": joining}) == ["b", "c"]
+    assert isinstance(decide_admission("c", 1, members, {"b": joining, "c": joining}), Wait)
+    assert isinstance(decide_admission("c", 1, members, {"b": None, "c": MemberReport("running", generation=1)}), Wait)
+
+
+def test_members_keep_running_while_no_restart_is_possible():
+    for has_quorum in (False, True):
+        running = MemberReport("running", generation=1, has_quorum=has_quorum)
+        assert not should_stop("a", {"a": running, "b": running, **dict.fromkeys("cde")}, (), "abc", 1e9)

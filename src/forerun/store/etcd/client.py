@@ -1,12 +1,13 @@
-"""A client of the local etcd member's JSON gateway, and builders of transactions."""
+"""A client of the local etcd member's JSON gateway."""
 
 import asyncio
 import ssl
 import time
-from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
+from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, TypeVar
 
 import aiohttp
+from aiohttp.client_proto import ResponseHandler
 from msgspec import DecodeError, Struct, field, json
 
 from forerun.config import EtcdCredentials
@@ -15,11 +16,9 @@ from forerun.sink.tasks import BackgroundTasks
 
 T = TypeVar("T")
 
-# msgspec encodes bytes as base64, as the gateway expects.
-Comparison = dict[str, Any]
-Operation = dict[str, Any]
-
-ABSENT_KEY = b"absent"  # Never written, so deleting it adds a log entry and changes nothing.
+MAX_VALUE_BYTES = 2 << 20
+_ABSENT_KEY = b"absent"  # Never written, so deleting it adds a log entry and changes nothing.
+_MAX_PAGE_KEYS = 8192
 REQUEST_TIMEOUT_S = 5.0
 # etcd drops a request that it forwarded to a failed leader, and a membership change that overlaps another. It
 # reports that only after 6 s.
@@ -28,8 +27,6 @@ _RESEND_INTERVALS_S = (0.3, 0.3, 0.3, 0.3, 0.5, 1.0, None)
 _MAX_CONCURRENT_REQUESTS = 12
 _RESEND_LATENCY_FACTOR = 4
 _LATENCY_WEIGHT = 0.1
-# When a leader fails during a linearizable read, etcd 3.4 blocks all of the member's later ones for those 6 s.
-_BLOCKED_READS_S = 7.0
 
 
 class EtcdError(ClusterUnavailableError):
@@ -43,9 +40,8 @@ class KeyValue(Struct):
     mod_revision: int = 0
 
 
-class Event(Struct):
+class _Event(Struct):
     kv: KeyValue
-    type: str = "PUT"
 
 
 class EtcdMember(Struct):
@@ -58,31 +54,24 @@ class EtcdMember(Struct):
 class _Header(Struct):
     revision: int = 0
     member_id: int = 0
+    cluster_id: int = 0
 
 
 class EtcdStatus(Struct):
     header: _Header
     leader: int = 0
-    is_learner: bool = field(default=False, name="isLearner")
+    raft_index: int = field(default=0, name="raftIndex")
     database_bytes: int = field(default=0, name="dbSize")
 
-
-class _Range(Struct):
-    kvs: list[KeyValue] = []
+    @property
+    def is_leader(self) -> bool:
+        return self.leader == self.header.member_id
 
 
 class _Response(Struct):
-    response_range: _Range | None = None
-
-
-class TransactionResult(Struct):
     header: _Header
-    succeeded: bool = False
-    responses: list[_Response] = []
-
-    def get_ranges(self) -> list[list[KeyValue]]:
-        """Return the result of each get_key and get_range operation that ran."""
-        return [response.response_range.kvs for response in self.responses if response.response_range is not None]
+    kvs: list[KeyValue] = []
+    more: bool = False
 
 
 class _Members(Struct):
@@ -90,7 +79,7 @@ class _Members(Struct):
 
 
 class _WatchResult(Struct):
-    events: list[Event] = []
+    events: list[_Event] = []
     canceled: bool = False
 
 
@@ -98,60 +87,29 @@ class _WatchMessage(Struct):
     result: _WatchResult | None = None
 
 
-def compare_value(key: bytes, value: bytes) -> Comparison:
-    return {"key": key, "target": "VALUE", "value": value}
+class _ShieldedConnector(aiohttp.TCPConnector):
+    """Lets the TLS handshake of a cancelled request end, which takes at most 60 s, and then closes the connection.
+
+    When its create_connection is cancelled, uvloop closes the socket without telling the TLS layer. That layer may
+    have read etcd's reply already, and then logs a traceback for its write to the closed socket.
+    """
+
+    async def _create_connection(self, *arguments: Any, **keywords: Any) -> ResponseHandler:
+        task = asyncio.create_task(super()._create_connection(*arguments, **keywords))
+        try:
+            return await asyncio.shield(task)
+        except asyncio.CancelledError:
+            task.add_done_callback(_close_unused_connection)
+            raise
 
 
-def compare_create_revision(key: bytes, revision: int, relation: str = "EQUAL") -> Comparison:
-    """The revisions of an absent key are 0."""
-    return {"key": key, "target": "CREATE", "result": relation, "create_revision": revision}
-
-
-def compare_mod_revision(key: bytes, revision: int, relation: str = "EQUAL") -> Comparison:
-    return {"key": key, "target": "MOD", "result": relation, "mod_revision": revision}
-
-
-def compare_version(key: bytes, version: int) -> Comparison:
-    """A key's version is the number of writes since its creation."""
-    return {"key": key, "target": "VERSION", "version": version}
-
-
-def compare_existence(key: bytes, exists: bool) -> Comparison:
-    return compare_create_revision(key, 0, "GREATER" if exists else "EQUAL")
-
-
-def put_key(key: bytes, value: bytes = b"") -> Operation:
-    return {"request_put": {"key": key, "value": value}}
-
-
-def get_key(key: bytes) -> Operation:
-    return {"request_range": {"key": key}}
-
-
-def get_range(prefix: bytes, start_key: bytes | None = None) -> Operation:
-    return {"request_range": {"key": start_key or prefix, "range_end": _get_prefix_end(prefix)}}
-
-
-def delete_key(key: bytes) -> Operation:
-    return {"request_delete_range": {"key": key}}
-
-
-def delete_range(prefix: bytes) -> Operation:
-    return {"request_delete_range": {"key": prefix, "range_end": _get_prefix_end(prefix)}}
-
-
-def nest_transaction(
-    comparisons: Sequence[Comparison], on_success: Sequence[Operation], on_failure: Sequence[Operation] = ()
-) -> Operation:
-    return {"request_txn": {"compare": comparisons, "success": on_success, "failure": on_failure}}
-
-
-def _get_prefix_end(prefix: bytes) -> bytes:
-    return prefix[:-1] + bytes([prefix[-1] + 1])
+def _close_unused_connection(task: asyncio.Task[ResponseHandler]) -> None:
+    if not task.cancelled() and task.exception() is None:
+        task.result().close()
 
 
 class EtcdClient:
-    """Every read of keys is linearizable. Every method raises EtcdError."""
+    """Every method raises EtcdError. msgspec encodes bytes as base64, as the gateway expects."""
 
     def __init__(self, port: int, credentials: EtcdCredentials) -> None:
         context = ssl.create_default_context(cafile=credentials.ca_file)
@@ -159,12 +117,11 @@ class EtcdClient:
         self._session = aiohttp.ClientSession(
             f"https://127.0.0.1:{port}",
             # aiohttp reuses connections in turn, so with its 15 s default a burst's connections would never expire.
-            connector=aiohttp.TCPConnector(ssl=context, limit=128, keepalive_timeout=3),
+            connector=_ShieldedConnector(ssl=context, limit=128, keepalive_timeout=3),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=64 << 20,  # Bounds one line of a watch.
         )
-        self._reads_blocked_until = 0.0
         self._mean_latency_s = 0.0
         self._request_limit = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS)
         self._tasks = BackgroundTasks()
@@ -173,43 +130,52 @@ class EtcdClient:
         self._tasks.close()
         await self._session.close()
 
-    async def run_transaction(
-        self, comparisons: Sequence[Comparison], on_success: Sequence[Operation], on_failure: Sequence[Operation] = ()
-    ) -> TransactionResult:
-        """Send copies of the transaction until one is answered.
+    async def put_key(self, key: bytes, encode_copy: Callable[[int], bytes]) -> int:
+        """Send copies of a write until one is answered, and return its revision. Any copy may take effect."""
+        response = await self._send_copies(
+            lambda index: self._post_request("kv/put", {"key": key, "value": encode_copy(index)}, _Response)
+        )
+        return response.header.revision
 
-        Any copy may take effect, even after this call ends. A write must therefore falsify its own comparisons,
-        and its caller must be able to tell from on_failure that another copy succeeded.
+    async def probe_quorum(self) -> int:
+        """Pass a request through etcd's log, and return the current revision.
+
+        A linearizable read would not do: if a leader fails during one, etcd 3.4 blocks the later ones for 6 s.
         """
-        body = {"compare": comparisons, "success": on_success, "failure": on_failure}
-        return await self._send_copies(lambda _: self._post_request("kv/txn", body, TransactionResult))
+        body = {"key": _ABSENT_KEY}
+        response = await self._send_copies(lambda _: self._post_request("kv/deleterange", body, _Response))
+        return response.header.revision
 
-    async def read_ranges(self, *operations: Operation) -> list[list[KeyValue]]:
-        return (await self.run_reads(operations)).get_ranges()
+    async def read_all_keys(self) -> list[KeyValue]:
+        """Return the keys that the local member has applied. Nothing may write meanwhile."""
+        items: list[KeyValue] = []
+        limit = _MAX_PAGE_KEYS
+        while True:
+            start_key = (items[-1].key if items else b"") + b"\0"
+            body = {"key": start_key, "range_end": b"\0", "limit": limit, "serializable": True}
+            try:
+                response = await self._post_request("kv/range", body, _Response)
+            except EtcdError:
+                if not (limit := limit // 2):  # The gateway of 3.4.16 refuses a response above 4 MiB.
+                    raise
+                continue
+            items += response.kvs
+            if not response.more:
+                return items
 
-    async def run_reads(self, operations: Sequence[Operation]) -> TransactionResult:
-        """Read several ranges at one revision."""
+    async def compact_history(self, revision: int) -> None:
+        await self._post_request("kv/compaction", {"revision": revision}, object)
 
-        def send_read(copy_index: int) -> Coroutine[Any, Any, TransactionResult]:
-            now = time.monotonic()
-            if copy_index:
-                self._reads_blocked_until = now + _BLOCKED_READS_S
-            # A deletion, even of an absent key, makes etcd order the transaction through its log instead.
-            writes = [delete_key(ABSENT_KEY)] if now < self._reads_blocked_until else []
-            return self._post_request("kv/txn", {"success": [*operations, *writes]}, TransactionResult)
-
-        return await self._send_copies(send_read)
-
-    async def watch_prefix(self, prefix: bytes, start_revision: int) -> AsyncGenerator[list[Event], None]:
-        """Yield events in revision order. The events of one transaction are never split."""
-        request = {"key": prefix, "range_end": _get_prefix_end(prefix), "start_revision": start_revision}
+    async def watch_key(self, key: bytes, start_revision: int) -> AsyncGenerator[list[KeyValue], None]:
+        """Yield the values that key takes, in revision order."""
+        request = {"key": key, "start_revision": start_revision, "fragment": True}
         try:
             async with self._session.post("/v3/watch", data=json.encode({"create_request": request})) as response:
                 async for line in response.content:
                     result = json.decode(line, type=_WatchMessage, strict=False).result
                     if result is None or result.canceled:
                         raise EtcdError(f"etcd cancelled the watch: {line[:200]!r}")
-                    yield result.events
+                    yield [event.kv for event in result.events]
         except (aiohttp.ClientError, OSError, DecodeError) as error:
             raise EtcdError(f"etcd watch failed: {error}") from error
         raise EtcdError("etcd closed the watch")
@@ -230,8 +196,8 @@ class EtcdClient:
     async def remove_member(self, member_id: int) -> None:
         await self._change_members("remove", {"ID": str(member_id)})
 
-    async def update_member(self, member_id: int, peer_url: str) -> None:
-        await self._change_members("update", {"ID": str(member_id), "peerURLs": [peer_url]})
+    async def transfer_leadership(self, member_id: int) -> None:
+        await self._post_request("maintenance/transfer-leadership", {"targetID": str(member_id)}, object)
 
     async def _change_members(self, action: str, body: object) -> list[EtcdMember]:
         return (

@@ -3,17 +3,20 @@
 import asyncio
 import ctypes
 import logging
+import re
 import signal
+import subprocess
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
 from forerun.config import EtcdCredentials, Member
+from forerun.errors import InvalidInputError
 from forerun.net.address import format_address
 from forerun.programs import find_program
 from forerun.sink.tasks import run_until_first
-from forerun.store.etcd.client import EtcdError
+from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdError
 
 T = TypeVar("T")
 
@@ -23,26 +26,31 @@ _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl  # Resolved before fork, after which the dynamic linker's lock may be held.
 _TERMINATION_TIMEOUT_S = 0.3  # Enough for a leader to transfer its leadership.
 
-# etcd 3.4, 3.5 and 3.6 all accept these flags.
-_FIXED_FLAGS = {
+SNAPSHOT_INTERVAL_ENTRIES = 5_000
+_MIN_VERSION = (3, 4, 16)
+_END_VERSION = (3, 8)  # The first that is not supported.
+_VERSION_TIMEOUT_S = 60
+
+# Flags that are passed as environment variables, because etcd ignores a variable that its version does not know.
+_SETTINGS = {
     "heartbeat-interval": 100,
     "election-timeout": 500,
     "pre-vote": "true",
     # The check refuses to add a learner while any member is down, and for 5 s after each connects.
     "strict-reconfig-check": "false",
-    "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "20s",
-    "snapshot-count": 5_000,
+    # Durability comes from the stores' record files. No member is ever started from what a crash left on the disk.
+    "unsafe-no-fsync": "true",
+    "snapshot-count": SNAPSHOT_INTERVAL_ENTRIES,
     "max-wals": 2,
     "quota-backend-bytes": 8 << 30,
-    "max-txn-ops": 16_384,
-    "max-request-bytes": 8 << 20,
-    "client-cert-auth": "true",
-    "peer-client-cert-auth": "true",
+    "max-request-bytes": MAX_VALUE_BYTES + (1 << 19),  # Also bounds the fragments of a watch, which must fit 4 MiB.
     "logger": "zap",
     "log-level": "error",  # etcd 3.4 logs a warning for every gateway request.
     "log-outputs": "stderr",
 }
+# Nothing is inherited, because other ETCD_* variables and proxy variables would change etcd's behaviour.
+_ENVIRONMENT = {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in _SETTINGS.items()}
+_ENVIRONMENT["GOMAXPROCS"] = "2"
 
 
 def set_parent_death_signal() -> None:
@@ -50,43 +58,74 @@ def set_parent_death_signal() -> None:
 
 
 def find_etcd() -> Path:
-    return find_program("etcd", "etcd >=3.4.16,<3.6")
+    """Return etcd from PATH, or else the newest supported one on conda-forge. Refuses an unsupported version."""
+    minimum, end = (".".join(map(str, version)) for version in (_MIN_VERSION, _END_VERSION))
+    program = find_program("etcd", f"etcd >={minimum},<{end}")
+    try:
+        result = subprocess.run([program, "--version"], capture_output=True, env={}, timeout=_VERSION_TIMEOUT_S)
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise InvalidInputError(f"cannot run {program}: {error}") from error
+    match = re.search(rb"etcd Version: (\d+)\.(\d+)\.(\d+)", result.stdout)
+    if match is None or not _MIN_VERSION <= tuple(map(int, match.groups())) < _END_VERSION:
+        found = f"is etcd {b'.'.join(match.groups()).decode()}" if match else "does not report an etcd version"
+        raise InvalidInputError(
+            f"{program} {found}; forerun supports etcd from {minimum} to before {end}. "
+            "Put a supported etcd first on PATH, or remove this one so that forerun installs its own."
+        )
+    return program
 
 
 def get_peer_url(member: Member) -> str:
     return f"https://{member.etcd_peer_address}"
 
 
-def build_flags(member: Member, listen_host: str, credentials: EtcdCredentials) -> dict[str, object]:
-    """Return the flags that are the same for every start of member."""
-    client_url = f"https://127.0.0.1:{member.etcd_client_port}"
-    tls_flags = {
-        "trusted-ca-file": credentials.ca_file,
-        "cert-file": credentials.certificate_file,
-        "key-file": credentials.key_file,
-    }
-    return {
-        "name": member.name,
-        "listen-peer-urls": f"https://{format_address(listen_host, member.etcd_peer_port)}",
-        "initial-advertise-peer-urls": get_peer_url(member),
-        "listen-client-urls": client_url,
-        "advertise-client-urls": client_url,
-        **tls_flags,
-        **{f"peer-{name}": path for name, path in tls_flags.items()},
-        **_FIXED_FLAGS,
-    }
+class EtcdLauncher:
+    """Starts etcd with the ports and credentials of one store."""
+
+    def __init__(self, program: Path, store: Member, listen_host: str, credentials: EtcdCredentials) -> None:
+        self.peer_url = get_peer_url(store)
+        self._program = program
+        client_url = f"https://127.0.0.1:{store.etcd_client_port}"
+        tls_flags: dict[str, object] = {
+            "client-cert-auth": "true",
+            "trusted-ca-file": credentials.ca_file,
+            "cert-file": credentials.certificate_file,
+            "key-file": credentials.key_file,
+        }
+        self._client_flags = {
+            "name": store.name,
+            "listen-client-urls": client_url,
+            "advertise-client-urls": client_url,
+            **tls_flags,
+        }
+        self._peer_flags = {
+            "listen-peer-urls": f"https://{format_address(listen_host, store.etcd_peer_port)}",
+            "initial-advertise-peer-urls": self.peer_url,
+            **{f"peer-{name}": value for name, value in tls_flags.items()},
+        }
+
+    async def run_etcd(self, flags: dict[str, object], operate: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """Run etcd until operate returns. If etcd exits first, cancel operate and raise EtcdError."""
+        return await _run_process(self._program, self._client_flags | self._peer_flags | flags, None, operate)
+
+    async def run_isolated_etcd(self, directory: Path, operate: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """Like run_etcd, for directory's member as a cluster of one. It has no peer port and no peer certificate."""
+        flags = {"data-dir": directory, "force-new-cluster": "true", "listen-peer-urls": "unix://peer:0"}
+        return await _run_process(self._program, self._client_flags | flags, directory, operate)
 
 
-async def run_with_etcd(program: Path, flags: dict[str, object], operate: Callable[[], Coroutine[Any, Any, T]]) -> T:
-    """Run etcd until operate returns. If etcd exits first, cancel operate and raise EtcdError."""
+async def _run_process(
+    program: Path, flags: dict[str, object], cwd: Path | None, operate: Callable[[], Coroutine[Any, Any, T]]
+) -> T:
     process = await asyncio.create_subprocess_exec(
-        program,
+        program.absolute(),
         *(f"--{name}={value}" for name, value in flags.items()),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.DEVNULL,
         stderr=asyncio.subprocess.PIPE,
         limit=16 << 20,
-        env={"GOMAXPROCS": "2"},  # Inherited ETCD_* and proxy variables would change etcd's behaviour.
+        cwd=cwd,
+        env=_ENVIRONMENT,
         # An orphaned member would keep its ports and its vote after the store is killed.
         preexec_fn=set_parent_death_signal,
     )
@@ -112,6 +151,8 @@ async def _forward_log(process: asyncio.subprocess.Process) -> str:
     assert process.stderr is not None
     text = ""
     async for line in process.stderr:
+        if b"recognized and used environment variable" in line:  # Logged before the log level applies.
+            continue
         text = line[:1000].decode(errors="replace").rstrip()
         logger.warning("etcd: %s", text)
     return f"etcd exited with status {await process.wait()}: {text}"

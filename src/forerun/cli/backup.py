@@ -1,0 +1,48 @@
+"""forerun backup and restore."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from forerun.cli.options import ClusterOption
+from forerun.config import load_cluster_config
+from forerun.sink.backup import BackupSummary, back_up_sink, restore_sink
+from forerun.sink.client import SinkClient
+
+DirectoryArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The backup directory.")]
+
+
+def create_backup(directory: DirectoryArgument, cluster: ClusterOption) -> None:
+    """Copy every job and its committed results to DIR, while the cluster runs.
+
+    Each call adds a numbered backup, copies only what DIR lacks, and repairs the files that it finds damaged.
+    """
+    summary = asyncio.run(_run_with_sink(cluster, lambda sink: back_up_sink(sink, directory)))
+    print(
+        f"wrote backup {summary.number} with {summary.job_count:,} jobs; "
+        f"copied {summary.copied_blob_count:,} blobs, {summary.copied_bytes:,} bytes"
+    )
+
+
+def restore_backup(
+    directory: DirectoryArgument,
+    cluster: ClusterOption,
+    number: Annotated[int | None, typer.Option(help="The backup's number. Default: the last.")] = None,
+) -> None:
+    """Load a backup from DIR into a running, empty cluster. Jobs that were running continue.
+
+    If it is interrupted, run it again.
+    """
+    summary = asyncio.run(_run_with_sink(cluster, lambda sink: restore_sink(sink, directory, number)))
+    print(f"restored {summary.job_count:,} jobs from backup {summary.number}")
+
+
+async def _run_with_sink(cluster: Path, operation: Callable[[SinkClient], Awaitable[BackupSummary]]) -> BackupSummary:
+    sink = SinkClient(load_cluster_config(cluster))
+    try:
+        return await operation(sink)
+    finally:
+        await sink.close()

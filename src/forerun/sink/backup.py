@@ -1,0 +1,132 @@
+"""Copies the sink of a running cluster to a directory, and back into another cluster."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from forerun.errors import BlobUnavailableError, InvalidInputError
+from forerun.sink.backup_directory import (
+    SAVED_JOB_FORMAT,
+    BackupDirectory,
+    DamagedBackupError,
+    Index,
+    SavedJob,
+    list_direct_digests,
+)
+from forerun.sink.client import SinkClient
+from forerun.sink.protocol import SEGMENT_LENGTH, LogEntry, Segment
+from forerun.sink.records import JobRecord
+from forerun.sink.schema import SEGMENT_FORMAT
+from forerun.sink.tasks import run_for_each
+
+_CONCURRENT_DOWNLOADS = 8
+
+
+@dataclass
+class BackupSummary:
+    number: int
+    job_count: int = 0
+    copied_blob_count: int = 0
+    copied_bytes: int = 0
+
+
+async def back_up_sink(sink: SinkClient, root: Path) -> BackupSummary:
+    """Add a backup to root, with each job as of one revision. Copies the blobs that root lacks or has damaged."""
+    directory = BackupDirectory(root)
+    jobs = await sink.list_jobs()
+    with directory.lock_for_writing():
+        last_number = max(directory.list_numbers(), default=0)
+        previous: Index = []
+        with suppress(DamagedBackupError):
+            previous = directory.read_index(last_number) if last_number else []
+        known = set(map(_identify_job, jobs + await sink.list_jobs(deleted=True)))
+        if unknown := [job.id for job, _ in previous if _identify_job(job) not in known]:
+            raise InvalidInputError(
+                f"{root} holds job {unknown[0]!r}, which this cluster neither has nor has deleted; "
+                "restore the backup first, or choose another directory"
+            )
+        writer = _BackupWriter(sink, directory, BackupSummary(last_number + 1))
+        previous_digests = {_identify_job(job): digest for job, digest in previous}
+        index: Index = []
+        errors = []
+        for job in jobs:
+            previous_digest = previous_digests.get(_identify_job(job))
+            try:
+                index.append((job, await writer.save_job(job, previous_digest)))
+            except (InvalidInputError, BlobUnavailableError) as error:
+                if all(each.key != job.key for each in await sink.list_jobs(deleted=True)):
+                    errors.append(f"job {job.id!r}: {error}")
+                    index += [(job, previous_digest)] if previous_digest else []
+        await asyncio.to_thread(directory.write_index, last_number + 1, index)
+    if errors:
+        raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")
+    writer.summary.job_count = len(index)
+    return writer.summary
+
+
+async def restore_sink(sink: SinkClient, root: Path, number: int | None = None) -> BackupSummary:
+    """Load backup number, by default the last, into a cluster that holds no other job. Safe to repeat."""
+    directory = BackupDirectory(root)
+    if not (numbers := directory.list_numbers()):
+        raise InvalidInputError(f"{root} holds no backup")
+    if (number := numbers[-1] if number is None else number) not in numbers:
+        raise InvalidInputError(f"{root} has no backup {number}; its last is {numbers[-1]}")
+    index = directory.read_index(number)
+    existing = set(map(_identify_job, await sink.list_jobs()))
+    if others := existing - {_identify_job(job) for job, _ in index}:
+        raise InvalidInputError(f"restore needs an empty cluster, but this one holds job {min(others)[0]!r}")
+    errors = []
+    for job, digest in index:
+        if _identify_job(job) in existing:
+            continue
+        try:
+            saved, blobs = await asyncio.to_thread(directory.load_job, digest)
+        except DamagedBackupError as error:
+            errors.append(f"job {job.id!r}: {error}")
+            continue
+        if _identify_job(await sink.restore_job(saved.image, saved.segments, blobs)) != _identify_job(job):
+            errors.append(f"job {job.id!r}: another job was submitted under its id")
+    if errors:
+        raise InvalidInputError("\n".join([f"restored {len(index) - len(errors)} of {len(index)} jobs", *errors]))
+    return BackupSummary(number, len(index))
+
+
+class _BackupWriter:
+    def __init__(self, sink: SinkClient, directory: BackupDirectory, summary: BackupSummary) -> None:
+        self.summary = summary
+        self._sink = sink
+        self._directory = directory
+
+    async def save_job(self, job: JobRecord, previous_digest: bytes | None) -> bytes:
+        """Return the digest of the SavedJob."""
+        directory, image = self._directory, await self._sink.get_job_image(job.id)
+        with suppress(DamagedBackupError):
+            if previous_digest and (await asyncio.to_thread(directory.load_job, previous_digest))[0].image == image:
+                return previous_digest
+        longer_logs = await self._sink.read_log_entries(job, dict.fromkeys(range(job.partition_count), 0))
+        logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
+        entries = [entry for log in logs for entry in log]
+        await self._copy_blobs(list_direct_digests(job, entries))
+        await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
+        segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
+        return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
+
+    async def _copy_blobs(self, digests: Collection[bytes]) -> None:
+        directory = self._directory
+        missing = await asyncio.to_thread(lambda: [each for each in digests if not directory.is_blob_intact(each)])
+        paths = {directory.get_path(digest): digest for digest in missing}
+        await run_for_each(lambda path: self._sink.blobs.download_blob(paths[path], path), paths, _CONCURRENT_DOWNLOADS)
+        self.summary.copied_blob_count += len(paths)
+        self.summary.copied_bytes += sum(path.stat().st_size for path in paths)
+
+    def _write_segments(self, log: list[LogEntry]) -> list[Segment]:
+        parts = {start: log[start : start + SEGMENT_LENGTH] for start in range(0, len(log), SEGMENT_LENGTH)}
+        write_blob = self._directory.write_blob
+        return [Segment(start + len(part), write_blob(SEGMENT_FORMAT.encode(part))) for start, part in parts.items()]
+
+
+def _identify_job(job: JobRecord) -> tuple[str, float]:
+    """Return what identifies a job across clusters. Its key does not, because a restored job gets a new one."""
+    return job.id, job.submitted_at

@@ -1,0 +1,120 @@
+"""A directory of backups: blobs by digest, and one numbered index for each backup. Every method blocks."""
+
+import fcntl
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from hashlib import file_digest, sha256
+from pathlib import Path
+
+from msgspec import Struct
+
+from forerun.atomic import open_atomically
+from forerun.errors import InvalidInputError
+from forerun.formats import StoredFormat
+from forerun.job.manifest import MANIFEST_FORMAT
+from forerun.sink.protocol import JobImage, LogEntry, Segment
+from forerun.sink.records import JobRecord
+from forerun.sink.schema import PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT
+
+_CHECKSUM_BYTES = 32
+
+
+class DamagedBackupError(InvalidInputError):
+    """A file of a backup is missing, unreadable or altered."""
+
+
+class SavedJob(Struct, frozen=True):
+    image: JobImage
+    segments: list[list[Segment]]  # By partition.
+
+
+Index = list[tuple[JobRecord, bytes]]  # Each job, and the digest of its SavedJob.
+
+SAVED_JOB_FORMAT = StoredFormat("backup-job", 1, SavedJob)
+_INDEX_FORMAT = StoredFormat("backup-index", 1, Index)
+
+
+class BackupDirectory:
+    def __init__(self, root: Path) -> None:
+        self.root = root
+
+    @contextmanager
+    def lock_for_writing(self) -> Iterator[None]:
+        """Create the directory if necessary. Refuses one that holds anything else, or that another backup writes."""
+        self.root.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not (self.root / "indexes").is_dir() and set(os.listdir(self.root)) - {"lost+found"}:
+            raise InvalidInputError(f"{self.root} is neither empty nor a backup directory")
+        for name in ("indexes", "blobs"):
+            (self.root / name).mkdir(mode=0o700, exist_ok=True)
+        with open(self.root / "lock", "w") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise InvalidInputError(f"another backup is writing to {self.root}") from None
+            for prefix in range(256):
+                self.get_path(bytes([prefix])).parent.mkdir(exist_ok=True)
+            yield
+
+    def list_numbers(self) -> list[int]:
+        return sorted(int(path.name) for path in self.root.glob("indexes/*") if path.name.isdecimal())
+
+    def read_index(self, number: int) -> Index:
+        path = self.root / "indexes" / str(number)
+        data = path.read_bytes()
+        if sha256(data[_CHECKSUM_BYTES:]).digest() != data[:_CHECKSUM_BYTES]:
+            raise DamagedBackupError(f"{path} does not match its checksum")
+        return _INDEX_FORMAT.decode(data[_CHECKSUM_BYTES:])
+
+    def write_index(self, number: int, index: Index) -> None:
+        os.sync()  # The index must not reach the disk before the blobs, which are too many to flush one by one.
+        data = _INDEX_FORMAT.encode(index)
+        with open_atomically(self.root / "indexes" / str(number)) as file:
+            file.write(sha256(data).digest() + data)
+
+    def get_path(self, digest: bytes) -> Path:
+        return self.root / "blobs" / digest[:1].hex() / digest.hex()
+
+    def is_blob_intact(self, digest: bytes) -> bool:
+        try:
+            with open(self.get_path(digest), "rb") as file:
+                return file_digest(file, sha256).digest() == digest
+        except OSError:
+            return False
+
+    def check_blob(self, digest: bytes) -> Path:
+        """Return the path of an intact blob."""
+        if not self.is_blob_intact(digest):
+            raise DamagedBackupError(f"{self.get_path(digest)} is missing or damaged")
+        return self.get_path(digest)
+
+    def write_blob(self, data: bytes) -> bytes:
+        if not self.is_blob_intact(digest := sha256(data).digest()):
+            self.get_path(digest).write_bytes(data)
+        return digest
+
+    def list_indirect_digests(self, job: JobRecord, entries: list[LogEntry]) -> set[bytes]:
+        """Return the digests in the job's manifest and published lists, which must be present."""
+        manifest = MANIFEST_FORMAT.decode(self._read_blob(job.manifest_digest))
+        digests = {*manifest.graph_digests, *manifest.names_digests, *manifest.file_digests}
+        for entry in entries:
+            if entry.published_list_digest:
+                digests.update(PUBLISHED_LIST_FORMAT.decode(self._read_blob(entry.published_list_digest)))
+        return digests
+
+    def load_job(self, digest: bytes) -> tuple[SavedJob, dict[bytes, Path]]:
+        """Return a job and every blob that it refers to, after hashing each. Raises DamagedBackupError."""
+        saved = SAVED_JOB_FORMAT.decode(self._read_blob(digest))
+        job = saved.image.assignment.job
+        digests = {segment.digest for segments in saved.segments for segment in segments}
+        entries = [entry for each in digests for entry in SEGMENT_FORMAT.decode(self._read_blob(each))]
+        digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
+        return saved, {each: self.check_blob(each) for each in digests}
+
+    def _read_blob(self, digest: bytes) -> bytes:
+        return self.check_blob(digest).read_bytes()
+
+
+def list_direct_digests(job: JobRecord, entries: list[LogEntry]) -> set[bytes]:
+    digests = (digest for entry in entries for digest in (entry.batch_digest, entry.published_list_digest))
+    return {job.manifest_digest, *filter(None, digests)}

@@ -1,0 +1,303 @@
+"""Every write to the sink's records. Each store executes the same commands in the same order. Performs no I/O.
+
+A command can arrive more than once, and arbitrarily late. It therefore names the state that it expects, and a
+repetition changes nothing.
+"""
+
+from collections.abc import Sequence
+
+from msgspec import Struct, ValidationError, msgpack
+from msgspec.structs import replace
+
+from forerun.errors import FencedError, InvalidInputError
+from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, LogEntry, Segment
+from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary
+from forerun.store import tables
+from forerun.store.ordering.table import RecordReader, Transaction
+from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
+
+MAX_WORKER_RECORDS = 4096
+_MIN_FINAL_SEGMENT_LENGTH = 4  # Fewer entries take about as much space as the record of their segment.
+
+
+class CreateJob(Struct, tag=True):
+    """Submits a job, or restores one whose logs are all in segments."""
+
+    image: JobImage
+    segments: list[list[Segment]]
+    deletion_revision: int
+    acknowledgements: dict[str, int]
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        """Return the job that has the id, or None if deletion_revision or an acknowledgement is outdated."""
+        assignment = self.image.assignment
+        if existing := tables.find_assignment(transaction, assignment.job.id):
+            return existing.job
+        is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
+        if not (is_current and _are_incarnations_current(transaction, self.acknowledgements)):
+            return None
+        job = replace(assignment.job, key=transaction.revision)
+        sealed_lengths = [segments[-1].end_index if segments else 0 for segments in self.segments]
+        counts = {job.partition_count, len(assignment.owners), len(self.image.summaries), len(sealed_lengths)}
+        if len(counts) > 1 or sealed_lengths != self.image.log_lengths:
+            raise InvalidInputError(f"the owners, summaries and logs of job {job.id!r} do not match its partitions")
+        for partition, (length, summary) in enumerate(zip(sealed_lengths, self.image.summaries, strict=True)):
+            transaction.put_record(
+                tables.SEGMENTS, format_log_key(job.key, partition), self.segments[partition] or None
+            )
+            put_log_state(transaction, job, partition, LogState(length, length, summary))
+        put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
+        return job
+
+
+class CancelJob(Struct, tag=True):
+    job: JobRecord
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        if (current := _get_same_run(transaction, self.job)) and current.job.state == "running":
+            _end_job(transaction, current, "cancelled")
+        return _get_job(transaction, self.job.key)
+
+
+class RetryJob(Struct, tag=True):
+    job: JobRecord
+    accept_changed_mounts: bool
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        current = _get_same_run(transaction, self.job)
+        if current is None or (self.job.state == "running" and not self.accept_changed_mounts):
+            return _get_job(transaction, self.job.key)
+        if current.job.state == "succeeded":
+            raise InvalidInputError(f"job {self.job.id!r} has succeeded; only a failed or cancelled job can be retried")
+        job = replace(current.job, state="running", run=current.job.run + 1)
+        for partition, log in enumerate(tables.list_log_states(transaction, job)):
+            summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
+            put_log_state(transaction, job, partition, replace(log, summary=summary))
+        fingerprints = {} if self.accept_changed_mounts else current.mount_fingerprints
+        put_assignment(transaction, Assignment(job, _release_partitions(current.owners), fingerprints))
+        return job
+
+
+class DeleteJob(Struct, tag=True):
+    job: JobRecord
+
+    def execute(self, transaction: Transaction) -> JobRecord | None:
+        if (current := _get_same_run(transaction, self.job)) is None:
+            return _get_job(transaction, self.job.key)
+        job = current.job
+        if "running" in (job.state, self.job.state):
+            raise InvalidInputError(f"job {job.id!r} is running; cancel it before you delete it")
+        for partition, log in enumerate(tables.list_log_states(transaction, job)):
+            log_key = format_log_key(job.key, partition)
+            _delete_entries(transaction, log_key, log.sealed_length, log.length)
+            transaction.delete_records(log_key, tables.LOG_STATES, tables.SEGMENTS, tables.SEALABLE_LOGS)
+        transaction.delete_records(job.id, tables.JOB_KEYS)
+        transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS)
+        transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
+        _put_revisions(transaction, tables.CONTROL_REVISION, tables.JOB_DELETION_REVISION)
+        return None
+
+
+class ClaimPartition(Struct, tag=True):
+    job: JobRecord
+    partition: int
+    ownership: Ownership
+
+    def execute(self, transaction: Transaction) -> bool:
+        current = _get_same_run(transaction, self.job)
+        if current is None or current.job.state != "running":
+            return False
+        check_partition(current.job, self.partition)
+        if self.ownership.epoch == current.owners[self.partition].epoch + 1:
+            current.owners[self.partition] = self.ownership
+            put_assignment(transaction, current)
+        return current.owners[self.partition] == self.ownership
+
+
+class PinMounts(Struct, tag=True):
+    job: JobRecord
+    fingerprints: dict[str, bytes]
+
+    def execute(self, transaction: Transaction) -> None:
+        current = _get_same_run(transaction, self.job)
+        if current and current.job.state == "running" and self.fingerprints.keys() - current.mount_fingerprints.keys():
+            fingerprints = self.fingerprints | current.mount_fingerprints
+            put_assignment(transaction, replace(current, mount_fingerprints=fingerprints))
+
+
+class AppendEntry(Struct, tag=True):
+    """The commit point."""
+
+    job: JobRecord
+    partition: int
+    ownership: Ownership
+    log_index: int
+    entry: LogEntry
+    summary: PartitionSummary
+    acknowledgements: dict[str, int]
+
+    def execute(self, transaction: Transaction) -> bool:
+        """Return False if log_index is taken or an acknowledgement is outdated. Raises FencedError."""
+        current, log = self.check_fences(transaction)
+        if self.log_index < log.length or not _are_incarnations_current(transaction, self.acknowledgements):
+            return False
+        entry_key = format_entry_key(format_log_key(self.job.key, self.partition), self.log_index)
+        transaction.put_record(tables.LOG_ENTRIES, entry_key, self.entry)
+        put_log_state(
+            transaction, current.job, self.partition, LogState(log.length + 1, log.sealed_length, self.summary)
+        )
+        if self.summary.settled:
+            summaries = [each.summary for each in tables.list_log_states(transaction, current.job)]
+            if all(summary.settled for summary in summaries):
+                has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
+                _end_job(transaction, current, "failed" if has_failed else "succeeded")
+        return True
+
+    def check_fences(self, records: RecordReader) -> tuple[Assignment, LogState]:
+        """Raise FencedError unless log_index is taken already, or this writer may append it."""
+        if (current := tables.get_assignment(records, self.job.key)) is None:
+            raise self.create_error("the job was deleted")
+        check_partition(current.job, self.partition)
+        log = tables.get_log_state(records, self.job.key, self.partition)
+        if self.log_index < log.length:
+            return current, log
+        if (current.job.run, current.job.state) != (self.job.run, "running"):
+            raise self.create_error(f"run {self.job.run} has ended; run {current.job.run} is {current.job.state}")
+        if current.owners[self.partition] != self.ownership or self.ownership.scheduler is None:
+            owner = self.ownership
+            raise self.create_error(f"{owner.scheduler} does not own the partition in epoch {owner.epoch}")
+        if self.log_index > log.length:
+            raise self.create_error("the log is shorter")
+        return current, log
+
+    def create_error(self, reason: str) -> FencedError:
+        return FencedError(
+            f"cannot append log_index={self.log_index} to partition {self.partition} of job {self.job.id!r}: {reason}"
+        )
+
+
+class SealEntries(Struct, tag=True):
+    """Replaces log entries with the segments that hold them."""
+
+    job_key: int
+    segments: dict[int, tuple[int, Segment]]  # Partition -> the index of the segment's first entry, and the segment.
+    acknowledgements: dict[str, int]
+
+    def execute(self, transaction: Transaction) -> None:
+        job = _get_job(transaction, self.job_key)
+        if job is None or not _are_incarnations_current(transaction, self.acknowledgements):
+            return
+        for partition, (start_index, segment) in self.segments.items():
+            log_key, log = format_log_key(job.key, partition), tables.get_log_state(transaction, job.key, partition)
+            if start_index == log.sealed_length:
+                earlier = transaction.require_record(tables.SEGMENTS, log_key) if start_index else []
+                transaction.put_record(tables.SEGMENTS, log_key, [*earlier, segment])
+                _delete_entries(transaction, log_key, start_index, segment.end_index)
+                put_log_state(transaction, job, partition, replace(log, sealed_length=segment.end_index))
+
+
+class RegisterIncarnation(Struct, tag=True):
+    store_name: str
+    previous_incarnation: int | None
+
+    def execute(self, transaction: Transaction) -> int:
+        if transaction.get_record(tables.INCARNATIONS, self.store_name) == self.previous_incarnation:
+            transaction.put_record(tables.INCARNATIONS, self.store_name, transaction.revision)
+        return transaction.require_record(tables.INCARNATIONS, self.store_name)
+
+
+class PutWorkerRecord(Struct, tag=True):
+    name: str
+    value: bytes | None
+    known_revision: int
+
+    def execute(self, transaction: Transaction) -> int | None:
+        """Return None if the record now has value, or else the known_revision with which to try again."""
+        if max(len(self.name.encode()), len(self.value or b"")) > MAX_WORKER_RECORD_BYTES:
+            raise InvalidInputError(f"a worker record's name and value may each have {MAX_WORKER_RECORD_BYTES} bytes")
+        record = transaction.get_record(tables.WORKER_RECORDS, self.name)
+        changed_revision, value = record or (tables.get_counter(transaction, tables.WORKER_DELETION_REVISION), None)
+        if value == self.value:
+            return None
+        if changed_revision > self.known_revision:
+            return transaction.revision
+        count = tables.get_counter(transaction, tables.WORKER_RECORD_COUNT) + (value is None) - (self.value is None)
+        if count > MAX_WORKER_RECORDS:
+            raise InvalidInputError(f"cannot add a record for worker {self.name!r}: the limit is {MAX_WORKER_RECORDS}")
+        if self.value is None:
+            transaction.delete_records(self.name, tables.WORKER_RECORDS)
+            _put_revisions(transaction, tables.WORKER_DELETION_REVISION)
+        else:
+            transaction.put_record(tables.WORKER_RECORDS, self.name, (transaction.revision, self.value))
+        transaction.put_record(tables.COUNTERS, tables.WORKER_RECORD_COUNT, count)
+        _put_revisions(transaction, tables.CONTROL_REVISION)
+        return None
+
+
+_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinMounts
+Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
+_COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
+
+
+def execute_command(transaction: Transaction, data: bytes) -> object:
+    try:
+        command = _COMMAND_DECODER.decode(data)
+    except ValidationError as error:
+        raise InvalidInputError(f"invalid command: {error}") from error
+    return command.execute(transaction)
+
+
+def check_partition(job: JobRecord, partition: int) -> None:
+    if not 0 <= partition < job.partition_count:
+        raise InvalidInputError(f"job {job.id!r} has no partition {partition}: partition_count={job.partition_count}")
+
+
+def put_assignment(transaction: Transaction, assignment: Assignment) -> None:
+    job, key = assignment.job, format_job_key(assignment.job.key)
+    transaction.put_record(tables.JOBS, key, assignment)
+    transaction.put_record(tables.JOB_KEYS, job.id, job.key)
+    transaction.put_record(tables.RUNNING_JOBS, key, job.state == "running" or None)
+    transaction.put_record(tables.RESUMABLE_JOBS, key, job.state in ("failed", "cancelled") or None)
+    _put_revisions(transaction, tables.CONTROL_REVISION)
+
+
+def put_log_state(transaction: Transaction, job: JobRecord, partition: int, log: LogState) -> None:
+    log_key = format_log_key(job.key, partition)
+    min_length = SEGMENT_LENGTH if job.state == "running" else _MIN_FINAL_SEGMENT_LENGTH
+    transaction.put_record(tables.LOG_STATES, log_key, log)
+    transaction.put_record(tables.SEALABLE_LOGS, log_key, log.length - log.sealed_length >= min_length or None)
+
+
+def _end_job(transaction: Transaction, assignment: Assignment, state: JobState) -> None:
+    job = replace(assignment.job, state=state)
+    put_assignment(transaction, replace(assignment, job=job))
+    for partition, log in enumerate(tables.list_log_states(transaction, job)):
+        put_log_state(transaction, job, partition, log)  # The rest of the log can now be sealed.
+
+
+def _get_job(records: RecordReader, job_key: int) -> JobRecord | None:
+    current = tables.get_assignment(records, job_key)
+    return current.job if current else None
+
+
+def _get_same_run(records: RecordReader, job: JobRecord) -> Assignment | None:
+    current = tables.get_assignment(records, job.key)
+    return current if current and current.job.run == job.run else None
+
+
+def _release_partitions(owners: Sequence[Ownership]) -> list[Ownership]:
+    return [Ownership(epoch=owner.epoch) for owner in owners]
+
+
+def _are_incarnations_current(records: RecordReader, acknowledgements: dict[str, int]) -> bool:
+    return all(records.get_record(tables.INCARNATIONS, name) == value for name, value in acknowledgements.items())
+
+
+def _delete_entries(transaction: Transaction, log_key: str, start_index: int, end_index: int) -> None:
+    for log_index in range(start_index, end_index):
+        transaction.delete_records(format_entry_key(log_key, log_index), tables.LOG_ENTRIES)
+
+
+def _put_revisions(transaction: Transaction, *counter_names: str) -> None:
+    for name in counter_names:
+        transaction.put_record(tables.COUNTERS, name, transaction.revision)

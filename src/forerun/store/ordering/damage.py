@@ -1,0 +1,34 @@
+"""The damage that a store has found in its own records, for its log, status and metrics."""
+
+import logging
+import time
+
+logger = logging.getLogger(__name__)
+
+_NOTICE_DURATION_S = 24 * 3600.0
+
+
+class DamageLog:
+    def __init__(self) -> None:
+        self.count = 0
+        self._description = ""
+        self._expires_at = 0.0
+        self._loaded_revision: int | None = None
+
+    def record_damage(self, description: str) -> None:
+        logger.warning("found damage: %s", description)
+        self.count += 1
+        self._description, self._expires_at = description, time.monotonic() + _NOTICE_DURATION_S
+        self._loaded_revision = None
+
+    def record_loaded_revision(self, revision: int) -> None:
+        self._loaded_revision = revision
+
+    def check_loaded_revision(self, earlier_revision: int) -> None:
+        """Record damage if the disk held less than earlier_revision, which this store had reached before."""
+        if self._loaded_revision is not None and self._loaded_revision < earlier_revision:
+            found = f"revision {self._loaded_revision}" if self._loaded_revision else "no records"
+            self.record_damage(f"the disk held {found}, although this store had reached revision {earlier_revision}")
+
+    def describe_repair(self) -> str:
+        return f"repaired damage: {self._description}" if time.monotonic() < self._expires_at else ""

@@ -1,0 +1,160 @@
+"""The files in which a store keeps its records and its promised generation. Every function blocks.
+
+A file is a sequence of frames: a marker that is random for each file, the payload's length, the SHA-256 of marker
+and payload, and the payload. The record file holds a snapshot, one frame for each later flush, and reserved space.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from hashlib import sha256
+from pathlib import Path
+
+from forerun.atomic import sync_path
+from forerun.formats import StoredFormat
+from forerun.store.ordering.position import Head
+from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes
+
+SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 1, Snapshot)
+_CHANGES_FORMAT = StoredFormat("record-changes", 1, tuple[Head, Changes])
+_PROMISE_FORMAT = StoredFormat("promised-generation", 1, int)
+
+_MARKER_BYTES = 8
+_FRAME_HEADER = struct.Struct(f"<{_MARKER_BYTES}sQ32s")
+# These two are part of the format: a file that is shorter than they imply counts as truncated.
+_MIN_COMPACTION_BYTES = 8 << 20
+_RESERVED_BYTES = 4 << 20  # Beyond the size at which the file is compacted, so that a full disk can record deletions.
+_COMPACTION_RETRY_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class StoredCopy:
+    """What a store finds on its disk."""
+
+    snapshot: Snapshot | None = None  # The intact part, which is like an older copy.
+    damage: str = ""
+    may_be_torn: bool = False  # Only the last frame is damaged, which a power loss during a flush explains.
+
+
+class RecordFile:
+    def __init__(self, data_dir: Path) -> None:
+        self.path = data_dir / "records"
+        self._marker = b""
+        self._inode = 0
+        self._length = 0
+        self._compaction_length = 0
+        self._content_hash = sha256()
+
+    @property
+    def is_compaction_due(self) -> bool:
+        return self._length > self._compaction_length
+
+    def load_copy(self) -> StoredCopy:
+        try:
+            data = self.path.read_bytes()
+        except FileNotFoundError:
+            return StoredCopy()
+        except OSError as error:
+            return StoredCopy(None, f"cannot read {self.path}: {error.strerror}")
+        snapshot, end_offset, allocated_bytes = None, 0, 0
+        for payload in _parse_frames(data):
+            end_offset += _FRAME_HEADER.size + len(payload)
+            if snapshot is None:
+                snapshot = SNAPSHOT_FORMAT.decode(payload)
+                allocated_bytes = _compute_compaction_length(end_offset) + _RESERVED_BYTES
+            else:
+                head, changes = _CHANGES_FORMAT.decode(payload)
+                apply_changes(snapshot.tables, changes)
+                snapshot = Snapshot(head, snapshot.tables)
+        damage = f"{self.path} has an invalid frame at offset {end_offset}"
+        if snapshot is None:
+            return StoredCopy(None, damage)
+        try:
+            snapshot.verify_records()
+        except DamagedRecordsError as error:
+            return StoredCopy(None, f"{self.path}: {error}")
+        if len(data) < allocated_bytes:
+            return StoredCopy(snapshot, f"{self.path} was truncated to {len(data)} bytes")
+        if data.count(0, end_offset) == len(data) - end_offset:
+            return StoredCopy(snapshot)
+        return StoredCopy(snapshot, damage, may_be_torn=data.find(data[:_MARKER_BYTES], end_offset + 1) < 0)
+
+    def write_snapshot(self, snapshot: Snapshot) -> None:
+        """Verify snapshot, and then replace the file with it. After an error, the previous file remains."""
+        self._compaction_length = self._length + _COMPACTION_RETRY_BYTES
+        marker = os.urandom(_MARKER_BYTES)
+        frame = _build_frame(marker, SNAPSHOT_FORMAT.encode(snapshot))
+        snapshot.verify_records()
+        compaction_length = _compute_compaction_length(len(frame))
+        _replace_file(self.path, frame, compaction_length + _RESERVED_BYTES)
+        self._marker, self._inode, self._content_hash = marker, self.path.stat().st_ino, sha256(frame)
+        self._length, self._compaction_length = len(frame), compaction_length
+
+    def append_changes(self, head: Head, changes: Changes) -> None:
+        """Flush the changes since the last write. After an error, only write_snapshot may follow."""
+        frame = _build_frame(self._marker, _CHANGES_FORMAT.encode((head, changes)))
+        with open(self.path, "r+b") as file:
+            status = os.fstat(file.fileno())
+            if status.st_ino != self._inode or status.st_size < self._length:
+                raise OSError(f"{self.path} was replaced or truncated")
+            file.seek(self._length)
+            file.write(frame)
+            file.flush()
+            os.fdatasync(file)
+        self._length += len(frame)
+        self._content_hash.update(frame)
+
+    def verify_content(self) -> None:
+        """Raise OSError unless the disk returns what was written."""
+        with open(self.path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            if sha256(file.read(self._length)).digest() != self._content_hash.digest():
+                raise OSError(f"{self.path} differs from what was written")
+
+
+def read_promise(data_dir: Path) -> int:
+    """Return the promised generation, or 0 if its file is missing or damaged, as it would be on an empty disk."""
+    with suppress(OSError):
+        for payload in _parse_frames((data_dir / "generation").read_bytes()):
+            return _PROMISE_FORMAT.decode(payload)
+    return 0
+
+
+def write_promise(data_dir: Path, generation: int) -> None:
+    frame = _build_frame(os.urandom(_MARKER_BYTES), _PROMISE_FORMAT.encode(generation))
+    _replace_file(data_dir / "generation", frame, len(frame))
+
+
+def _compute_compaction_length(snapshot_bytes: int) -> int:
+    return snapshot_bytes + max(snapshot_bytes, _MIN_COMPACTION_BYTES)
+
+
+def _replace_file(path: Path, content: bytes, allocated_bytes: int) -> None:
+    temporary_path = path.with_suffix(".partial")  # A fixed name, so that crashes leave at most one such file.
+    try:
+        with open(temporary_path, "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, allocated_bytes)
+            file.write(content)
+        sync_path(temporary_path)
+        temporary_path.replace(path)
+        sync_path(path.parent)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def _build_frame(marker: bytes, payload: bytes) -> bytes:
+    return _FRAME_HEADER.pack(marker, len(payload), sha256(marker + payload).digest()) + payload
+
+
+def _parse_frames(data: bytes) -> Iterator[bytes]:
+    """Yield the payloads before the first invalid frame."""
+    offset = 0
+    while offset + _FRAME_HEADER.size <= len(data):
+        marker, length, digest = _FRAME_HEADER.unpack_from(data, offset)
+        offset += _FRAME_HEADER.size + length
+        payload = data[offset - length : offset]
+        if not data.startswith(marker) or offset > len(data) or sha256(marker + payload).digest() != digest:
+            return
+        yield payload

@@ -1,0 +1,100 @@
+"""The position of a copy of the records, and the rules that compare positions. Performs no I/O."""
+
+from collections import deque
+from collections.abc import Collection, Mapping
+from hashlib import sha256
+
+from msgspec import Struct
+
+from forerun.sink.quorum import compute_majority
+
+HISTORY_LENGTH = 256
+_PREFIX_BYTES = 4
+
+
+class Position(Struct, frozen=True, array_like=True):
+    """Two copies with equal positions have applied the same commands, with the same results."""
+
+    generation: int  # Each cold start creates a new etcd cluster, under a greater generation.
+    revision: int  # Each command adds 1. It also grows across generations.
+    digest: bytes  # Covers the previous digest, the command, its result and every record.
+
+
+class Head(Struct, frozen=True):
+    """Describes a copy after its last command."""
+
+    sink_id: int  # Random; chosen when the sink is created.
+    position: Position = Position(0, 0, b"")
+    records_hash: bytes = b""  # Combines the checksums of all records.
+    history: bytes = b""  # A prefix of the digest of each of this generation's last HISTORY_LENGTH positions.
+    etcd_revision: int = 1  # Of the last command's entry. An empty etcd has revision 1.
+    entry_checksum: bytes = b""  # Of that entry.
+
+    @property
+    def is_used(self) -> bool:
+        """Whether the copy has records. The first is written only after a majority has flushed sink_id."""
+        return any(self.records_hash)
+
+    def advance(self, entry_checksum: bytes, result: bytes, records_hash: bytes) -> "Head":
+        """Return the head after one more command."""
+        digest = sha256(self.position.digest + entry_checksum + records_hash + result).digest()
+        position = Position(self.position.generation, self.position.revision + 1, digest)
+        history = (self.history + digest[:_PREFIX_BYTES])[-HISTORY_LENGTH * _PREFIX_BYTES :]
+        return Head(self.sink_id, position, records_hash, history, self.etcd_revision + 1, entry_checksum)
+
+    def start_generation(self, generation: int, min_revision: int) -> "Head":
+        """Return the head of the same records at the start of generation."""
+        digest = sha256(self.position.digest + self.records_hash).digest()
+        position = Position(generation, max(self.position.revision + 1, min_revision), digest)
+        return Head(self.sink_id, position, self.records_hash, digest[:_PREFIX_BYTES])
+
+    def conflicts_with(self, other: "Head") -> bool:
+        """Return whether the two histories show different digests for one revision."""
+        if self.position.generation != other.position.generation:
+            return False
+        revision = min(self.position.revision, other.position.revision)
+        prefixes = {self._get_prefix(revision), other._get_prefix(revision)}
+        return len(prefixes - {b""}) == 2
+
+    def _get_prefix(self, revision: int) -> bytes:
+        end = len(self.history) - (self.position.revision - revision) * _PREFIX_BYTES
+        return self.history[end - _PREFIX_BYTES : end] if end > 0 else b""
+
+
+def select_newest(heads: Collection[Head]) -> Head:
+    """Return a head that has every acknowledged write, provided that a majority of all copies is intact.
+
+    A copy that applied a command wrongly may be the longest. If the command was acknowledged, that copy conflicts
+    with more copies than an intact one does, and is ignored.
+    """
+    conflicts = {head: [other for other in heads if head.conflicts_with(other)] for head in heads}
+    candidates = [head for head in heads if all(len(conflicts[head]) <= len(conflicts[x]) for x in conflicts[head])]
+    return max(candidates, key=lambda head: (head.position.generation, head.position.revision, head.position.digest))
+
+
+class PositionTracker:
+    """Finds the last of this store's positions that a majority of the configured stores has flushed."""
+
+    def __init__(self, store_names: Collection[str]) -> None:
+        self._majority = compute_majority(len(store_names))
+        self._unmatched: dict[str, deque[Position]] = {name: deque(maxlen=HISTORY_LENGTH) for name in store_names}
+        self._matched_revisions = dict.fromkeys(store_names, 0)
+        self._disputed_revisions = dict.fromkeys(store_names, 0)
+
+    def record_flush(self, store_name: str, position: Position) -> None:
+        self._unmatched[store_name].append(position)
+
+    def find_durable_revision(self, applied_revision: int, pending: Mapping[int, Position]) -> int:
+        """pending holds this store's positions that are not yet durable, by revision."""
+        for name, positions in self._unmatched.items():
+            while positions and positions[0].revision <= applied_revision:
+                position = positions.popleft()
+                if pending.get(position.revision) == position:
+                    self._matched_revisions[name] = position.revision
+                elif position.revision in pending:
+                    self._disputed_revisions[name] = position.revision
+        return sorted(self._matched_revisions.values())[-self._majority]
+
+    def list_disputing_stores(self, durable_revision: int) -> list[str]:
+        """Return the stores that flushed another position than this store's at a revision after durable_revision."""
+        return [name for name, revision in self._disputed_revisions.items() if revision > durable_revision]

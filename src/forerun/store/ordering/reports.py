@@ -1,0 +1,53 @@
+"""This store's MemberReport, and the collection of the others'."""
+
+import asyncio
+import logging
+from collections.abc import Collection
+from typing import Any
+
+from msgspec.structs import replace
+
+from forerun.errors import ForerunError
+from forerun.sink.pool import StorePool
+from forerun.store.ordering.protocol import GetMemberReport
+from forerun.store.ordering.startup import MemberReport, Reports
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.02
+_REPORT_TIMEOUT_S = 1.0
+
+
+class ReportExchange:
+    def __init__(self, name: str, may_bootstrap: bool, pool: StorePool) -> None:
+        self.report = MemberReport("inspecting", may_bootstrap=may_bootstrap)
+        self.wait_reason = "starting"
+        self.excluded_stores: set[str] = set()  # By the operator, for the present outage.
+        self._name = name
+        self._pool = pool
+
+    def set_report(self, report: MemberReport) -> None:
+        self.report = report
+
+    def update_report(self, **fields: Any) -> None:
+        self.report = replace(self.report, **fields)
+
+    def set_wait_reason(self, reason: str) -> None:
+        if reason != self.wait_reason:
+            logger.info("%s", reason)
+        self.wait_reason = reason
+
+    async def collect_reports(self, names: Collection[str] | None = None) -> Reports:
+        """Return the reports of names, by default of every store."""
+        names = self._pool.links if names is None else names
+        return dict(zip(names, await asyncio.gather(*map(self._fetch_report, names)), strict=True))
+
+    async def _fetch_report(self, name: str) -> MemberReport | None:
+        if name == self._name:
+            return self.report
+        if (link := self._pool.links.get(name)) is None:
+            return None
+        try:
+            return await link.client.call(GetMemberReport(), MemberReport, _REPORT_TIMEOUT_S)
+        except ForerunError:
+            return None

@@ -1,0 +1,272 @@
+"""Decides when a store's etcd member starts and stops, and whom it replaces. Performs no I/O.
+
+A disk may be old, empty or damaged and the store cannot always tell, so a member never resumes its identity:
+
+    inspecting -> stopped -------- Join --------> joining -> running -> inspecting
+                   |   ^                             ^
+           Propose v   | Withdraw                    |
+                 proposing ------- Found ------------+
+
+- If another store has a quorum, the member joins it as a new learner.
+- Otherwise every member stops, and one store proposes a generation. Once every store supports that proposal and a
+  majority has flushed its promise, the proposer founds the generation from the newest copy, and the others join it.
+
+tests/unit/store/startup_model.py explores these decisions exhaustively.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from forerun.sink.quorum import compute_majority
+from forerun.store.ordering.position import Head, select_newest
+
+QUORUM_STALL_TIMEOUT_S = 15.0
+MAJORITY_STALL_TIMEOUT_S = 90.0  # Longer, because the other stores may be joining, one at a time.
+
+# The two upgrade phases follow "inspecting" if the store still has the previous release's etcd directory.
+MemberPhase = Literal["inspecting", "upgrading", "upgraded", "stopped", "proposing", "joining", "running"]
+
+
+class MemberReport(Struct, frozen=True):
+    """A store's state, as it tells it to the others."""
+
+    phase: MemberPhase
+    head: Head | None = None  # Of the copy on disk, while the phase is "stopped" or "proposing".
+    is_damaged: bool = False  # The disk holds records after head that cannot be read.
+    promised_generation: int = 0  # Flushed, and at least head's.
+    proposal_id: int = 0  # Of the proposal that the store makes or supports.
+    generation: int = 0  # The one that the store proposes, joins or runs.
+    sink_id: int = 0  # Of the generation that the store joins or runs.
+    has_quorum: bool = False  # etcd orders this store's commands, and the store applies them.
+    failure_count: int = 0  # Starts since the store last served.
+    may_bootstrap: bool = False
+
+
+Reports = Mapping[str, MemberReport | None]  # Every store by name, this one included; None if it did not answer.
+
+
+@dataclass(frozen=True)
+class Join:
+    generation: int
+    sponsors: tuple[str, ...]  # Stores that have a quorum in generation.
+    sink_id: int
+
+
+@dataclass(frozen=True)
+class Propose:
+    generation: int
+
+
+@dataclass(frozen=True)
+class Withdraw:
+    """Abandon this store's proposal."""
+
+
+@dataclass(frozen=True)
+class Support:
+    """Flush a promise to join no generation before this one."""
+
+    generation: int
+    proposal_id: int
+
+
+@dataclass(frozen=True)
+class Found:
+    """Flush the copy of source as the start of generation, and start a new etcd cluster of one."""
+
+    generation: int
+    source: str
+    head: Head | None  # Of that copy. None creates an empty sink.
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+StartDecision = Join | Propose | Withdraw | Support | Found | Wait
+
+
+def decide_start(name: str, reports: Reports, excluded: Collection[str] = ()) -> StartDecision:
+    """Decide the next step of store name, which is stopped or proposing. The operator has declared excluded lost."""
+    present = {store: report for store, report in reports.items() if report is not None}
+    own = present[name]
+    decision = _decide_join(own, reports) or _find_obstacle(reports, excluded) or _decide_cold_start(name, reports)
+    if own.phase == "proposing" and not isinstance(decision, Found):
+        return Withdraw()
+    if not isinstance(decision, Found):
+        return decision
+    others = {store: report for store, report in present.items() if store != name}
+    if undecided := [store for store, report in others.items() if report.proposal_id != own.proposal_id]:
+        return Wait(f"waiting for {', '.join(undecided)} to support generation {own.generation}")
+    # The founder's own promise is the copy that it flushes.
+    failed = [store for store, report in others.items() if report.promised_generation < own.generation]
+    if len(present) - len(failed) < compute_majority(len(reports)):
+        return Wait(f"waiting for {', '.join(failed)} to flush the promise of generation {own.generation}")
+    return decision
+
+
+def apply_decision(report: MemberReport, decision: StartDecision, new_proposal_id: int) -> MemberReport:
+    """Return the store's report from the moment at which it begins to act on decision."""
+    joining = replace(report, phase="joining", head=None, proposal_id=0, failure_count=report.failure_count + 1)
+    match decision:
+        case Join(generation, _, sink_id):
+            return replace(joining, generation=generation, sink_id=sink_id)
+        case Found(generation):
+            return replace(joining, generation=generation)
+        case Propose(generation):
+            return replace(report, phase="proposing", generation=generation, proposal_id=new_proposal_id)
+        case Withdraw():
+            return replace(report, phase="stopped", generation=0, proposal_id=0)
+        case Support(_, proposal_id):
+            return replace(report, proposal_id=proposal_id)
+    return report
+
+
+def apply_stop(report: MemberReport) -> MemberReport:
+    return MemberReport("inspecting", failure_count=report.failure_count, may_bootstrap=report.may_bootstrap)
+
+
+def apply_inspection(report: MemberReport, head: Head | None, is_damaged: bool, promise: int) -> MemberReport:
+    """Return the report of a store that has found head, and a promise of that generation, on its disk."""
+    report = replace(report, phase="stopped", head=head, is_damaged=is_damaged)
+    return replace(report, promised_generation=max(promise, _get_copy_generation(report)))
+
+
+def _decide_join(own: MemberReport, reports: Reports) -> Join | Wait | None:
+    running = {store: report for store, report in reports.items() if report and report.has_quorum}
+    if not running:
+        return None
+    generation = max(report.generation for report in running.values())
+    sponsors = tuple(store for store, report in running.items() if report.generation == generation)
+    sink_id = running[sponsors[0]].sink_id
+    if own.head and own.head.is_used and own.head.sink_id != sink_id:
+        return Wait(f"the data directories of this store and of {', '.join(sponsors)} belong to different clusters")
+    # An old disk may hold a promise from an interrupted start. Had that start succeeded, no majority would run this.
+    is_promise_void = len(sponsors) >= compute_majority(len(reports))
+    min_generation = _get_copy_generation(own) if is_promise_void else own.promised_generation
+    if generation < max(min_generation, *(report.generation for report in reports.values() if report)):
+        return Wait(f"waiting for {', '.join(sponsors)} to leave the outdated generation {generation}")
+    return Join(generation, sponsors, sink_id)
+
+
+def _find_obstacle(reports: Reports, excluded: Collection[str]) -> Wait | None:
+    """Return why there can be no cold start now."""
+    present = {store: report for store, report in reports.items() if report is not None}
+    if absent := list_required_absent_stores(reports, excluded):
+        return Wait(describe_absence(absent))
+    if active := [store for store, report in present.items() if report.phase not in ("stopped", "proposing")]:
+        return Wait(f"waiting for {', '.join(active)} to reach a quorum or to report a position")
+    sink_ids = {store: report.head.sink_id for store, report in present.items() if report.head and report.head.is_used}
+    if len(set(sink_ids.values())) > 1:
+        return Wait(f"the data directories of {', '.join(sink_ids)} belong to different clusters")
+    damaged = [store for store, report in present.items() if report.is_damaged]
+    intact = [store for store, report in present.items() if report.head and not report.is_damaged]
+    if len(damaged) >= compute_majority(len(reports)) or (damaged and not intact):
+        return Wait(f"the records of {', '.join(damaged)} are damaged, and too few are intact; see docs/storage.md")
+    if not intact and not any(report.may_bootstrap for report in present.values()):
+        return Wait("no store holds records; check the data directories, or create a new cluster with --bootstrap")
+    return None
+
+
+def _decide_cold_start(name: str, reports: Reports) -> StartDecision:
+    """Return Found for a proposal that is still valid, whether or not the other stores support it yet."""
+    present = {store: report for store, report in reports.items() if report is not None}
+    heads = [report.head for report in present.values() if report.head]
+    newest = select_newest([head for head in heads if head.is_used] or heads) if heads else None
+    # Any store can found the generation, so one that cannot start etcd does not block the others.
+    ranking = sorted(present, key=lambda store: (present[store].failure_count, present[store].head != newest, store))
+    own, founder = present[name], present[ranking[0]]
+    if name != ranking[0]:
+        if founder.phase == "proposing" and founder.generation > own.promised_generation:
+            return Support(founder.generation, founder.proposal_id)
+        return Wait(f"waiting for {ranking[0]} to start the next generation")
+    if own.phase == "stopped":
+        return Propose(max(report.promised_generation for report in present.values()) + 1)
+    for report in present.values():
+        if report.promised_generation >= own.generation and report.proposal_id != own.proposal_id:
+            return Withdraw()
+    return Found(own.generation, next(store for store in ranking if present[store].head == newest), newest)
+
+
+def should_stop(
+    name: str, reports: Reports, excluded: Collection[str], voters: Collection[str], stalled_s: float
+) -> bool:
+    """Decide whether the running member of store name, which cannot serve, stops so that it can start again.
+
+    stalled_s is for how long it could not serve while can_restart held. Stopping is always safe, but a running member
+    resumes sooner and with fewer stores.
+    """
+    own = reports[name]
+    assert own is not None
+    if not can_restart(name, reports, excluded):
+        return False
+    if any(report and report.has_quorum and report.generation > own.generation for report in reports.values()):
+        return True
+    if own.has_quorum:
+        return stalled_s >= MAJORITY_STALL_TIMEOUT_S
+    active = {store for store, report in reports.items() if is_active(report, own.generation)}
+    is_quorum_possible = len(active.intersection(voters)) >= compute_majority(len(voters))
+    has_any_quorum = any(report and report.has_quorum for report in reports.values())
+    return stalled_s >= QUORUM_STALL_TIMEOUT_S or not (is_quorum_possible or has_any_quorum)
+
+
+def can_restart(name: str, reports: Reports, excluded: Collection[str]) -> bool:
+    """Return whether the member of store name could gain from stopping, given the stores that answer."""
+    own = reports[name]
+    assert own is not None
+    min_generation = own.generation + 1 if own.has_quorum else own.generation
+    has_sponsor = any(each and each.has_quorum and each.generation >= min_generation for each in reports.values())
+    return has_sponsor or not list_required_absent_stores(reports, excluded)
+
+
+def describe_stall(name: str, reports: Reports) -> str:
+    """Return why the running member of store name cannot serve."""
+    if (own := reports[name]) and own.has_quorum:
+        missing = [store for store, report in reports.items() if not (report and report.has_quorum)]
+        return f"no majority of stores has flushed the records; waiting for {', '.join(missing) or 'their disks'}"
+    if can_restart(name, reports, ()):
+        return "the etcd member has no quorum"
+    return describe_absence(list_required_absent_stores(reports, ()))
+
+
+def decide_admission(name: str, generation: int, members: Mapping[str, bool], reports: Reports) -> list[str] | Wait:
+    """Return the stores whose members a sponsor removes, in order, before it adds a learner for store name.
+
+    members maps each store that has a member in generation to whether that member is a learner. reports needs to cover
+    only name and the learners.
+    """
+    report = reports[name]
+    if report is None or (report.phase, report.generation) != ("joining", generation):
+        return Wait(f"{name} is not joining generation {generation}")  # A delayed request must not remove a voter.
+    # etcd admits one learner at a time, so that of a store that crashed while joining would block the others.
+    learners = [store for store, is_learner in members.items() if is_learner and store != name]
+    if joining := [store for store in learners if is_active(reports[store], generation)]:
+        return Wait(f"{', '.join(joining)} is joining")
+    return [*learners, name] if name in members else learners
+
+
+def is_active(report: MemberReport | None, generation: int) -> bool:
+    return report is not None and report.phase in ("joining", "running") and report.generation == generation
+
+
+def _get_copy_generation(report: MemberReport) -> int:
+    return report.head.position.generation if report.head else 0
+
+
+def describe_absence(stores: list[str]) -> str:
+    return (
+        f"no quorum; waiting for {', '.join(stores)}, which may hold the newest records "
+        "(for a store that is permanently lost, see `forerun recover --help`)"
+    )
+
+
+def list_required_absent_stores(reports: Reports, excluded: Collection[str]) -> list[str]:
+    absent = [store for store, report in reports.items() if report is None]
+    if len(reports) - len(absent) < compute_majority(len(reports)):
+        return absent  # They could be running as a cluster of their own, whatever the operator believes.
+    return [store for store in absent if store not in excluded]

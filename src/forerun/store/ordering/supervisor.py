@@ -1,0 +1,179 @@
+"""Keeps a store's etcd member running, and its records following that member."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
+from typing import Any, NoReturn, TypeVar
+
+from forerun.blobs.files import DiskFullError
+from forerun.errors import ClusterUnavailableError
+from forerun.net.rpc import InternalError
+from forerun.sink.pool import StoreLink, StorePool
+from forerun.sink.tasks import run_until_first
+from forerun.store.etcd.client import EtcdClient, EtcdError
+from forerun.store.etcd.process import EtcdLauncher
+from forerun.store.ordering import startup
+from forerun.store.ordering.membership import Membership
+from forerun.store.ordering.planner import StartPlan, StartPlanner
+from forerun.store.ordering.protocol import PromoteMember, YieldLeadership
+from forerun.store.ordering.replication import ReplicatedRecords
+from forerun.store.ordering.reports import POLL_INTERVAL_S, ReportExchange
+
+T = TypeVar("T")
+Service = Callable[[], Coroutine[Any, Any, NoReturn]]
+
+_PROBE_INTERVAL_S = 0.25
+_PROBE_TIMEOUT_S = 0.4
+_REPEATED_PROBE_TIMEOUT_S = 1.5
+_MAJORITY_PROBE_TIMEOUT_S = 3.0
+_MAX_RESTART_DELAY_S = 5.0
+_MIN_FAILURE_DELAY_S = 0.6  # Longer than the other stores' polls, so that one of them can become the learner.
+_JOIN_TIMEOUT_S = 60.0
+_STALL_TIMEOUT_S = 0.3
+
+
+class Supervisor:
+    def __init__(
+        self,
+        name: str,
+        launcher: EtcdLauncher,
+        etcd: EtcdClient,
+        pool: StorePool,
+        exchange: ReportExchange,
+        planner: StartPlanner,
+        membership: Membership,
+        records: ReplicatedRecords,
+    ) -> None:
+        self.start_count = 0
+        self.has_majority = False  # The last probe reached etcd's quorum, and a majority of the configured stores.
+        self._name = name
+        self._launcher = launcher
+        self._etcd = etcd
+        self._pool = pool
+        self._exchange = exchange
+        self._planner = planner
+        self._membership = membership
+        self._records = records
+
+    async def run_member(self, serve: Service) -> NoReturn:
+        """Keep the member running. serve runs from its first contact with a majority of stores until it stops."""
+        while True:
+            try:
+                reason = await self._run_member_once(serve)
+            except (ClusterUnavailableError, DiskFullError, InternalError, OSError) as error:
+                reason = f"the etcd member failed: {error}"
+            self._mark_stopped()
+            self._exchange.set_wait_reason(reason)
+            failure_count = self._exchange.report.failure_count
+            if failure_count.bit_count() == 1:  # Ever more rarely, in case the fault is this store's own.
+                calls = (
+                    link.client.call(YieldLeadership(), None, _PROBE_TIMEOUT_S) for link in self._pool.links.values()
+                )
+                await asyncio.gather(*calls, return_exceptions=True)
+            delay_s = min(_MIN_FAILURE_DELAY_S * (failure_count - 1), _MAX_RESTART_DELAY_S)
+            await asyncio.sleep(max(delay_s, POLL_INTERVAL_S))
+
+    async def _run_member_once(self, serve: Service) -> str:
+        """Start the member, and return the reason why it stopped."""
+        plan = await self._planner.plan_start()
+        self.start_count += 1
+
+        async def promote_and_operate() -> str | None:
+            if plan.sponsor and await self._promote_learner(plan.sponsor, plan.learner_id):
+                # etcd serves once it has applied an entry of its own. If the leader's snapshot covers that entry, it
+                # waits for 6 s, which restarting its process avoids.
+                try:
+                    async with asyncio.timeout(_STALL_TIMEOUT_S):
+                        await self._retry_join_step(self._etcd.get_status, None)
+                except TimeoutError:
+                    return None
+            return await self._operate_member(plan, serve)
+
+        reason = await self._launcher.run_etcd(plan.flags, promote_and_operate)
+        return reason or await self._launcher.run_etcd(plan.flags, lambda: self._operate_member(plan, serve))
+
+    async def _promote_learner(self, sponsor: StoreLink, learner_id: int) -> bool:
+        """Return whether the member may have received a snapshot."""
+        request = PromoteMember(learner_id)
+        return bool(await self._retry_join_step(lambda: sponsor.call(request, bool), sponsor))
+
+    async def _retry_join_step(self, step: Callable[[], Awaitable[T]], sponsor: StoreLink | None) -> T:
+        deadline = time.monotonic() + _JOIN_TIMEOUT_S
+        while True:
+            try:
+                return await step()
+            except EtcdError:
+                reports = await self._exchange.collect_reports([sponsor.name] if sponsor else [])
+                generation = self._exchange.report.generation
+                if time.monotonic() > deadline or not all(startup.is_active(x, generation) for x in reports.values()):
+                    raise
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _operate_member(self, plan: StartPlan, serve: Service) -> str:
+        await self._retry_join_step(self._etcd.probe_quorum, plan.sponsor)
+        self._exchange.update_report(phase="running")
+        majority_reached = asyncio.Event()
+
+        async def serve_with_majority() -> NoReturn:
+            await majority_reached.wait()
+            self._exchange.update_report(failure_count=0, may_bootstrap=False)
+            await serve()
+
+        try:
+            return await run_until_first(
+                self._records.follow_generation(self._exchange.report.generation, plan.snapshot),
+                self._monitor_member(majority_reached),
+                serve_with_majority(),
+            )
+        finally:
+            self._mark_stopped()
+
+    async def _monitor_member(self, majority_reached: asyncio.Event) -> str:
+        """Probe the member until it should stop."""
+        exchange, stalled_s = self._exchange, 0.0
+        voters = await self._list_voters()
+        while True:
+            probed_at = time.monotonic()
+            self.has_majority = await self._probe_quorum() and await self._probe_majority()
+            if self.has_majority:
+                if not self._records.last_error:  # This store has flushed the generation too.
+                    majority_reached.set()
+                stalled_s = 0
+            else:
+                with suppress(EtcdError):
+                    voters = await self._list_voters()
+                reports = await exchange.collect_reports()
+                if not startup.can_restart(self._name, reports, exchange.excluded_stores):
+                    stalled_s = 0
+                if startup.should_stop(self._name, reports, exchange.excluded_stores, voters, stalled_s):
+                    return "stopped the etcd member, which cannot regain a quorum"
+                exchange.set_wait_reason(startup.describe_stall(self._name, reports))
+            await asyncio.sleep(_PROBE_INTERVAL_S if majority_reached.is_set() else POLL_INTERVAL_S)
+            # The limit keeps a pause of this process from counting as a stall.
+            stalled_s += min(time.monotonic() - probed_at, _MAJORITY_PROBE_TIMEOUT_S)
+
+    async def _probe_quorum(self) -> bool:
+        """Return whether etcd commits and this store follows it. After a failure the timeout is longer."""
+        has_quorum = False
+        with suppress(EtcdError, TimeoutError):
+            timeout_s = _PROBE_TIMEOUT_S if self._exchange.report.has_quorum else _REPEATED_PROBE_TIMEOUT_S
+            async with asyncio.timeout(timeout_s):
+                await self._records.wait_for_entry(await self._etcd.probe_quorum())
+            has_quorum = True
+        self._exchange.update_report(has_quorum=has_quorum)
+        return has_quorum
+
+    async def _probe_majority(self) -> bool:
+        with suppress(ClusterUnavailableError, TimeoutError):
+            async with asyncio.timeout(_MAJORITY_PROBE_TIMEOUT_S):
+                await self._records.read_records()
+            return True
+        return False
+
+    async def _list_voters(self) -> list[str]:
+        return [name for name, member in (await self._membership.list_members()).items() if not member.is_learner]
+
+    def _mark_stopped(self) -> None:
+        self.has_majority = False
+        self._exchange.set_report(startup.apply_stop(self._exchange.report))

@@ -1,0 +1,95 @@
+"""Keeps the record file equal to the records in memory: group commit, compaction, scrubbing and repair."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Callable
+from typing import NoReturn, TypeVarTuple
+
+from forerun.blocking import run_blocking
+from forerun.store.ordering.damage import DamageLog
+from forerun.store.ordering.files import RecordFile
+from forerun.store.ordering.notifier import Notifier
+from forerun.store.ordering.position import Position
+from forerun.store.ordering.table import Changes, RecordCopy
+
+Arguments = TypeVarTuple("Arguments")
+
+logger = logging.getLogger(__name__)
+
+_RETRY_INTERVAL_S = 0.5
+_MIN_SCRUB_INTERVAL_S = 2.0
+_SCRUB_DUTY_CYCLE = 0.005
+_STALL_TIMEOUT_S = 10.0
+
+
+class RecordWriter:
+    def __init__(self, file: RecordFile, damage_log: DamageLog) -> None:
+        self._last_error = ""  # Set while the file cannot be written.
+        self._stall_deadline = math.inf
+        self._file = file
+        self._damage_log = damage_log
+        self._unflushed_changes: Changes = {}
+        self._notifier = Notifier()
+
+    def describe_problem(self) -> str:
+        """Return why the file does not follow the records, or an empty string."""
+        if time.monotonic() > self._stall_deadline:
+            return f"the disk has not completed an operation on {self._file.path} for {_STALL_TIMEOUT_S:g} s"
+        return self._last_error
+
+    def add_changes(self, changes: Changes) -> None:
+        self._unflushed_changes.update(changes)
+        self._notifier.notify_all()
+
+    async def flush_continuously(self, copy: RecordCopy, on_flushed: Callable[[Position], None]) -> NoReturn:
+        """Replace the file with copy, and follow its changes. Raises DamagedRecordsError if copy itself is damaged."""
+        while True:
+            self._unflushed_changes = {}
+            snapshot = copy.take_applied_snapshot()
+            try:
+                await self._access_file(self._file.write_snapshot, snapshot)
+            except OSError as error:
+                if not self._last_error:
+                    logger.warning("cannot write the records: %s", error)
+                self._last_error = f"cannot write {self._file.path}: {error.strerror}"
+                await asyncio.sleep(_RETRY_INTERVAL_S)
+                continue
+            self._last_error = ""
+            position = snapshot.head.position
+            del snapshot
+            on_flushed(position)
+            try:
+                await self._append_continuously(copy, position, on_flushed)
+            except OSError as error:
+                self._damage_log.record_damage(str(error))
+
+    async def _append_continuously(
+        self, copy: RecordCopy, position: Position, on_flushed: Callable[[Position], None]
+    ) -> NoReturn:
+        def has_unflushed_commands() -> bool:
+            return copy.applied_head.position != position
+
+        scrub_at = time.monotonic() + _MIN_SCRUB_INTERVAL_S
+        while True:
+            if await self._notifier.wait_until(has_unflushed_commands, scrub_at - time.monotonic()):
+                head, changes, self._unflushed_changes = copy.applied_head, self._unflushed_changes, {}
+                await self._access_file(self._file.append_changes, head, changes)
+                on_flushed(position := head.position)
+            if self._file.is_compaction_due:
+                try:
+                    await self._access_file(self._file.write_snapshot, copy.take_applied_snapshot())
+                except OSError as error:
+                    logger.warning("cannot compact the record file: %s", error)
+            if (started_at := time.monotonic()) >= scrub_at:
+                await run_blocking(copy.take_applied_snapshot().verify_records)
+                await self._access_file(self._file.verify_content)
+                scrub_at = started_at + max(_MIN_SCRUB_INTERVAL_S, (time.monotonic() - started_at) / _SCRUB_DUTY_CYCLE)
+
+    async def _access_file(self, function: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
+        self._stall_deadline = time.monotonic() + _STALL_TIMEOUT_S
+        try:
+            await run_blocking(function, *arguments)
+        finally:
+            self._stall_deadline = math.inf

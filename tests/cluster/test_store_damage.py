@@ -1,0 +1,193 @@
+"""A minority of stores with damaged files or memory, and crashes at each step of a recovery, lose nothing.
+
+The load checks every read, so nothing wrong is served either. For longer runs with other seeds:
+
+    python -m tests.cluster.test_store_damage STORE_COUNT SEED ROUND_COUNT
+"""
+
+import itertools
+import os
+import random
+import shutil
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from forerun.store.ordering.files import RecordFile
+from tests.cluster.disk_damage import damage_file, flip_bits_at
+from tests.cluster.faulty_store import FAULTY_LOG_INDEX, MEMORY_FAULTS, RECOVERY_STEPS
+from tests.cluster.store_harness import run_async, run_load, run_stores, wait_for_appends, wait_until
+
+DAMAGE_KINDS = ("flip", "truncate", "delete", "roll back")
+STOPPED_SETS = ("none", "victims", "all")
+
+
+async def wait_for_repair(cluster, name, expected_text):
+    await cluster.wait_for_status(name, lambda status: status.state == "ready" and expected_text in status.detail)
+
+
+async def wait_for_current_file(cluster, name):
+    revision = (await cluster.scheduler.watch_assignments(0)).revision
+
+    def is_file_current():
+        copy = RecordFile(cluster.get_data_dir(name)).load_copy()
+        return copy.snapshot and not copy.damage and copy.snapshot.head.position.revision >= revision
+
+    await wait_until(is_file_current)
+
+
+def flip_bits_in_store(cluster, name, pattern):
+    data_dir = cluster.get_data_dir(name)
+    for path in data_dir.glob("etcd/*/member/snap/db"):
+        flip_bits_at(path, pattern)
+    assert flip_bits_at(data_dir / "records", pattern)
+
+
+@run_async
+async def test_flipped_bit_in_a_job_or_a_log_entry_is_reported_and_repaired(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("the-finished-job"))
+        await writer.append_batch()
+        await writer.append_batch(settled=True)
+        jobs = await cluster.client.list_jobs()
+
+        for pattern in (b"the-finished-job", (await writer.read_digests())[-1]):
+            leader = await cluster.find_leader()
+            await wait_for_current_file(cluster, leader)
+            await cluster.kill_stores(*cluster.names)
+            flip_bits_in_store(cluster, leader, pattern)
+            cluster.start_stores(*cluster.names, bootstrap=True)
+            await wait_for_repair(cluster, leader, "invalid frame")
+            await cluster.wait_until_ready()
+
+        flip_bits_in_store(cluster, leader := await cluster.find_leader(), b"the-finished-job")
+        await wait_for_repair(cluster, leader, "differs from what was written")
+        for name in [*sorted(set(cluster.names) - {leader}), leader]:
+            await cluster.restart_stores(name)
+        assert await cluster.client.list_jobs() == jobs
+        await writer.check_log()
+
+
+@pytest.mark.parametrize("fault", MEMORY_FAULTS)
+@run_async
+async def test_store_with_bad_memory_is_outvoted_and_repairs_itself(tmp_path, fault):
+    async with run_stores(tmp_path, start=False) as cluster:
+        cluster.start_stores("store-0", bootstrap=True, fault=fault)
+        cluster.start_stores("store-1", "store-2")
+        await cluster.wait_until_ready()
+        await cluster.kill_stores("store-2")  # Every read and write now depends on the faulty store.
+        async with run_load(cluster) as writers:
+            await wait_for_appends(writers, FAULTY_LOG_INDEX + 3)
+            await wait_until(lambda: "found damage" in "".join(path.read_text() for path in tmp_path.glob("*.log")))
+            await wait_for_current_file(cluster, "store-0")
+
+
+@run_async
+async def test_stores_discard_nothing_until_they_have_compared_it(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        job = await cluster.submit_job("the-only-job")
+        await cluster.restart_stores(*cluster.names)
+        await cluster.kill_stores(*cluster.names)
+        paths = {name: cluster.get_data_dir(name) / "records" for name in cluster.names}
+        intact_content = paths["store-2"].read_bytes()
+        for name in cluster.names:
+            flip_bits_in_store(cluster, name, b"the-only-job")
+        contents = {path: path.read_bytes() for path in (*paths.values(), *tmp_path.glob("*/etcd/*/member/snap/db"))}
+
+        cluster.start_stores(*cluster.names, bootstrap=True)
+        for name in cluster.names:
+            await cluster.wait_for_status(name, lambda status: "too few are intact" in status.detail)
+        assert all(path.read_bytes() == content for path, content in contents.items())
+
+        # The records of another sink are not replaced either.
+        await cluster.kill_stores(*cluster.names)
+        for name in cluster.names:
+            cluster.replace_disk(name)
+        cluster.start_stores(*cluster.names, bootstrap=True)
+        assert (await cluster.submit_job("new")).key > job.key
+        await cluster.wait_until_ready()
+        await cluster.kill_stores("store-2")
+        paths["store-2"].write_bytes(intact_content)
+        cluster.start_stores("store-2")
+        await cluster.wait_for_status("store-2", lambda status: "different clusters" in status.detail)
+        assert paths["store-2"].read_bytes() == intact_content
+
+
+@pytest.mark.parametrize("store_count", [3, 5])
+@run_async
+async def test_damage_to_any_file_of_a_minority_under_load(tmp_path, store_count):
+    await run_damage_rounds(tmp_path, store_count, seed=store_count, round_count=len(DAMAGE_KINDS) * len(STOPPED_SETS))
+
+
+async def run_damage_rounds(directory, store_count, seed, round_count):
+    generator = random.Random(seed)
+    rounds = itertools.islice(itertools.cycle(itertools.product(DAMAGE_KINDS, STOPPED_SETS)), round_count)
+    async with run_stores(directory, store_count) as cluster, run_load(cluster) as writers:
+        # The same stores throughout, since damage can stay latent. They include the first leader.
+        victims = cluster.names[: store_count // 2]
+        for kind, stopped_set in rounds:
+            images = {name: cluster.copy_disk(name) for name in victims}
+            await wait_for_appends(writers)
+            stopped = {"none": [], "victims": victims, "all": cluster.names}[stopped_set]
+            await cluster.kill_stores(*stopped)
+            for name, image in images.items():
+                damage_disk(cluster.get_data_dir(name), image, kind, generator)
+                shutil.rmtree(image)
+            cluster.start_stores(*stopped)
+            await wait_for_appends(writers)
+            for name in victims:
+                await wait_for_current_file(cluster, name)
+            await cluster.wait_until_ready()
+
+
+def damage_disk(data_dir, image, kind, generator):
+    """Damage the record file, and either every other file or a random half."""
+    share = generator.choice([0.5, 1])
+    for directory, _, file_names in sorted(os.walk(data_dir)):
+        for path in (Path(directory, name) for name in sorted(file_names)):
+            if path.name == "records" or generator.random() < share:
+                with suppress(FileNotFoundError):
+                    damage_file(kind, path, image / path.relative_to(data_dir), generator)
+
+
+@pytest.mark.parametrize("store_count", [3, 5])
+@run_async
+async def test_crash_at_each_step_of_a_recovery_under_load(tmp_path, store_count):
+    """Every store that reaches the step crashes there, while a minority starts from an old or empty disk."""
+    generator = random.Random(store_count)
+    async with run_stores(tmp_path, store_count) as cluster, run_load(cluster) as writers:
+        for step in RECOVERY_STEPS:
+            victims = generator.sample(cluster.names, store_count // 2)
+            images = {name: cluster.copy_disk(name) if generator.random() < 0.5 else None for name in victims}
+            await wait_for_appends(writers)
+            await cluster.kill_stores(*cluster.names)
+            for name, image in images.items():
+                cluster.replace_disk(name, image)
+            cluster.start_stores(*cluster.names, fault=step)
+            if not await restart_crashed_stores(cluster):  # Only a join to a running cluster has this step.
+                await cluster.kill_stores(*victims)
+                cluster.start_stores(*victims)
+                assert await restart_crashed_stores(cluster), step
+
+
+async def restart_crashed_stores(cluster):
+    """Return the number of crashes once every store is ready."""
+    crashed = []
+
+    async def restart_and_check():
+        names = [name for name, process in cluster.processes.items() if process.poll()]
+        await cluster.kill_stores(*names)
+        cluster.start_stores(*names)
+        crashed.extend(names)
+        return all(status.state == "ready" for status in (await cluster.get_statuses()).values())
+
+    await wait_until(restart_and_check)
+    return len(crashed)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        run_async(run_damage_rounds)(Path(temporary_directory), *map(int, sys.argv[1:]))

@@ -1,0 +1,109 @@
+"""The data directories of the release db27b0b open whole. fixtures/write_released_stores.py describes them."""
+
+import fcntl
+import shutil
+import subprocess
+import tarfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from platformdirs import user_cache_path
+
+from forerun import Client
+from forerun.errors import InvalidInputError
+from forerun.store.etcd.process import find_etcd
+from tests.cluster.disk_damage import flip_bits_at
+from tests.cluster.fixtures.write_released_stores import SCHEDULER_PORT, STORE_PORTS
+from tests.cluster.store_harness import run_async, run_stores
+from tests.cluster.support import find_violations, read_ledger, start_forerun
+
+FINISHED_ID = "finished/é %2F"
+EXPECTED_JOBS = [
+    (FINISHED_ID, "succeeded", 1),
+    ("cancelled", "cancelled", 1),
+    ("running", "running", 2),
+    ("last", "running", 1),
+]
+
+
+@pytest.fixture
+def ports(tmp_path):
+    """Unpacks the archive into tmp_path, and waits for the ports that its etcd members know one another by."""
+    with tarfile.open(Path(__file__).with_name("fixtures") / "released-stores.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    with open(user_cache_path("forerun", ensure_exists=True) / "upgrade-test.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield range(STORE_PORTS[0], SCHEDULER_PORT + 1)
+
+
+async def check_upgrade(cluster):
+    await cluster.wait_until_ready()
+    jobs = await cluster.client.list_jobs()
+    assert [(job.id, job.state, job.run) for job in jobs] == EXPECTED_JOBS
+    with Client(cluster.config_directory) as client:
+        for name, job in zip(("finished", "cancelled", "running"), jobs, strict=False):
+            client.export_results(job.id, ledger=cluster.directory / "ledger")
+            expected, actual = (read_ledger(cluster.directory / file) for file in (f"{name}.ledger", "ledger"))
+            assert len(expected) >= 5
+            assert [{key: new[key] for key in old} for old, new in zip(expected, actual, strict=True)] == expected
+    return jobs
+
+
+def finish_jobs(directory):
+    with ExitStack() as stack:
+        worker_options = {name: ["--port=0", "--slots=2", f"--failure-domain={name}"] for name in "ab"}
+        for name, options in {"scheduler-0": [], **worker_options}.items():
+            arguments = ["worker" if options else "scheduler", *options, f"--name={name}", "--listen-host=127.0.0.1"]
+            arguments += ["--config", directory / "config", "--data-dir", directory / name]
+            stack.enter_context(start_forerun(*arguments, stderr=subprocess.DEVNULL))
+        client = stack.enter_context(Client(directory / "config"))
+        client.retry("cancelled")
+        for (job_id, _, _), name in zip(EXPECTED_JOBS, ("finished", "cancelled", "running", "deleted"), strict=True):
+            assert client.wait(job_id, timeout_s=120).state == "succeeded"
+            client.export_results(job_id, ledger=directory / "ledger", output_directory=directory / name)
+            assert find_violations(directory / f"{name}.jsonl", directory / "ledger") == []
+            assert (directory / name / f"{name}-2" / "output").stat().st_size == 5000
+        assert client.submit(directory / "finished.jsonl", job_id=FINISHED_ID) == FINISHED_ID
+
+
+@run_async
+async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, ports):
+    async with run_stores(tmp_path, start=False, ports=ports) as cluster:
+        cluster.start_stores(*cluster.names)
+        jobs = await check_upgrade(cluster)
+        assert len(list(tmp_path.glob("store-*/etcd-before-upgrade/1-*/member"))) == 3
+        await cluster.restart_stores(*cluster.names)
+        assert await check_upgrade(cluster) == jobs
+        finish_jobs(tmp_path)
+        assert (await cluster.submit_job("new")).key > jobs[-1].key
+
+
+@pytest.mark.parametrize("damage", ["bit in a key", "unreadable log", "empty disk"])
+@run_async
+async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, ports, damage):
+    async with run_stores(tmp_path, start=False, ports=ports) as cluster:
+        member_directory = cluster.get_data_dir("store-0") / "etcd" / "1" / "member"
+        if damage == "bit in a key":
+            assert flip_bits_at(member_directory / "snap" / "db", b"jobs/finished")
+        elif damage == "unreadable log":
+            next(member_directory.glob("wal/*.wal")).write_bytes(b"not a log")
+        else:
+            shutil.rmtree(cluster.get_data_dir("store-0"))
+        cluster.start_stores("store-0", "store-1", bootstrap=True)
+        for name in ("store-0", "store-1"):
+            await cluster.wait_for_status(name, lambda status: "waiting for store-2, which" in status.detail)
+        assert member_directory.exists() == (damage != "empty disk")
+
+        await cluster.kill_stores("store-1")
+        cluster.start_stores("store-1", "store-2")
+        await check_upgrade(cluster)
+
+
+@pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.4.15", "etcd Version: 4.0.0", "other"])
+def test_unsupported_etcd_on_path_is_refused(tmp_path, monkeypatch, output):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho {output}\n")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=":")
+    with pytest.raises(InvalidInputError, match=r"etcd (is etcd \d|does not report).*supports etcd from 3.4.16"):
+        find_etcd()

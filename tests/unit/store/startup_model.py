@@ -1,0 +1,333 @@
+"""Explores every interleaving of the start-up decisions, with crashes and with old, empty or damaged disks.
+
+The decisions are the real ones of forerun.store.ordering.startup. Disks and etcd are modelled: a generation's log is a
+string of write ids, and it grows while a majority of its voters runs. A decision is made on the reports of one instant,
+and each of its steps follows arbitrarily later, or never. Stores are interchangeable, so a state is a multiset of them.
+
+    python -m tests.unit.store.startup_model STORE_COUNT FAULT_COUNT WRITE_COUNT [--exclusion]
+"""
+
+import itertools
+import math
+import sys
+from collections import defaultdict, deque
+from functools import cache
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from forerun.store.ordering import startup
+from forerun.store.ordering.position import Head, Position
+from forerun.store.ordering.startup import Found, Join, MemberReport, Propose, Support, Wait
+
+MAX_GENERATION = 12
+
+
+class ViolationError(AssertionError):
+    pass
+
+
+class Store(NamedTuple):
+    report: MemberReport | None = None  # None while the store is down.
+    head: Head | None = None
+    promise: int = 0
+    is_damaged: bool = False
+    is_faulty: bool = False  # Its disk has lost something, and has not been repaired yet.
+    decision: object = None
+    step: str = ""  # The next step of decision.
+    member_generation: int = 0  # The etcd cluster that lists a member for this store.
+    is_learner: bool = False
+    is_member_running: bool = False
+
+    @property
+    def is_proposing(self):
+        return isinstance(self.decision, Propose) or (self.report is not None and self.report.phase == "proposing")
+
+
+class State(NamedTuple):
+    stores: tuple[Store, ...]
+    logs: tuple[tuple[int, int, bytes], ...]  # (generation, its first length, write ids), in the order of foundation.
+    acknowledged: bytes
+    max_promise: int
+    remaining_faults: int
+    remaining_writes: int
+
+    def replace_store(self, index, **fields):
+        stores = list(self.stores)
+        stores[index] = stores[index]._replace(**fields)
+        return self._replace(stores=tuple(stores))
+
+    def get_log(self, generation):
+        return next(writes for each, _, writes in self.logs if each == generation)
+
+    def list_voters(self, generation):
+        return [
+            i
+            for i, store in enumerate(self.stores)
+            if (store.member_generation, store.is_learner) == (generation, False)
+        ]
+
+    def has_quorum(self, generation):
+        voters = self.list_voters(generation)
+        return 2 * sum(self.stores[index].is_member_running for index in voters) > len(voters)
+
+
+@cache
+def create_head(generation, writes):
+    return Head(1, Position(generation, len(writes), writes), b"\1")
+
+
+class Model:
+    """A fault is a crash of one store or of all, a spurious stop or a rival proposal. Disks fail at no extra cost.
+
+    With exclusion, the operator has excluded every store that is down, and no disk fails. stale_promise is a
+    generation that an old disk may have promised in interrupted starts before the initial state.
+    """
+
+    def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0):
+        self.names = [str(index) for index in range(store_count)]
+        self.excluded = self.names if exclusion else []
+        self.max_faulty_count = 0 if exclusion else store_count // 2
+        stores = (Store(head=create_head(1, b"")),) * store_count
+        self.initial_state = State(stores, ((1, 0, b""),), b"", stale_promise, fault_count, write_count)
+        self._store_ids = defaultdict(itertools.count().__next__)
+
+    def explore_states(self):
+        """Return the number of states. Raises ViolationError, with the steps that lead to the violation."""
+        origins = {self.initial_state: None}
+        predecessors = defaultdict(list)  # Over the transitions that need no fault.
+        queue = deque(origins)
+        while queue:
+            state = queue.popleft()
+            try:
+                for label, is_fault, successor in self.list_transitions(state):
+                    successor = self._normalize(successor)
+                    if not is_fault:
+                        predecessors[successor].append(state)
+                    if successor not in origins:
+                        origins[successor] = state, label
+                        queue.append(successor)
+            except ViolationError as error:
+                raise ViolationError(f"{error} after: {describe_path(origins, state)}") from None
+        queue = deque(state for state in origins if is_serving(state))
+        recoverable = set(queue)
+        while queue:
+            unseen = set(predecessors[queue.popleft()]) - recoverable
+            recoverable |= unseen
+            queue += unseen
+        if stuck := next((state for state in origins if state not in recoverable), None):
+            raise ViolationError(f"the stores never serve again after: {describe_path(origins, stuck)}\n{stuck}")
+        return len(origins)
+
+    def count_required_flushes(self, state, generation):
+        return len(self.names) // 2 + 1
+
+    def list_transitions(self, state):
+        reports = self._collect_reports(state)
+        indices = [index for index, store in enumerate(state.stores) if store not in state.stores[:index]]
+        steps = [step for index in indices for step in self._list_steps(state, reports, index)]
+        if not steps and not is_serving(state):  # Only timeouts remain.
+            steps = [
+                ("time out", stop_member(state, i)) for i in indices if self._should_stop(state, reports, i, math.inf)
+            ]
+        yield from ((label, False, successor) for label, successor in steps)
+        faults = itertools.chain(
+            self._list_writes(state),
+            self._list_disk_faults(state, indices),
+            self._list_crashes(state, reports, indices),
+        )
+        yield from ((label, True, successor) for label, successor in faults)
+
+    def _collect_reports(self, state):
+        reports = {name: store.report for name, store in zip(self.names, state.stores, strict=True)}
+        for name, report in reports.items():
+            if report and report.phase == "running" and state.has_quorum(report.generation):
+                reports[name] = replace(report, has_quorum=True)
+        return reports
+
+    def _decide(self, reports, index, first_name):
+        """Names break ties. Any store may have the first, because the state does not say which store is which."""
+        renamed = {"" if name == first_name else name: report for name, report in reports.items()}
+        name = "" if self.names[index] == first_name else self.names[index]
+        decision = startup.decide_start(name, renamed, self.excluded)
+        if isinstance(decision, Join):
+            return Join(decision.generation, (), 1)
+        return Found(decision.generation, "", decision.head) if isinstance(decision, Found) else decision
+
+    def _list_steps(self, state, reports, index):
+        store = state.stores[index]
+        if store.report is None:
+            yield "start", state.replace_store(index, report=inspect_disk(store, MemberReport("inspecting")))
+        elif store.decision:
+            yield f"{store.step} {type(store.decision).__name__}", self._take_step(state, reports, index)
+        elif store.report.phase != "running":
+            proposers = (name for name, each in zip(self.names, state.stores, strict=True) if each.is_proposing)
+            if not isinstance(decision := self._decide(reports, index, next(proposers, self.names[index])), Wait):
+                yield "decide", state.replace_store(index, decision=decision, step="begin")
+        elif self._should_stop(state, reports, index, 0):
+            yield "stop", stop_member(state, index)
+        elif state.has_quorum(generation := store.report.generation):
+            head = create_head(generation, state.get_log(generation))
+            if store.head != head or store.is_faulty:
+                yield "flush", self._flush_copy(state, index, head)
+
+    def _should_stop(self, state, reports, index, stalled_s):
+        report = state.stores[index].report
+        serving = [name for name, each in reports.items() if each and each.has_quorum]
+        if self.names[index] in serving and 2 * len(serving) > len(self.names):
+            return False  # A store that reaches a majority does not ask.
+        voters = [self.names[voter] for voter in state.list_voters(report.generation)]
+        return report.phase == "running" and startup.should_stop(
+            self.names[index], reports, self.excluded, voters, stalled_s
+        )
+
+    def _take_step(self, state, reports, index):
+        store = state.stores[index]
+        done = {"decision": None, "step": ""}
+        match store.decision, store.step:
+            case _, "begin":
+                used_ids = {
+                    getattr(item, "proposal_id", 0) for each in state.stores for item in (each.report, each.decision)
+                }
+                proposal_id = next(number for number in itertools.count(1) if number not in used_ids)
+                report = startup.apply_decision(store.report, store.decision, proposal_id)
+                has_effect = isinstance(store.decision, Support | Found | Join)
+                return state.replace_store(index, report=report, **({"step": "write"} if has_effect else done))
+            case Support(generation), _:
+                if generation > MAX_GENERATION:
+                    raise ViolationError("proposals keep outbidding one another")
+                report = replace(store.report, promised_generation=generation)
+                state = state._replace(max_promise=max(state.max_promise, generation))
+                return state.replace_store(index, report=report, promise=generation, **done)
+            case Found(generation, _, head), "write":
+                writes = head.position.digest
+                if not writes.startswith(state.acknowledged):
+                    raise ViolationError(f"generation {generation} lost an acknowledged write")
+                if any(each == generation for each, _, _ in state.logs):
+                    raise ViolationError(f"generation {generation} was founded twice")
+                state = state._replace(logs=(*state.logs, (generation, len(writes), writes)))
+                return self._flush_copy(state.replace_store(index, step="run"), index, create_head(generation, writes))
+            case Join(generation), _ if not state.has_quorum(generation):
+                return stop_member(state, index)
+            case Join(generation), "write":
+                return self._remove_members(state, reports, index, generation)
+            case Join(generation), "add learner":
+                if any(each.is_learner and each.member_generation == generation for each in state.stores):
+                    return stop_member(state, index)
+                return state.replace_store(index, step="run", member_generation=generation, is_learner=True)
+        report = replace(store.report, phase="running", sink_id=1)
+        member = {"member_generation": report.generation, "is_learner": False, "is_member_running": True}
+        return state.replace_store(index, report=report, **member, **done)
+
+    def _remove_members(self, state, reports, index, generation):
+        members = {
+            name: store.is_learner
+            for name, store in zip(self.names, state.stores, strict=True)
+            if store.member_generation == generation
+        }
+        removals = startup.decide_admission(self.names[index], generation, members, reports)
+        if isinstance(removals, Wait):
+            return stop_member(state, index)
+        for removed in map(self.names.index, removals):
+            if state.stores[removed].is_member_running:
+                raise ViolationError("a running voter was removed")
+            state = state.replace_store(removed, member_generation=0, is_learner=False)
+        return state.replace_store(index, step="add learner")
+
+    def _flush_copy(self, state, index, head):
+        state = state.replace_store(index, head=head, is_damaged=False, is_faulty=False)
+        generation = head.position.generation
+        positions = [store.head.position for store in state.stores if store.head and not store.is_faulty]
+        logs = sorted((position.digest for position in positions if position.generation == generation), key=len)
+        if len(logs) < (count := self.count_required_flushes(state, generation)):
+            return state
+        shorter, longer = sorted((state.acknowledged, logs[-count]), key=len)
+        if not longer.startswith(shorter) or not all(
+            log.startswith(longer) for each, _, log in state.logs if each > generation
+        ):
+            raise ViolationError(f"generation {generation} lost an acknowledged write, or is outdated")
+        return state._replace(acknowledged=longer)
+
+    def _list_writes(self, state):
+        for index, (generation, first_length, writes) in enumerate(state.logs):
+            if state.remaining_writes and state.has_quorum(generation):
+                log = generation, first_length, writes + bytes([state.remaining_writes])
+                logs = (*state.logs[:index], log, *state.logs[index + 1 :])
+                yield "append", state._replace(logs=logs, remaining_writes=state.remaining_writes - 1)
+
+    def _list_disk_faults(self, state, indices):
+        """A store that is down may return with any copy that ever existed, whether or not it had that copy itself."""
+        faulty_count = sum(store.is_faulty for store in state.stores)
+        for index in indices:
+            store = state.stores[index]
+            if store.report is None and faulty_count - store.is_faulty < self.max_faulty_count:
+                heads = [
+                    create_head(generation, writes[:length])
+                    for generation, first_length, writes in state.logs
+                    for length in range(first_length, len(writes) + 1)
+                ]
+                disks = [(None, 0, False), (None, 0, True), *itertools.product(heads, {0, state.max_promise}, [False])]
+                for disk in disks:
+                    faulty = store._replace(**dict(zip(("head", "promise", "is_damaged"), disk, strict=True)))
+                    faulty = faulty._replace(report=inspect_disk(faulty, MemberReport("inspecting")), is_faulty=True)
+                    yield "start with a bad disk", state.replace_store(index, **faulty._asdict())
+
+    def _list_crashes(self, state, reports, indices):
+        if not state.remaining_faults:
+            return
+        state = state._replace(remaining_faults=state.remaining_faults - 1)
+        down = {"report": None, "decision": None, "step": "", "is_member_running": False}
+        yield "power loss", state._replace(stores=tuple(store._replace(**down) for store in state.stores))
+        for index in indices:
+            if (store := state.stores[index]).report is None:
+                continue
+            yield "crash", state.replace_store(index, **down)
+            yield "fail to start", stop_member(state, index, failure_count=1)
+            if store.report.phase == "stopped" and not store.decision:
+                decision = self._decide(reports, index, self.names[index])
+                if isinstance(decision, Propose):
+                    yield "rival", state.replace_store(index, decision=decision, step="begin")
+
+    def _normalize(self, state):
+        """Drop what no later step reads, and sort the stores."""
+        live_generations = {store.member_generation for store in state.stores if store.is_member_running}
+        stores = []
+        for store in state.stores:
+            if store.member_generation and store.member_generation not in live_generations:
+                store = store._replace(member_generation=0, is_learner=False)
+            if store.promise and store.head and store.promise <= store.head.position.generation:
+                store = store._replace(promise=0)
+            if store.report and store.report.phase in ("joining", "running"):
+                store = store._replace(
+                    report=replace(store.report, promised_generation=0, is_damaged=False, failure_count=0)
+                )
+            stores.append(store)
+        return state._replace(stores=tuple(sorted(stores, key=self._store_ids.__getitem__)))
+
+
+def inspect_disk(store, report):
+    return startup.apply_inspection(report, store.head, store.is_damaged, store.promise)
+
+
+def stop_member(state, index, failure_count=0):
+    store = state.stores[index]
+    report = inspect_disk(store, replace(startup.apply_stop(store.report), failure_count=failure_count))
+    return state.replace_store(index, report=report, decision=None, step="", is_member_running=False)
+
+
+def is_serving(state):
+    generation, _, writes = max(state.logs)
+    head = create_head(generation, writes)
+    return all(store.is_member_running and store.head == head and not store.is_faulty for store in state.stores)
+
+
+def describe_path(origins, state):
+    labels = []
+    while origins[state]:
+        state, label = origins[state]
+        labels.append(label)
+    return ", ".join(reversed(labels))
+
+
+if __name__ == "__main__":
+    print(Model(*map(int, sys.argv[1:4]), exclusion="--exclusion" in sys.argv).explore_states(), "states")
