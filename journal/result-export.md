@@ -119,7 +119,9 @@ The cost is that the modification time no longer says when a file arrived. The l
 
 ## Linked and setgid directories
 
-The writability check failed for an output directory that is a link, because `tempfile` opens it with `O_NOFOLLOW`. Beyond that,
-one staging directory cannot serve all destinations: a rename fails across mounts, and keeps the group and ACL of the directory
+One staging directory cannot serve all destinations: a rename fails across mounts, and keeps the group and ACL of the directory
 in which the file was created. Copying after `EXDEV` would write every BAM twice. There is now one staging directory for each
-combination of mount, setgid group and default ACL.
+combination of mount, setgid group and default ACL. `verify` follows a link only where the ledger expects a directory.
+
+Two links to one directory, or a filesystem that ignores case, let one result overwrite another. An export remembers the inodes
+that it has written or kept, and stops before it replaces one of them with other content.

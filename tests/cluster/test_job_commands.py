@@ -66,6 +66,7 @@ def test_cancel_keeps_commits_and_retry_resumes(tmp_path, run_command, client):
     report = json.loads((tmp_path / "report.json").read_text())
     assert "timeout" in result.stderr and (report["state"], report["committed_count"]) == ("running", 1)
     assert "did nothing" in run_command("retry", job_id).stdout
+    assert run_command("retry", job_id, "--accept-changed-mounts").stdout == f"job {job_id} running\n"
     run_command("delete", job_id, expected_status=2)
     assert "2 tasks are not committed" in run_command("results", job_id, *exports).stderr
     (first_record,) = read_ledger(tmp_path / "ledger")

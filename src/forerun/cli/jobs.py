@@ -91,10 +91,16 @@ def cancel_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
     print_lines([f"job {job_id} cancelled" if state == "cancelled" else f"job {job_id} had already {state}"])
 
 
-def retry_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
+def retry_job(
+    job_id: JobIdArgument,
+    cluster: ClusterOption,
+    accept_changed_mounts: Annotated[
+        bool, typer.Option("--accept-changed-mounts", help="Continue with the mounts as they are now, also if running.")
+    ] = False,
+) -> None:
     """Resume a failed or cancelled job from its committed results."""
     with Client(cluster) as client:
-        is_resumed = client.retry(job_id)
+        is_resumed = client.retry(job_id, accept_changed_mounts=accept_changed_mounts)
     print_lines([f"job {job_id} running" if is_resumed else f"job {job_id} is already running; retry did nothing"])
 
 

@@ -217,10 +217,13 @@ class Client:
         """Stop a running job and return its final state. What is committed stays."""
         return self._loop.run(self._sink.cancel_job(job_id)).state
 
-    def retry(self, job_id: str) -> bool:
-        """Resume a failed or cancelled job from its committed results. Returns False if it was running already."""
+    def retry(self, job_id: str, *, accept_changed_mounts: bool = False) -> bool:
+        """Resume a failed or cancelled job from its committed results. Returns False if nothing was done.
+
+        With accept_changed_mounts, the uncommitted tasks use the mounts as they are now, also in a running job.
+        """
         job, _ = self._loop.run(self._sink.get_job(job_id))
-        return self._loop.run(self._sink.retry_job(job_id)).run != job.run
+        return self._loop.run(self._sink.retry_job(job_id, accept_changed_mounts)).run != job.run
 
     def delete(self, job_id: str) -> None:
         """Remove a job that has ended, and all of its results, from the sink."""

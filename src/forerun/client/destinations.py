@@ -22,7 +22,7 @@ def create_output_directory(path: Path) -> None:
     """Create path if it is absent. Raise InvalidInputError unless it is a writable directory."""
     try:
         path.mkdir(parents=True, exist_ok=True)
-        tempfile.TemporaryFile(dir=path.resolve()).close()  # It opens dir with O_NOFOLLOW.
+        tempfile.TemporaryFile(dir=path).close()
     except OSError as error:
         reason = _describe_error(path, error)
         raise InvalidInputError(f"cannot use {str(path)!r} as the output directory: {reason}") from error
