@@ -5,7 +5,7 @@ import os
 import signal
 import sys
 
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from forerun.cli.main import main
 from forerun.store import commands, tables
@@ -74,7 +74,19 @@ def flip_memory_bit():
     RecordCopy.add_command = add_and_flip
 
 
-MEMORY_FAULTS = {function.__name__: function for function in (misapply_command, flip_memory_bit)}
+def flip_revision_bit():
+    add_command = RecordCopy.add_command
+
+    def add_and_flip(copy, command):
+        add_command(copy, command)
+        if any(key.endswith(f"/{FAULTY_LOG_INDEX}") for _, key in command.changes):
+            RecordCopy.add_command = add_command
+            force_setattr(command.head.position, "revision", command.head.position.revision ^ 1 << 60)
+
+    RecordCopy.add_command = add_and_flip
+
+
+MEMORY_FAULTS = {function.__name__: function for function in (misapply_command, flip_memory_bit, flip_revision_bit)}
 
 if __name__ == "__main__":
     fault = sys.argv.pop(1)

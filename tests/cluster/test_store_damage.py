@@ -81,7 +81,7 @@ async def test_store_with_bad_memory_is_outvoted_and_repairs_itself(tmp_path, fa
         await cluster.kill_stores("store-2")  # Every read and write now depends on the faulty store.
         async with run_load(cluster) as writers:
             await wait_for_appends(writers, FAULTY_LOG_INDEX + 3)
-            await wait_until(lambda: "found damage" in "".join(path.read_text() for path in tmp_path.glob("*.log")))
+            await wait_until(lambda: any(count_damage_notices(cluster, name) for name in cluster.names))
             await wait_for_current_file(cluster, "store-0")
 
 
@@ -133,6 +133,7 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
             await wait_for_appends(writers)
             stopped = {"none": [], "victims": victims, "all": cluster.names}[stopped_set]
             await cluster.kill_stores(*stopped)
+            notice_counts = {name: count_damage_notices(cluster, name) for name in victims}
             for name, image in images.items():
                 damage_disk(cluster.get_data_dir(name), image, kind, generator)
                 shutil.rmtree(image)
@@ -140,7 +141,13 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
             await wait_for_appends(writers)
             for name in victims:
                 await wait_for_current_file(cluster, name)
+                if (kind, stopped_set) != ("roll back", "all"):  # That looks like a store that was behind.
+                    assert count_damage_notices(cluster, name) > notice_counts[name], (kind, stopped_set)
             await cluster.wait_until_ready()
+
+
+def count_damage_notices(cluster, name):
+    return (cluster.directory / f"{name}.log").read_text().count("found damage")
 
 
 def damage_disk(data_dir, image, kind, generator):

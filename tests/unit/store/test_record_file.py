@@ -23,7 +23,7 @@ def written_file(tmp_path, monkeypatch):
     """A RecordFile, the snapshot after each write to it, and its content without the reserved space."""
     monkeypatch.setattr(files, "_RESERVED_BYTES", 0)
     monkeypatch.setattr(files, "_MIN_COMPACTION_BYTES", 0)
-    file, copy = RecordFile(tmp_path), RecordCopy(Snapshot(Head(1)))
+    file, copy = RecordFile(tmp_path), RecordCopy(Snapshot(Head(1).start_generation(1, 0)))
     put_record(copy, "a", 1)
     snapshots = [copy.take_applied_snapshot()]
     file.write_snapshot(snapshots[0])
@@ -66,10 +66,10 @@ def test_damaged_memory_never_replaces_the_file(written_file):
 
 
 def test_readers_see_only_durable_commands():
-    copy = RecordCopy(Snapshot(Head(1)))
+    copy = RecordCopy(Snapshot(Head(1).start_generation(1, 0)))
     for value in (1, None, 3):
         put_record(copy, "a", value)
-    for revision, expected in enumerate([{}, {"a": 1}, {}, {"a": 3}]):
+    for revision, expected in enumerate([{}, {"a": 1}, {}, {"a": 3}], start=1):
         copy.mark_durable(revision)
         assert copy.durable_records.read_table(TABLE) == expected
         assert copy.begin_transaction().read_table(TABLE) == {"a": 3}

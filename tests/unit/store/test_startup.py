@@ -31,13 +31,13 @@ SEEDED_BUGS = {
     "founder waits for no support": ("decide_start", "if not isinstance(decision, Found):", "if True:", (3, 1, 0)),
     "founder waits for no flush": ("decide_start", "len(present) - len(failed)", "len(present)", (3, 1, 0)),
     "promise is forgotten": ("apply_inspection", "max(promise,", "max(0,", (3, 1, 0)),
-    "old promise binds for ever": ("_decide_join", "if is_promise_void", "if False", (3, 0, 0, False, 3)),
+    "old promise binds for ever": ("_decide_join", "if is_promise_void", "if False", (3, 1, 0, False, 3)),
     "member never stops": ("should_stop", "if not can_restart(name, reports, excluded)", "if True", (3, 1, 0)),
     "voter is removed": ("decide_admission", "[*learners, name] if", "list(members) if", (3, 1, 0)),
 }
 
 
-@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 0, 2, False, 3), (5, 0, 1)])
+@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 1, 0, False, 3), (5, 0, 1)])
 def test_no_interleaving_loses_a_write_or_stops_the_stores(bounds):
     assert Model(*bounds).explore_states() > 1_000
 

@@ -15,7 +15,7 @@ from pathlib import Path
 from forerun.atomic import sync_path
 from forerun.formats import StoredFormat
 from forerun.store.ordering.position import Head
-from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes
+from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
 
 SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 1, Snapshot)
 _CHANGES_FORMAT = StoredFormat("record-changes", 1, tuple[Head, Changes])
@@ -94,6 +94,7 @@ class RecordFile:
 
     def append_changes(self, head: Head, changes: Changes) -> None:
         """Flush the changes since the last write. After an error, only write_snapshot may follow."""
+        verify_head(head)
         frame = _build_frame(self._marker, _CHANGES_FORMAT.encode((head, changes)))
         with open(self.path, "r+b") as file:
             status = os.fstat(file.fileno())

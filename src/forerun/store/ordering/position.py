@@ -4,7 +4,8 @@ from collections import deque
 from collections.abc import Collection, Mapping
 from hashlib import sha256
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
 
 from forerun.sink.quorum import compute_majority
 
@@ -29,6 +30,11 @@ class Head(Struct, frozen=True):
     history: bytes = b""  # A prefix of the digest of each of this generation's last HISTORY_LENGTH positions.
     etcd_revision: int = 1  # Of the last command's entry. An empty etcd has revision 1.
     entry_checksum: bytes = b""  # Of that entry.
+    checksum: bytes = b""  # Of the other fields.
+
+    @property
+    def is_intact(self) -> bool:
+        return self == self._add_checksum()
 
     @property
     def is_used(self) -> bool:
@@ -40,13 +46,15 @@ class Head(Struct, frozen=True):
         digest = sha256(self.position.digest + entry_checksum + records_hash + result).digest()
         position = Position(self.position.generation, self.position.revision + 1, digest)
         history = (self.history + digest[:_PREFIX_BYTES])[-HISTORY_LENGTH * _PREFIX_BYTES :]
-        return Head(self.sink_id, position, records_hash, history, self.etcd_revision + 1, entry_checksum)
+        return Head(
+            self.sink_id, position, records_hash, history, self.etcd_revision + 1, entry_checksum
+        )._add_checksum()
 
     def start_generation(self, generation: int, min_revision: int) -> "Head":
         """Return the head of the same records at the start of generation."""
         digest = sha256(self.position.digest + self.records_hash).digest()
         position = Position(generation, max(self.position.revision + 1, min_revision), digest)
-        return Head(self.sink_id, position, self.records_hash, digest[:_PREFIX_BYTES])
+        return Head(self.sink_id, position, self.records_hash, digest[:_PREFIX_BYTES])._add_checksum()
 
     def conflicts_with(self, other: "Head") -> bool:
         """Return whether the two histories show different digests for one revision."""
@@ -55,6 +63,9 @@ class Head(Struct, frozen=True):
         revision = min(self.position.revision, other.position.revision)
         prefixes = {self._get_prefix(revision), other._get_prefix(revision)}
         return len(prefixes - {b""}) == 2
+
+    def _add_checksum(self) -> "Head":
+        return replace(self, checksum=sha256(msgpack.encode(replace(self, checksum=b""))).digest())
 
     def _get_prefix(self, revision: int) -> bytes:
         end = len(self.history) - (self.position.revision - revision) * _PREFIX_BYTES

@@ -20,9 +20,10 @@ class GetAppliedRevision(Struct, tag=True):
 
 
 class GetDurableRevision(Struct, tag=True):
-    """Answered by the revision of the store's durable records in generation."""
+    """Answered by the revision of the store's durable records in generation, and the last that it saw caller flush."""
 
     generation: int
+    caller: str
 
 
 class ReadSnapshot(Struct, tag=True):

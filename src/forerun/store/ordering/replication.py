@@ -25,6 +25,7 @@ from forerun.store.ordering.table import (
     RecordReader,
     Snapshot,
     Transaction,
+    verify_head,
 )
 from forerun.store.ordering.transfer import fetch_snapshot
 from forerun.store.ordering.writer import RecordWriter
@@ -74,6 +75,7 @@ class ReplicatedRecords:
         self._is_caught_up = False  # _copy has every entry from before it was loaded.
         self._tracker = PositionTracker(pool.links)
         self._flushed_position: Position | None = None
+        self._peer_revisions: dict[str, int] = {}  # The last that each other store flushed.
         self._results: dict[bytes, asyncio.Future[object]] = {}  # By request id.
         self._command_limit = asyncio.Semaphore(_MAX_CONCURRENT_COMMANDS)
         self._copy_notifier = Notifier()
@@ -135,11 +137,13 @@ class ReplicatedRecords:
         return self._flushed_position
 
     def get_applied_revision(self, generation: int) -> int:
-        self._get_current_copy()
+        verify_head(self._get_current_copy().applied_head)
         return self._get_copy(generation).applied_head.position.revision
 
-    def get_durable_revision(self, generation: int) -> int:
-        return self._get_copy(generation).durable_head.position.revision
+    def get_durable_revision(self, request: protocol.GetDurableRevision) -> tuple[int, int]:
+        return self._get_copy(request.generation).durable_head.position.revision, self._peer_revisions.get(
+            request.caller, 0
+        )
 
     def take_snapshot(self, generation: int) -> Snapshot:
         return self._get_copy(generation).take_durable_snapshot()
@@ -173,7 +177,11 @@ class ReplicatedRecords:
     async def _fetch_newest_snapshot(self, generation: int) -> Snapshot:
         async def fetch_revision(link: StoreLink) -> tuple[int, str]:
             with suppress(ForerunError):
-                return await link.client.call(protocol.GetDurableRevision(generation), int, _PEER_TIMEOUT_S), link.name
+                request = protocol.GetDurableRevision(generation, self._name)
+                revision, flushed_revision = await link.client.call(request, tuple[int, int], _PEER_TIMEOUT_S)
+                if self._flushed_position is None:
+                    self._damage_log.check_loaded_revision(flushed_revision)
+                return revision, link.name
             return 0, link.name
 
         own_revision = self._copy.durable_head.position.revision if self._copy else 1
@@ -248,6 +256,7 @@ class ReplicatedRecords:
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             if known and known.generation == copy.applied_head.position.generation:
+                self._peer_revisions[link.name] = known.revision
                 self._tracker.record_flush(link.name, known)
                 self._advance_durable_position(copy)
 

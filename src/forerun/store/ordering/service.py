@@ -90,7 +90,7 @@ class OrderingService:
         register, records, membership, stores = server.register, self.records, self._membership, {Role.STORE}
         register(protocol.WatchFlushedPosition, lambda request: records.watch_flushed_position(request.known), stores)
         register(protocol.GetAppliedRevision, lambda request: records.get_applied_revision(request.generation), stores)
-        register(protocol.GetDurableRevision, lambda request: records.get_durable_revision(request.generation), stores)
+        register(protocol.GetDurableRevision, records.get_durable_revision, stores)
         register(protocol.ReadSnapshot, SnapshotServer(self._take_snapshot).read_chunk, stores)
         register(protocol.GetMemberReport, lambda _: self.exchange.report, stores)
         register(protocol.AdmitMember, lambda request: membership.admit_member(request.name), stores)

@@ -207,6 +207,7 @@ def should_stop(
         return False
     if any(report and report.has_quorum and report.generation > own.generation for report in reports.values()):
         return True
+    stalled_s /= max(own.failure_count, 1)  # Each start gets longer, in case the records take that long to copy.
     if own.has_quorum:
         return stalled_s >= MAJORITY_STALL_TIMEOUT_S
     active = {store for store, report in reports.items() if is_active(report, own.generation)}

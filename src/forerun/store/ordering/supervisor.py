@@ -135,12 +135,16 @@ class Supervisor:
         voters = await self._list_voters()
         while True:
             probed_at = time.monotonic()
+            had_majority = self.has_majority
             self.has_majority = await self._probe_quorum() and await self._probe_majority()
             if self.has_majority:
                 if not self._records.last_error:  # This store has flushed the generation too.
                     majority_reached.set()
+                exchange.set_wait_reason("reached a majority of stores")
                 stalled_s = 0
             else:
+                if had_majority:
+                    exchange.set_wait_reason("lost contact with a majority of stores")
                 with suppress(EtcdError):
                     voters = await self._list_voters()
                 reports = await exchange.collect_reports()

@@ -49,6 +49,7 @@ class Snapshot(Struct, frozen=True):
 
     def verify_records(self) -> None:
         """Raise DamagedRecordsError if a record is altered, missing or extra."""
+        verify_head(self.head)
         records_hash = 0
         for name, table in self.tables.items():
             for key, value in table.items():
@@ -131,6 +132,7 @@ class RecordCopy:
         self._change_revisions: dict[tuple[str, str], int] = {}  # Of the last change to each of _pending_changes.
 
     def begin_transaction(self) -> Transaction:
+        verify_head(self.applied_head)
         return Transaction(self.applied_head, self._tables, self._pending_changes)
 
     def add_command(self, command: AppliedCommand) -> None:
@@ -145,6 +147,7 @@ class RecordCopy:
         """Show the commands up to revision in durable_records, and return them."""
         commands = []
         while self.durable_head.position.revision < revision:
+            verify_head(self._pending[0].head)
             commands.append(command := self._pending.popleft())
             self.durable_head = command.head
             del self.pending_positions[command.head.position.revision]
@@ -177,6 +180,11 @@ def _compute_checksum(name: str, key: str, content: bytes) -> bytes:
 
 def _get_checksum(value: bytes | None) -> int:
     return int.from_bytes(value[:_CHECKSUM_BYTES]) if value else 0
+
+
+def verify_head(head: Head) -> None:
+    if not head.is_intact:
+        raise DamagedRecordsError(f"the position at revision {head.position.revision} does not match its checksum")
 
 
 def _verify_value(name: str, key: str, value: bytes) -> bytes:
