@@ -13,6 +13,7 @@ from typing import NamedTuple
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.outputs import DIGEST_BYTES
+from forerun.worker.command.in_place import TIMESTAMP_RESOLUTION_S
 from forerun.worker.command.sandbox import is_reserved_mount
 from forerun.worker.mounts.content import HashBudget, hash_entry
 from forerun.worker.mounts.tree import FileGroup, walk_mount
@@ -27,7 +28,6 @@ LOCAL_FILESYSTEMS = frozenset(
 )
 # Reproducible images give different files equal inodes and timestamps, so their digests are never reused.
 IMAGE_FILESYSTEMS = frozenset(("squashfs", "erofs", "iso9660"))
-TIMESTAMP_RESOLUTION_S = 1.0  # A second write within this time may leave the stat data unchanged.
 
 # A watched mount is still scanned now and then, for the writes that inotify misses.
 _MIN_SCAN_INTERVAL_S = 60.0
