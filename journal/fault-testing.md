@@ -36,13 +36,36 @@ during a fault.
   runs below, therefore had no edge between schedulers. Forcing three partitions exposed the first bug at once.
 - **A filled disk stays full.** A worker deletes blobs, and a store frees space when etcd restarts, so the jobs
   continued. A thread now takes whatever is freed.
-- **Any traceback in a log is a bug of ours.** Once, in a test with pauses, uvloop logged a write to a TLS connection that had
-  already closed. The history was correct, and the log check now exempts exactly that message.
+- **A traceback from uvloop is noise.** Once, in a test with pauses, uvloop logged a write to a closed TLS connection, and the
+  log check exempted that message on any node. The first guess at its cause, a reset by etcd, was wrong: uvloop drops such
+  writes. When `create_connection` is cancelled, uvloop closes the socket without telling its TLS layer. If a store is paused
+  just after its ClientHello, etcd's reply and the request's timeout arrive together, and the layer writes its answer to the
+  closed socket. The window is one iteration of the loop; cancelling a request at each of its first 12 iterations, with a
+  pause of 0.1 s, hit it in 3 of 3 runs. The etcd client now shields the handshake (0 of 5 runs), and nothing is exempt.
+- **A log holds only JSON.** The check ignored other lines, such as a thread's traceback. They now fail the test.
+
+## Long executions without long tests
+
+To show that an execution survives an outage, a test must know that it is the same execution afterwards.
+
+| Option | Verdict |
+| --- | --- |
+| Tasks that sleep, and a limit on the makespan | Asserts a speed. Left to `benchmarks/interruptions.py`. |
+| The report's `execution_count` | Dies with the scheduler. It showed 0 extra executions when all 24 running ones were repeated. |
+| Commands that poll for a file | A confined command sees the file only through a mount, whose fingerprint it would change. |
+| Commands that sleep until SIGUSR1 (chosen) | The test finds each execution's process, checks that it is alive after the recovery, and releases only those. A duplicate can then never finish the job. |
+
+Two first drafts passed on the faulty scheduler. In the drain test, speculative consumers had already fetched every output;
+they now also wait for a task that fits only the new workers. And a lost published output was read from the sink for its
+direct consumer; it was recomputed only as the ancestor of another lost output.
+
+Flipping one bit in each field of a worker's reports confirmed wrong results for `task_id` and wrong sizes for `size`. It
+also found that a flipped `attempt_id` stalled the job.
 
 ## Seeded bugs
 
 `python -m experiments.mutations.run_fault_tests` applies each to the production code. `test_checker.py` also has a
-history for each of the checker's 19 kinds of violation.
+history for each of the checker's 20 kinds of violation.
 
 | Bug | What failed, with jobs of one partition |
 | --- | --- |

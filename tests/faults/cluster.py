@@ -269,14 +269,9 @@ class FaultCluster:
         """Return each logger's first internal error or alarm."""
         problems = {}
         for entry in (entry for name in self.nodes for entry in self.read_log(name)):
-            if entry["level"] == "critical" or ("traceback" in entry and not _is_tls_close_race(entry)):
+            if entry["level"] == "critical" or "traceback" in entry:
                 problems.setdefault(entry["logger"], entry)
         return list(map(str, problems.values()))
-
-
-def _is_tls_close_race(entry):
-    """uvloop logs this when it answers a TLS record on a connection to etcd that has already closed."""
-    return entry["message"].startswith("Fatal error on SSL protocol") and "the handler is closed" in entry["traceback"]
 
 
 def _consume_free_space(path, stopped):
