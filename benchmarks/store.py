@@ -5,6 +5,8 @@ import asyncio
 import os
 import signal
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
 from dataclasses import replace
@@ -15,7 +17,10 @@ import psutil
 import uvloop
 
 from forerun.net.tls import Role
-from tests.cluster.store_harness import compile_job, run_stores
+from tests.cluster.store_harness import compile_job, run_stores, serve_worker_blobs
+from tests.cluster.support import write_job_file
+
+FILES_PER_TASK = 100
 
 
 def print_durations(name, durations_s):
@@ -102,6 +107,50 @@ async def measure_submit(cluster):
     print_durations("submit of 200 MB", durations_s)
 
 
+def write_small_file_job(directory, file_count):
+    """Return the path of a job file whose tasks store file_count distinct files of 1 kB."""
+    tasks = []
+    for task_index in range(file_count // FILES_PER_TASK):
+        (task_directory := directory / str(task_index)).mkdir(parents=True)
+        for index in range(FILES_PER_TASK):
+            (task_directory / str(index)).write_bytes(os.urandom(1000))
+        tasks.append({"id": f"task-{task_index}", "command": "true", "files": {"data": str(task_directory)}})
+    return write_job_file(directory / "job.jsonl", tasks)
+
+
+async def measure_small_files(cluster):
+    """Submit five jobs of 40,000 stored files each, and then replace a store's disk three times."""
+    durations_s = []
+    for index in range(5):
+        job_file = write_small_file_job(cluster.directory / f"files-{index}", 40_000)
+        command = [sys.executable, "-m", "forerun", "submit", job_file, "--cluster", cluster.config_directory]
+        durations_s.append(await measure_duration(asyncio.to_thread(subprocess.check_output, command)))
+    print_durations("forerun submit of 40,000 files", durations_s)
+    for is_empty in (True, False):
+        durations_s = []
+        for name in cluster.names:
+            await cluster.kill_stores(name)
+            if is_empty:
+                cluster.replace_disk(name)
+            cluster.start_stores(name)
+            durations_s.append(await measure_duration(cluster.wait_until_ready()))
+        print_durations(f"start with {'an empty' if is_empty else 'its own'} disk, 200,000 blobs", durations_s)
+
+
+async def measure_publication(cluster):
+    publication_durations_s, download_durations_s = [], []
+    for index in range(3):
+        job = await cluster.submit_job(f"publication-{index}")
+        async with serve_worker_blobs(cluster, [os.urandom(5120) for _ in range(20_000)]) as (sources, digests):
+            publication = cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys(digests, (5120, sources)))
+            publication_durations_s.append(await measure_duration(publication))
+        with tempfile.TemporaryDirectory() as directory:
+            download = cluster.client.blobs.download_blobs({Path(directory, each.hex()): each for each in digests})
+            download_durations_s.append(await measure_duration(download))
+    print_durations("publication of 20,000 blobs of 5 KiB", publication_durations_s)
+    print_durations("their download to files", download_durations_s)
+
+
 async def measure_takeover(cluster):
     writer = await cluster.claim_partition(await cluster.submit_job("takeover"))
     for _ in range(1500):
@@ -153,6 +202,8 @@ MEASUREMENTS = {
     "appends": measure_appends,
     "large-appends": measure_large_appends,
     "submit": measure_submit,
+    "small-files": measure_small_files,
+    "publication": measure_publication,
     "takeover": measure_takeover,
     "failover": measure_failover,
     "restart": measure_restart,

@@ -11,7 +11,7 @@ import resource
 import subprocess
 import tempfile
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import uvloop
@@ -21,6 +21,7 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import hash_file, run_disk_io
 from forerun.blobs.server import register_blob_handlers
+from forerun.blobs.uploads import register_upload_handlers
 from forerun.cluster.certificates import create_authority, issue_credentials
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
@@ -46,7 +47,9 @@ def report_speed(label, mib):
 
 async def serve_blobs(root, credentials, pipe):
     server = RpcServer()
-    register_blob_handlers(server, BlobDirectory(root), [Role.WORKER], [Role.WORKER])
+    directory = BlobDirectory(root)
+    register_blob_handlers(server, directory, [Role.WORKER])
+    register_upload_handlers(server, directory.temporary_directory, lambda group: nullcontext(directory), [Role.WORKER])
     pipe.send(Listener("127.0.0.1:0", credentials, server.get_acceptors()).port)
     await asyncio.to_thread(pipe.recv)
     print(f"server peak RSS {get_peak_rss_mb()} MB")
@@ -65,16 +68,15 @@ async def measure_transfers(root, source, client, address, mib):
             await client.fetch_blobs([digest], [address], target)
         source.delete_blob(digest)
         with report_speed("upload", mib):
-            await client.upload_blobs(address, {digest: target.get_path(digest)})
+            await client.upload_blobs(address, "0" * 32, {digest: target.get_path(digest)})
         target.delete_blob(digest)
     digests = [await source.write_blob(os.urandom(SMALL_BLOB_BYTES)) for _ in range(SMALL_BLOB_COUNT)]
     small_mib = SMALL_BLOB_COUNT * SMALL_BLOB_BYTES >> 20
     with report_speed("small, one a call", small_mib):
         for digest in digests:
             await client.fetch_blobs([digest], [address], target)
-    for fsync in (False, True):
-        with report_speed(f"small, batch, {fsync=}", small_mib):
-            await client.fetch_blobs(digests, [address], BlobDirectory(root / f"batch-{fsync}", fsync))
+    with report_speed("small, batch", small_mib):
+        await client.fetch_blobs(digests, [address], BlobDirectory(root / "batch"))
     print(f"client peak RSS {get_peak_rss_mb()} MB")
 
 

@@ -38,6 +38,7 @@ from forerun.sink.schema import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.etcd.process import set_parent_death_signal
 from forerun.store.ordering.entries import REQUEST_ID_BYTES, append_entry
+from tests.blob_files import list_blobs
 
 TIMEOUT_S = 120
 
@@ -99,7 +100,7 @@ class StoreCluster:
             return await client.call(request, reply_type, TIMEOUT_S)
 
     async def get_acknowledgement(self, name):
-        return {name: await self.call_store(Role.STORE, StoreBlobs("none", BlobSet()), int, name)}
+        return {name: await self.call_store(Role.STORE, StoreBlobs("0" * 32, BlobSet()), int, name)}
 
     async def run_command(self, command):
         """Put command into etcd as a store would, and return once it is durable."""
@@ -110,11 +111,8 @@ class StoreCluster:
     def get_data_dir(self, name):
         return self.directory / name
 
-    def get_blob_path(self, name, digest):
-        return self.get_data_dir(name) / "blobs" / digest.hex()
-
     def list_blobs(self, name):
-        return {bytes.fromhex(path.name) for path in (self.get_data_dir(name) / "blobs").glob("?" * 64)}
+        return list_blobs(self.get_data_dir(name))
 
     def start_stores(self, *names, bootstrap=False, command_prefix=(), fault=None):
         """fault names one of the faults of faulty_store.py."""

@@ -141,15 +141,14 @@ async def test_published_blobs(tmp_path):
         writer = await cluster.claim_partition(job)
         contents = [os.urandom(size) for size in (5000, 3 << 20, 5000)]
         async with serve_worker_blobs(cluster, contents) as (sources, (early, large, lost)):
-            await cluster.scheduler.publish_blobs(job, [early], sources)
+            assert await cluster.scheduler.blobs.publish_blobs(job, {early: (5000, sources)}) == []
             await writer.append_batch({large: sources})
         with pytest.raises(BlobUnavailableError):
             await writer.append_batch({early: sources, lost: sources})
         await wait_until(lambda: all({early, large} <= cluster.list_blobs(name) for name in cluster.names))
 
         await cluster.kill_stores("store-1")
-        with pytest.raises(BlobUnavailableError):
-            await cluster.scheduler.publish_blobs(job, [lost], sources)
+        assert await cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys([early, lost], (5000, sources))) == [lost]
         await writer.append_batch({early: sources})
         await writer.check_log()
         assert [await cluster.client.read_blob(digest) for digest in (early, large)] == contents[:2]
@@ -165,7 +164,8 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.AppendBatch(job, 0, ownership, 0, entry, PartitionSummary(), blobs), {Role.SCHEDULER}),
             (protocol.ClaimPartition(job, 0, ownership), {Role.SCHEDULER}),
             (protocol.ExchangeHeartbeat("a", Heartbeat(1, 1, 1)), {Role.SCHEDULER}),
-            (blob_protocol.PublishBlobs("job", blobs), {Role.SCHEDULER}),
+            (blob_protocol.PublishBlobs(group := "0" * 32, {}), {Role.SCHEDULER}),
+            (blob_protocol.PrepareUpload(group, []), {Role.CLIENT, Role.SCHEDULER}),
             (protocol.SubmitJob(job, blobs, 0), {Role.CLIENT}),
             (protocol.CancelJob(job), {Role.CLIENT}),
             (protocol.DeleteJob(job), {Role.CLIENT}),
@@ -175,9 +175,9 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.PinMounts(job, {}), {Role.SCHEDULER}),
             (protocol.PutWorkerRecord("a", None, 0), {Role.SCHEDULER}),
             (protocol.RestoreJob(await cluster.client.get_job_image("job"), [], blobs, 0), {Role.CLIENT}),
-            (blob_protocol.StoreBlobs("job", blobs), {Role.STORE}),
+            (blob_protocol.StoreBlobs(group, blobs), {Role.STORE}),
             (protocol.ReadLogs(job, {}), {Role.CLIENT, Role.SCHEDULER}),
-            (WriteBlobs({sha256(b"").digest(): b""}), {Role.CLIENT, Role.SCHEDULER}),
+            (WriteBlobs(group, {sha256(b"").digest(): b""}), {Role.CLIENT, Role.SCHEDULER}),
         ]
         for request, roles in allowed_roles:
             for role in set(Role) - roles:

@@ -3,12 +3,12 @@
 import asyncio
 import shutil
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
+from tests.blob_files import find_blob_path, list_blobs
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
 
@@ -57,36 +57,29 @@ async def test_collection_spares_concurrent_submissions_of_the_same_blobs(tmp_pa
 
 
 @run_async
-async def test_corrupt_and_missing_blobs_are_repaired(tmp_path):
+async def test_store_is_ready_only_once_it_has_replaced_missing_files(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
         await writer.append_batches(3)
-        corrupt, missing, lost = digests = await writer.read_digests()
-        await wait_for_blobs(cluster, [*digests, *compile_job("job").blobs])
-        path = cluster.get_blob_path("store-0", corrupt)
-        content = path.read_bytes()
-
-        def is_repaired():
-            with suppress(FileNotFoundError):
-                return path.read_bytes() == content
-
+        digests = [*await writer.read_digests(), *compile_job("job").blobs]
+        await wait_for_blobs(cluster, digests)
         await cluster.kill_stores("store-0")
-        path.write_bytes(b"corrupt")
-        cluster.get_blob_path("store-0", missing).unlink()
+        find_blob_path(cluster.get_data_dir("store-0"), digests[0]).unlink()
         cluster.start_stores("store-0")
         await cluster.wait_until_ready()
-        assert missing in cluster.list_blobs("store-0")
-        await wait_until(is_repaired)
-        await writer.check_log()
+        assert cluster.list_blobs("store-0") == set(digests)
 
-        # A blob that no store has is reported, and does not keep the stores from serving.
+        # A blob that no store has keeps the stores neither from serving nor from deleting its job.
         await cluster.kill_stores(*cluster.names)
         for name in cluster.names:
-            cluster.get_blob_path(name, lost).unlink()
+            while digests[0] in cluster.list_blobs(name):
+                find_blob_path(cluster.get_data_dir(name), digests[0]).unlink()
         cluster.start_stores(*cluster.names)
         await cluster.wait_until_ready()
         with pytest.raises(BlobUnavailableError):
-            await cluster.client.read_blob(lost)
+            await cluster.client.read_blob(digests[0])
+        await delete_job(cluster, "job")
+        await wait_for_blobs(cluster, [])
 
 
 @run_async
@@ -108,10 +101,10 @@ async def test_full_disk_on_one_store(tmp_path):
         await writer.append_batches(100)
         await writer.check_log()
         digests = await writer.read_digests()
-        assert not (data_dir / "blobs" / digests[0].hex()).exists()
+        assert digests[-1] not in list_blobs(data_dir)
 
         (data_dir / "filler").unlink()
-        await wait_until(lambda: all((data_dir / "blobs" / digest.hex()).exists() for digest in digests))
+        await wait_until(lambda: list_blobs(data_dir).issuperset(digests))
         await cluster.wait_until_ready()
         await cluster.kill_stores("store-0")
         await writer.append_batch()

@@ -2,22 +2,15 @@
 
 import shutil
 import subprocess
-from contextlib import suppress
-from hashlib import sha256
 
 import pytest
 
 from forerun.scheduler.retries import MAX_ERRORS
+from tests.blob_files import corrupt_blobs, list_blobs
 from tests.cluster.support import wait_until
-from tests.faults.cluster import SLOT_COUNT, TMPFS_PREFIX
+from tests.faults.cluster import SLOT_COUNT
 from tests.faults.load import create_task, generate_tasks
 from tests.faults.recorder import retry_operation
-
-
-@pytest.fixture
-def require_tmpfs(tmp_path):
-    if not shutil.which("unshare") or subprocess.run([*TMPFS_PREFIX, tmp_path, "true"], check=False).returncode:
-        pytest.skip("this user cannot mount a tmpfs in a namespace")
 
 
 @pytest.mark.parametrize("disk", ["empty", "old", "corrupt"])
@@ -32,30 +25,30 @@ def test_store_returns_with_a_damaged_disk(run_cluster, tmp_path, disk):
         load.wait_for_jobs()
         load.wait_until_mid_job()
         with cluster.keep_killed(name):
-            corrupted_paths = []
+            corrupted = set()
             if disk == "corrupt":
-                corrupted_paths = cluster.corrupt_blobs(name)
-                assert corrupted_paths
+                corrupted = corrupt_blobs(data_dir)
+                assert corrupted
             else:
                 shutil.rmtree(data_dir)
             if disk == "old":
                 image.rename(data_dir)
         cluster.wait_until_ready()
-        wait_until(lambda: not any(map(is_blob_corrupt, corrupted_paths)))
-        for other_name in sorted(set(cluster.stores) - {name}):  # In the end, no disk is an original one.
+        other_names = sorted(set(cluster.stores) - {name})
+
+        def is_repaired():
+            """The load deletes some jobs meanwhile."""
+            return (corrupted - list_blobs(data_dir)).isdisjoint(list_blobs(cluster.get_data_dir(other_names[0])))
+
+        wait_until(is_repaired)
+        for other_name in other_names:  # In the end, no disk is an original one.
             with cluster.keep_killed(other_name):
                 load.wait_for_jobs()
                 shutil.rmtree(cluster.get_data_dir(other_name))
             cluster.wait_until_ready()
 
 
-def is_blob_corrupt(path):
-    with suppress(FileNotFoundError):
-        return sha256(path.read_bytes()).hexdigest() != path.name
-    return False
-
-
-@pytest.mark.usefixtures("require_tmpfs")
+@pytest.mark.usefixtures("require_mount_namespaces")
 def test_jobs_finish_with_full_disks_on_a_store_and_a_worker(run_cluster):
     names = ["store-0", "worker-0"]
     with run_cluster(tmpfs_nodes=names) as cluster:
@@ -65,7 +58,7 @@ def test_jobs_finish_with_full_disks_on_a_store_and_a_worker(run_cluster):
             load.wait_for_jobs()
 
 
-@pytest.mark.usefixtures("require_tmpfs")
+@pytest.mark.usefixtures("require_mount_namespaces")
 def test_jobs_outlast_full_disks_on_a_majority_of_stores(run_cluster):
     names = ["store-0", "store-1"]
     with run_cluster(tmpfs_nodes=names) as cluster:
@@ -78,7 +71,7 @@ def test_jobs_outlast_full_disks_on_a_majority_of_stores(run_cluster):
         client.finish_job("job")
 
 
-@pytest.mark.usefixtures("require_tmpfs")
+@pytest.mark.usefixtures("require_mount_namespaces")
 def test_full_disks_on_every_worker_use_no_retries(run_cluster):
     names = ["worker-0", "worker-1"]
     with run_cluster(worker_count=2, tmpfs_nodes=names) as cluster:

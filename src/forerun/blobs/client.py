@@ -3,6 +3,7 @@
 import asyncio
 import io
 import os
+import shutil
 import time
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
@@ -14,15 +15,18 @@ from typing import Any, TypeVar
 from msgspec import Struct
 
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import PartialFile, run_disk_io
+from forerun.blobs.files import BlobTarget, PartialFile, check_free_space, run_disk_io
 from forerun.blobs.protocol import (
     CHUNK_BYTES,
     MAX_BATCH_BLOBS,
+    MAX_READ_S,
+    SLOW_READ_S,
     BlobEntry,
     FinishUpload,
     ProbeServer,
     ReadBlobs,
     ReadChunk,
+    SlowReadError,
     VerifyBlob,
     WriteBlobs,
     WriteChunk,
@@ -36,13 +40,12 @@ T = TypeVar("T")
 Chunks = AsyncGenerator[memoryview, None]
 # Saves blobs whose digests were checked.
 SmallBlobSaver = Callable[[dict[bytes, bytes]], Awaitable[None]]
-# Saves the chunks of one blob if they have the digest, and returns whether they do.
-LargeBlobSaver = Callable[[bytes, Chunks], Awaitable[bool]]
+# Saves the chunks of one blob, given its digest and size, if they have that digest. Returns whether they do.
+LargeBlobSaver = Callable[[bytes, int, Chunks], Awaitable[bool]]
 
 DEFAULT_STALL_TIMEOUT_S = 10.0
 _WINDOW_CHUNKS = 4
 _MAX_CONCURRENT_STREAMS = 8
-_MAX_IDLE_CONNECTIONS = 32
 # A source that did not answer is tried after the other sources for this long.
 _DEMOTION_S = 30.0
 # Bounds a request to a server that answers probes but whose disk hangs.
@@ -55,16 +58,23 @@ class BlobClient:
     """Transfers blobs to and from nodes that have server_role.
 
     A server fails once it is silent for stall_timeout_s; one that is only busy does not. The fetching methods try
-    sources in order, and raise BlobUnavailableError if some digest came from none of them.
+    sources in order, and raise BlobUnavailableError if some digest came from none of them. A source whose disk is slow
+    is waited for only after the others have failed.
     """
 
     def __init__(
-        self, credentials: Credentials, server_role: Role, stall_timeout_s: float = DEFAULT_STALL_TIMEOUT_S
+        self,
+        credentials: Credentials,
+        server_role: Role,
+        stall_timeout_s: float = DEFAULT_STALL_TIMEOUT_S,
+        max_idle_connections: int = 32,
     ) -> None:
         self._credentials = credentials
         self._server_role = server_role
         self._stall_timeout_s = stall_timeout_s
-        self._clients: dict[str, RpcClient] = {}  # Least recently used first.
+        self._max_idle_connections = max_idle_connections
+        self._clients: dict[str, RpcClient] = {}
+        self._idle_addresses: dict[str, None] = {}  # Least recently used first.
         self._use_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
         self._stream_limit = asyncio.Semaphore(_MAX_CONCURRENT_STREAMS)
@@ -72,16 +82,21 @@ class BlobClient:
     async def fetch_blobs(
         self, digests: Iterable[bytes], sources: Sequence[str], directory: BlobDirectory, verify_existing: bool = False
     ) -> None:
-        """Add the blobs that directory lacks. Those that could be fetched stay even if others are unavailable."""
+        """Like copy_blobs, for the blobs that directory lacks."""
+        await self.copy_blobs(await directory.find_missing_digests(list(digests), verify_existing), sources, directory)
 
-        async def save_large_blob(digest: bytes, chunks: Chunks) -> bool:
-            with PartialFile(directory.temporary_directory) as file:
-                if is_intact := await _append_chunks(file, chunks) == digest:
-                    await directory.install_file(digest, file.path)
+    async def copy_blobs(
+        self, digests: Iterable[bytes], sources: Sequence[str], target: BlobTarget, wait_for_slow_disks: bool = True
+    ) -> None:
+        """Write blobs to target. Those that could be fetched stay even if others are unavailable."""
+
+        async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
+            with PartialFile(target.temporary_directory) as file:
+                if is_intact := await _append_chunks(file, size, chunks) == digest:
+                    await target.install_file(digest, file.path)
                 return is_intact
 
-        missing = await directory.find_missing_digests(list(digests), verify_existing)
-        await self._fetch_from_sources(missing, sources, directory.write_blobs, save_large_blob)
+        await self._fetch_from_sources(digests, sources, target.write_blobs, save_large_blob, wait_for_slow_disks)
 
     async def read_blobs(self, digests: Iterable[bytes], sources: Sequence[str]) -> dict[bytes, bytes]:
         """Return the content of each digest."""
@@ -90,7 +105,7 @@ class BlobClient:
         async def save_small_blobs(small_blobs: dict[bytes, bytes]) -> None:
             blobs.update(small_blobs)
 
-        async def save_large_blob(digest: bytes, chunks: Chunks) -> bool:
+        async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
             data = await run_disk_io(b"".join, [bytes(chunk) async for chunk in chunks])
             if is_intact := (await run_disk_io(sha256, data)).digest() == digest:
                 blobs[digest] = data
@@ -99,42 +114,48 @@ class BlobClient:
         await self._fetch_from_sources(digests, sources, save_small_blobs, save_large_blob)
         return blobs
 
-    async def download_blob(self, digest: bytes, sources: Sequence[str], path: Path) -> None:
-        """Write a blob to path, which appears only when it is complete and checked."""
+    async def download_blobs(self, paths: Mapping[bytes, Sequence[Path]], sources: Sequence[str]) -> None:
+        """Write each digest's blob to its paths. A path appears only when it is complete and checked."""
 
-        async def save_small_blobs(blobs: dict[bytes, bytes]) -> None:
-            with PartialFile(path.parent) as file:
-                await run_disk_io(file.append_chunk, blobs[digest])
-                await run_disk_io(os.replace, file.path, path)
+        def write_files(blobs: dict[bytes, bytes]) -> None:
+            for digest, data in blobs.items():
+                for path in paths[digest]:
+                    with PartialFile(path.parent) as file:
+                        file.path.write_bytes(data)
+                        os.replace(file.path, path)
 
-        async def save_large_blob(digest: bytes, chunks: Chunks) -> bool:
-            with PartialFile(path.parent) as file:
-                if is_intact := await _append_chunks(file, chunks) == digest:
-                    await run_disk_io(os.replace, file.path, path)
+        def install_copies(source: Path, destinations: Sequence[Path]) -> None:
+            for path in destinations[1:]:
+                with PartialFile(path.parent) as file:
+                    os.replace(shutil.copyfile(source, file.path), path)
+            os.replace(source, destinations[0])
+
+        async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
+            with PartialFile(paths[digest][0].parent) as file:
+                if is_intact := await _append_chunks(file, size, chunks) == digest:
+                    await run_disk_io(install_copies, file.path, paths[digest])
                 return is_intact
 
-        await self._fetch_from_sources([digest], sources, save_small_blobs, save_large_blob)
+        await self._fetch_from_sources(paths, sources, lambda blobs: run_disk_io(write_files, blobs), save_large_blob)
 
-    async def upload_blobs(self, address: str, blobs: Mapping[bytes, bytes | Path]) -> None:
-        """Write blobs, given as content or as a file, to one server.
+    async def upload_blobs(self, address: str, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
+        """Write blobs, given as content or as a file, to a group on one server.
 
         Raises PeerUnreachableError, or the server's DiskFullError or DigestMismatchError.
         """
+        items = deque(blobs.items())
         with self._use_client(address) as client:
-            batch: dict[bytes, bytes] = {}
-            batch_bytes = 0
-            for digest, content in blobs.items():
-                size = len(content) if isinstance(content, bytes) else content.stat().st_size
-                if size > CHUNK_BYTES:
-                    await self._upload_large_blob(client, digest, content, size)
-                    continue
-                batch[digest] = content if isinstance(content, bytes) else await run_disk_io(content.read_bytes)
-                batch_bytes += size
-                if batch_bytes >= CHUNK_BYTES or len(batch) == MAX_BATCH_BLOBS:
-                    await self._call_server(client, WriteBlobs(batch))
-                    batch, batch_bytes = {}, 0
-            if batch:
-                await self._call_server(client, WriteBlobs(batch))
+            while items:
+                small_blobs, large_sizes = await run_disk_io(_take_upload_batch, items)
+                if small_blobs:
+                    await self._call_server(client, WriteBlobs(group, small_blobs))
+                for digest, size in large_sizes.items():
+                    await self._upload_large_blob(client, group, digest, blobs[digest], size)
+
+    def rank_sources(self, sources: Sequence[str]) -> list[str]:
+        """Return sources with those that failed recently at the end."""
+        now = time.monotonic()
+        return sorted(sources, key=lambda address: self._demoted_until.get(address, 0) > now)
 
     def close(self) -> None:
         for client in self._clients.values():
@@ -142,74 +163,103 @@ class BlobClient:
 
     @contextmanager
     def _use_client(self, address: str) -> Iterator[RpcClient]:
-        client = self._clients.pop(address, None) or RpcClient(address, self._credentials, self._server_role)
-        self._clients[address] = client
+        if address not in self._clients:
+            self._clients[address] = RpcClient(address, self._credentials, self._server_role)
+        self._idle_addresses.pop(address, None)
         self._use_counts[address] += 1
         try:
-            yield client
+            yield self._clients[address]
         finally:
             self._use_counts -= Counter([address])
-            idle_addresses = [address for address in self._clients if address not in self._use_counts]
-            for idle_address in idle_addresses[:-_MAX_IDLE_CONNECTIONS]:
-                self._clients.pop(idle_address).close()
+            if address not in self._use_counts:
+                self._idle_addresses[address] = None
+            if len(self._idle_addresses) > self._max_idle_connections:
+                del self._idle_addresses[oldest_address := next(iter(self._idle_addresses))]
+                self._clients.pop(oldest_address).close()
 
-    async def _fetch_from_sources(
-        self, digests: Iterable[bytes], sources: Sequence[str], save_small: SmallBlobSaver, save_large: LargeBlobSaver
-    ) -> None:
-        missing = dict.fromkeys(digests)
-        failures = []
-        unreachable_sources = []
+    def _demote_source(self, address: str) -> None:
         now = time.monotonic()
         self._demoted_until = {address: end for address, end in self._demoted_until.items() if end > now}
-        for address in sorted(sources, key=self._demoted_until.__contains__):
-            if not missing:
-                break
+        self._demoted_until[address] = now + _DEMOTION_S
+
+    async def _fetch_from_sources(
+        self,
+        digests: Iterable[bytes],
+        sources: Sequence[str],
+        save_small: SmallBlobSaver,
+        save_large: LargeBlobSaver,
+        wait_for_slow_disks: bool = True,
+    ) -> None:
+        missing = dict.fromkeys(digests)
+        failures = {}
+        unreachable_sources = []
+        attempts = deque((address, SLOW_READ_S) for address in self.rank_sources(sources))
+        while missing and attempts:
+            address, timeout_s = attempts.popleft()
             try:
                 with self._use_client(address) as client:
-                    await self._fetch_from_source(client, missing, save_small, save_large)
-                failures.append(f"{self._server_role} {address}: no intact copy")
-            except (PeerUnreachableError, InternalError, BlobUnavailableError) as error:
-                self._demoted_until[address] = time.monotonic() + _DEMOTION_S
-                failures.append(str(error))
-                if isinstance(error, PeerUnreachableError):
-                    unreachable_sources.append(address)
+                    is_corrupt = await self._fetch_from_source(client, timeout_s, missing, save_small, save_large)
+                failures[address] = f"{self._server_role} {address}: {'corrupt' if is_corrupt else 'missing'}"
+            except PeerUnreachableError as error:
+                self._demote_source(address)
+                failures[address] = str(error)
+                unreachable_sources.append(address)
+            except (InternalError, BlobUnavailableError, SlowReadError) as error:
+                self._demote_source(address)
+                failures[address] = f"{self._server_role} {address}: {error}"
+                if isinstance(error, SlowReadError) and wait_for_slow_disks and timeout_s < MAX_READ_S:
+                    attempts.append((address, MAX_READ_S))
         if missing:
             raise BlobUnavailableError(
                 f"no source supplied blob {next(iter(missing)).hex()} (missing_count={len(missing)}): "
-                + ("; ".join(failures) or "sources is empty"),
+                + ("; ".join(failures.values()) or "sources is empty"),
                 unreachable_sources,
+                missing,
             )
 
     async def _fetch_from_source(
-        self, client: RpcClient, missing: dict[bytes, None], save_small: SmallBlobSaver, save_large: LargeBlobSaver
-    ) -> None:
-        """Fetch what one source has, and remove it from missing."""
+        self,
+        client: RpcClient,
+        timeout_s: float,
+        missing: dict[bytes, None],
+        save_small: SmallBlobSaver,
+        save_large: LargeBlobSaver,
+    ) -> bool:
+        """Fetch what one source has, and remove it from missing. Return whether it sent a corrupt blob."""
         digests = list(missing)
         index = 0
-        while index < len(digests):
-            batch = digests[index : index + MAX_BATCH_BLOBS]
-            entries = await self._call_server(client, ReadBlobs(batch), list[BlobEntry])
+        batch_size = MAX_BATCH_BLOBS
+        is_corrupt = False
+        while batch := digests[index : index + batch_size]:
+            entries = await self._call_server(client, ReadBlobs(batch, timeout_s), list[BlobEntry])
             index += len(entries) or len(batch)
+            batch_size = min(2 * len(entries) + 1, MAX_BATCH_BLOBS)  # The server looks up every digest of a request.
             small_blobs = {}
             for digest, entry in zip(batch, entries, strict=False):
                 if isinstance(entry, bytes) and sha256(entry).digest() == digest:
                     small_blobs[digest] = entry
-                elif isinstance(entry, int) and await self._stream_blob(client, digest, entry, save_large):
+                elif isinstance(entry, int) and await self._stream_blob(client, timeout_s, digest, entry, save_large):
                     del missing[digest]
                 elif entry is not None:
+                    is_corrupt = True
                     await self._call_server(client, VerifyBlob(digest))
             if small_blobs:
                 await save_small(small_blobs)
             for digest in small_blobs:
                 del missing[digest]
+        return is_corrupt
 
-    async def _stream_blob(self, client: RpcClient, digest: bytes, size: int, save_large: LargeBlobSaver) -> bool:
+    async def _stream_blob(
+        self, client: RpcClient, timeout_s: float, digest: bytes, size: int, save_large: LargeBlobSaver
+    ) -> bool:
         offsets = range(0, size, CHUNK_BYTES)
-        calls = (self._call_server(client, ReadChunk(digest, offset), memoryview) for offset in offsets)
+        calls = (self._call_server(client, ReadChunk(digest, offset, timeout_s), memoryview) for offset in offsets)
         async with self._stream_limit, aclosing(_pipeline_calls(calls)) as chunks:
-            return await save_large(digest, chunks)
+            return await save_large(digest, size, chunks)
 
-    async def _upload_large_blob(self, client: RpcClient, digest: bytes, content: bytes | Path, size: int) -> None:
+    async def _upload_large_blob(
+        self, client: RpcClient, group: str, digest: bytes, content: bytes | Path, size: int
+    ) -> None:
         upload_id = os.urandom(16)
 
         async def write_chunk(offset: int) -> None:
@@ -219,7 +269,7 @@ class BlobClient:
         async for _ in _pipeline_calls(map(write_chunk, range(0, size, CHUNK_BYTES))):
             pass
         timeout_s = _BUSY_TIMEOUT_S + size / _MIN_DISK_BYTES_PER_S
-        await self._call_server(client, FinishUpload(upload_id, digest), timeout_s=timeout_s)
+        await self._call_server(client, FinishUpload(upload_id, group, digest), timeout_s=timeout_s)
 
     async def _call_server(
         self, client: RpcClient, request: Struct, reply_type: Any = None, timeout_s: float = _BUSY_TIMEOUT_S
@@ -259,10 +309,27 @@ async def _cancel_tasks(tasks: Sequence[asyncio.Task[Any]]) -> None:
     await asyncio.gather(*tasks, return_exceptions=True)
 
 
-async def _append_chunks(file: PartialFile, chunks: Chunks) -> bytes:
+async def _append_chunks(file: PartialFile, size: int, chunks: Chunks) -> bytes:
+    await run_disk_io(check_free_space, file.path.parent, size)
     async for chunk in chunks:
         await run_disk_io(file.append_chunk, chunk)
     return file.get_digest()
+
+
+def _take_upload_batch(items: deque[tuple[bytes, bytes | Path]]) -> tuple[dict[bytes, bytes], dict[bytes, int]]:
+    """Remove one request's worth of items. Return the content of the small blobs and the sizes of the large ones."""
+    small_blobs: dict[bytes, bytes] = {}
+    large_sizes = {}
+    byte_count = 0
+    while items and byte_count < CHUNK_BYTES and len(small_blobs) < MAX_BATCH_BLOBS:
+        digest, content = items.popleft()
+        size = len(content) if isinstance(content, bytes) else content.stat().st_size
+        if size > CHUNK_BYTES:
+            large_sizes[digest] = size
+        else:
+            small_blobs[digest] = content if isinstance(content, bytes) else content.read_bytes()
+            byte_count += size
+    return small_blobs, large_sizes
 
 
 def _read_chunk(content: bytes | Path, offset: int) -> bytes:

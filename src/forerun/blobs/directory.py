@@ -1,17 +1,21 @@
-"""A directory of blobs, each in a file named by its SHA-256 digest in hexadecimal."""
+"""A worker's directory of blobs, each in a file named by its SHA-256 digest in hexadecimal."""
 
+import errno
 import logging
 import os
 import re
 import shutil
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from hashlib import sha256
 from pathlib import Path
+from typing import TypeVar
 
-from forerun.atomic import sync_path
 from forerun.blobs.files import PartialFile, check_digest, hash_file, run_disk_io
-from forerun.errors import BlobUnavailableError
+from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
+from forerun.blobs.reads import read_if_small, read_ranges
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -21,19 +25,16 @@ _BLOB_NAME_PATTERN = re.compile("[0-9a-f]{64}")
 class BlobDirectory:
     """Blobs appear atomically, and every read and write checks the digest. One process owns the directory.
 
-    A blob found corrupt is deleted and reported as missing, with BlobUnavailableError. A write to a full disk raises
-    DiskFullError. With fsync, a blob survives a power loss once the call that wrote it has returned.
+    A blob found corrupt or unreadable is deleted and reported as missing. A write to a full disk raises DiskFullError.
+    Nothing is flushed, so a power loss may corrupt blobs.
     """
 
-    def __init__(self, root: Path, fsync: bool = False) -> None:
+    def __init__(self, root: Path) -> None:
         self.root = root
         self.temporary_directory = root / "tmp"
-        self._fsync = fsync
         root.mkdir(mode=0o700, parents=True, exist_ok=True)
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         self.temporary_directory.mkdir(exist_ok=True)
-        if fsync:
-            sync_path(root.parent)
 
     def get_path(self, digest: bytes) -> Path:
         return self.root / digest.hex()
@@ -57,15 +58,25 @@ class BlobDirectory:
         """Write the data of each digest. Raises DigestMismatchError, and writes nothing, if one does not match."""
         await run_disk_io(self._write_blobs, blobs)
 
-    async def read_blob(self, digest: bytes) -> bytes:
-        return await run_disk_io(self._read_blob, digest)
+    def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
+        entries: list[BlobEntry] = []
+        byte_count = 0
+        for digest in digests:
+            entries.append(entry := self._read_file(digest, read_if_small))
+            byte_count += len(entry) if isinstance(entry, bytes) else 0
+            if byte_count >= CHUNK_BYTES:
+                break
+        return entries
+
+    def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
+        return self._read_file(digest, lambda path: read_ranges(path, [(offset, CHUNK_BYTES)])[0])
 
     async def verify_blob(self, digest: bytes) -> bool:
         """Return whether the blob exists and is intact."""
         return not await self.find_missing_digests([digest], verify=True)
 
     async def find_missing_digests(self, digests: list[bytes], verify: bool) -> list[bytes]:
-        """Return the digests that have no file or, with verify, a corrupt one. With fsync the others are durable."""
+        """Return the digests that have no file or, with verify, a corrupt one."""
         return await run_disk_io(self._find_missing_digests, digests, verify)
 
     async def install_file(self, digest: bytes, path: Path) -> None:
@@ -83,42 +94,28 @@ class BlobDirectory:
             self._install_files(paths)
 
     def _install_files(self, paths: Mapping[bytes, Path]) -> None:
-        if self._fsync:
-            for path in paths.values():
-                sync_path(path)
         for digest, path in paths.items():
             os.replace(path, self.get_path(digest))
-        if self._fsync:
-            sync_path(self.root)
-
-    def _read_blob(self, digest: bytes) -> bytes:
-        try:
-            data = self.get_path(digest).read_bytes()
-        except FileNotFoundError:
-            raise _create_missing_error(digest) from None
-        self._check_content(digest, sha256(data).digest())
-        return data
 
     def _find_missing_digests(self, digests: list[bytes], verify: bool) -> list[bytes]:
         is_present = self._is_intact if verify else self.contains
-        missing = [digest for digest in digests if not is_present(digest)]
-        if self._fsync and len(missing) < len(digests):
-            sync_path(self.root)  # A concurrent write may have renamed its file but not flushed the entry yet.
-        return missing
+        return [digest for digest in digests if not is_present(digest)]
 
     def _is_intact(self, digest: bytes) -> bool:
-        try:
-            self._check_content(digest, hash_file(self.get_path(digest))[0])
-        except (FileNotFoundError, BlobUnavailableError):
-            return False
-        return True
-
-    def _check_content(self, digest: bytes, actual_digest: bytes) -> None:
-        if actual_digest != digest:
+        actual_digest = self._read_file(digest, lambda path: hash_file(path)[0])
+        if actual_digest is not None and actual_digest != digest:
             logger.error("deleting corrupt blob %s: its content has digest %s", digest.hex(), actual_digest.hex())
             self.delete_blob(digest)
-            raise _create_missing_error(digest)
+        return actual_digest == digest
 
-
-def _create_missing_error(digest: bytes) -> BlobUnavailableError:
-    return BlobUnavailableError(f"blob {digest.hex()} is missing or was corrupt")
+    def _read_file(self, digest: bytes, read: Callable[[Path], T]) -> T | None:
+        try:
+            return read(self.get_path(digest))
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            logger.error("deleting unreadable blob %s: %s", digest.hex(), error)
+            self.delete_blob(digest)
+            return None

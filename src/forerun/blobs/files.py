@@ -3,9 +3,10 @@
 import errno
 import hashlib
 import os
-from collections.abc import Callable
+import shutil
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Self, TypeVar, TypeVarTuple
+from typing import Protocol, Self, TypeVar, TypeVarTuple
 
 from forerun.blocking import read_chunks, run_blocking
 from forerun.errors import ForerunError
@@ -22,6 +23,19 @@ class DigestMismatchError(ForerunError):
     """Bytes do not have the digest that they were supplied under. They were discarded."""
 
 
+class BlobTarget(Protocol):
+    """Where received blobs are saved."""
+
+    @property
+    def temporary_directory(self) -> Path: ...
+
+    async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        """Write the data of each digest. Raises DigestMismatchError, and writes nothing, if one does not match."""
+
+    async def install_file(self, digest: bytes, path: Path) -> None:
+        """Take over a file in temporary_directory. The caller has computed digest from its content."""
+
+
 async def run_disk_io(function: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
     """Call function in a thread, and report a full disk as DiskFullError."""
     try:
@@ -30,6 +44,12 @@ async def run_disk_io(function: Callable[[*Arguments], T], *arguments: *Argument
         if error.errno in (errno.ENOSPC, errno.EDQUOT):
             raise DiskFullError(f"disk full: {error}") from error
         raise
+
+
+def check_free_space(directory: Path, size: int) -> None:
+    """Refuse a file that cannot fit, before it fills the disk under other writers."""
+    if size > (free_bytes := shutil.disk_usage(directory).free):
+        raise DiskFullError(f"disk full: a blob has {size} bytes, and {directory} has {free_bytes} free")
 
 
 def check_digest(expected: bytes, actual: bytes) -> None:

@@ -4,14 +4,25 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from forerun.errors import ClusterUnavailableError
 from forerun.outputs import DIGEST_BYTES
 
 CHUNK_BYTES = 1 << 20
-MAX_BATCH_BLOBS = 256
+MAX_BATCH_BLOBS = 1024
+SLOW_READ_S = 1.0  # After a disk read of this duration, another source is preferable.
+MAX_READ_S = 120.0
 
 Digest = Annotated[bytes, Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 UploadId = Annotated[bytes, Meta(min_length=16, max_length=16)]
 Offset = Annotated[int, Meta(ge=0, lt=1 << 62)]
+ReadTimeout = Annotated[float, Meta(ge=SLOW_READ_S, le=MAX_READ_S)]
+# Names the blobs that a store deletes together, and their directory. See forerun.sink.blob_protocol.
+GROUP_PATTERN = r"\A[0-9a-f]{32}(-[0-9]{1,20})?\Z"
+Group = Annotated[str, Meta(pattern=GROUP_PATTERN)]
+
+
+class SlowReadError(ClusterUnavailableError):
+    """A disk read outlasted its timeout. The blob may be intact."""
 
 
 class ProbeServer(Struct, tag="blobs.probe"):
@@ -22,6 +33,7 @@ class ReadBlobs(Struct, tag="blobs.read"):
     """Answered by a list of BlobEntry for a nonempty prefix of digests that holds about CHUNK_BYTES at most."""
 
     digests: Annotated[list[Digest], Meta(min_length=1, max_length=MAX_BATCH_BLOBS)]
+    timeout_s: ReadTimeout = MAX_READ_S  # For one disk read. The time in the server's queue does not count.
 
 
 # The content of a blob of at most CHUNK_BYTES, the size of a larger one, or None for a missing one.
@@ -33,26 +45,29 @@ class ReadChunk(Struct, tag="blobs.read_chunk"):
 
     digest: Digest
     offset: Offset
+    timeout_s: ReadTimeout = MAX_READ_S
 
 
 class VerifyBlob(Struct, tag="blobs.verify"):
-    """Reports a digest mismatch. The server answers at once, then checks its copy and deletes it if it is corrupt."""
+    """Reports a digest mismatch. The server answers at once, then checks its copy and discards a corrupt one."""
 
     digest: Digest
 
 
 class WriteBlobs(Struct, tag="blobs.write"):
+    group: Group
     blobs: Annotated[dict[Digest, bytes], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
 class WriteChunk(Struct, tag="blobs.write_chunk"):
     upload_id: UploadId
     offset: Offset
-    data: bytes
+    data: Annotated[bytes, Meta(max_length=CHUNK_BYTES)]
 
 
 class FinishUpload(Struct, tag="blobs.finish_upload"):
     """Turns the chunks of upload_id into a blob."""
 
     upload_id: UploadId
+    group: Group
     digest: Digest

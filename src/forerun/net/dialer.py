@@ -60,7 +60,7 @@ async def maintain_connection(
 
 
 def describe_error(error: Exception) -> str:
-    return str(error) or type(error).__name__  # The TimeoutError of asyncio has no message.
+    return str(error) or "timed out"  # The TimeoutError of asyncio has no message.
 
 
 async def _open_socket(address: str) -> socket.socket:

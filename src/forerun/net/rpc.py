@@ -1,6 +1,9 @@
 """Typed, concurrent requests and replies over one connection.
 
-A request is [id, tagged Struct]. A reply is [id, error or nil, value].
+A request is [id, tagged Struct]. A reply is [id, error or nil, value]. [id, nil] cancels a request.
+
+Every request gets one reply, also a cancelled one, and occupies the window of its type until then. Overload therefore
+queues in the callers, and a flood of one request type delays no other type.
 """
 
 import asyncio
@@ -8,11 +11,12 @@ import inspect
 import itertools
 import logging
 import operator
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass, field
 from functools import cache, partial, reduce
-from typing import Any, TypeVar, overload
-from weakref import WeakValueDictionary
+from typing import Any, TypeVar, cast, overload
 
 from msgspec import DecodeError, Raw, Struct, msgpack
 
@@ -27,6 +31,9 @@ RequestT = TypeVar("RequestT", bound=Struct)
 
 logger = logging.getLogger(__name__)
 
+# The window of each request type on a connection. The request that reaches a limit is still admitted.
+MAX_WINDOW_REQUESTS = 256
+MAX_WINDOW_BYTES = 16 << 20
 MAX_BULK_REPLIES = 16
 # A reply that a slow or paused peer has not read after this long stops counting towards MAX_BULK_REPLIES.
 _BULK_FLUSH_TIMEOUT_S = 2.0
@@ -52,6 +59,29 @@ class _RemoteError(Struct, array_like=True):
 _REPLY_DECODER = msgpack.Decoder(tuple[int, _RemoteError | None, Raw])
 
 
+@dataclass
+class _Session:
+    """The server's state of one connection."""
+
+    connection: Connection
+    handlers: dict[int, asyncio.Future[Any]] = field(default_factory=dict)  # By request id.
+    handler_counts: Counter[type[Struct]] = field(default_factory=Counter)
+    bulk_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+    def cancel_handlers(self) -> None:
+        for handler in self.handlers.values():
+            handler.cancel()
+
+
+@dataclass
+class _Window:
+    """A client's requests of one type: the totals of those that await a reply, and the frames that wait to be sent."""
+
+    request_count: int = 0
+    byte_count: int = 0
+    unsent_frames: OrderedDict[int, bytes] = field(default_factory=OrderedDict)
+
+
 class RpcServer:
     """Dispatches requests to handlers. Pass get_acceptors() to a Listener after the last register()."""
 
@@ -61,21 +91,20 @@ class RpcServer:
         self._tasks: set[asyncio.Future[Any]] = set()
         self._bulk_types: set[type[Struct]] = set()
         self._bulk_limit = asyncio.Semaphore(MAX_BULK_REPLIES)
-        self._bulk_locks: WeakValueDictionary[Connection, asyncio.Lock] = WeakValueDictionary()
 
     def register(
         self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
     ) -> None:
         """Serve request_type, a Struct with tag=True, to roles. handler is a function or a coroutine function.
 
-        A coroutine runs to completion even if its caller disconnects. A ForerunError is raised again in the caller.
+        A coroutine is cancelled when its caller stops waiting. A ForerunError is raised again in the caller.
         """
         self._handlers[request_type] = (handler, roles)
 
     def register_bulk(
-        self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
+        self, request_type: type[RequestT], handler: Callable[[RequestT], Awaitable[object]], roles: Collection[Role]
     ) -> None:
-        """Like register(), for a blocking function that returns a large reply. It runs in a thread.
+        """Like register(), for a coroutine function that returns a large reply.
 
         Requests queue, so that at most one reply for each connection, and MAX_BULK_REPLIES in all, are in memory.
         """
@@ -87,56 +116,91 @@ class RpcServer:
 
     def accept_connection(self, connection: Connection) -> None:
         request_union = reduce(operator.or_, self._handlers)
-        decoder = _get_decoder(tuple[int, request_union])  # type: ignore[valid-type]
-        connection.start(decoder, partial(self._handle_request, connection), None, self._max_frame_bytes)
+        decoder = _get_decoder(tuple[int, request_union | None])  # type: ignore[valid-type]
+        session = _Session(connection)
+        connection.start(
+            decoder, partial(self._handle_message, session), session.cancel_handlers, self._max_frame_bytes
+        )
 
     def close(self) -> None:
         """Cancel the running handlers."""
         for task in self._tasks:
             task.cancel()
 
-    def _handle_request(self, connection: Connection, message: tuple[int, Struct]) -> None:
+    def _handle_message(self, session: _Session, message: tuple[int, Struct | None]) -> None:
         request_id, request = message
-        handler, roles = self._handlers[type(request)]
+        if request is None:
+            if request_id in session.handlers:
+                session.handlers[request_id].cancel()
+            return
         try:
-            if connection.peer_role not in roles:
-                raise AccessDeniedError(f"role {connection.peer_role} may not send {type(request).__name__}")
-            if type(request) in self._bulk_types:
-                self._start_task(connection, self._send_bulk_reply(connection, request_id, partial(handler, request)))
-            elif inspect.isawaitable(result := handler(request)):
-                self._start_task(connection, _send_reply(connection, request_id, result))
-            else:
-                connection.send((request_id, None, result))
+            result = self._call_handler(session, request)
+        except Exception as error:
+            session.connection.send((request_id, _encode_error(error), None))
+            return
+        if not inspect.isawaitable(result):
+            return self._send_reply(session.connection, request_id, lambda: result)
+        handler = session.handlers[request_id] = self._start_task(result)
+        session.handler_counts[type(request)] += 1
+        handler.add_done_callback(partial(self._finish_handler, session, request_id, type(request)))
+
+    def _call_handler(self, session: _Session, request: Struct) -> object:
+        request_type, role = type(request), session.connection.peer_role
+        handler, roles = self._handlers[request_type]
+        if role not in roles:
+            raise AccessDeniedError(f"role {role} may not send {request_type.__name__}")
+        if session.handler_counts[request_type] >= MAX_WINDOW_REQUESTS:
+            raise ClusterUnavailableError(f"{MAX_WINDOW_REQUESTS} {request_type.__name__} requests are in progress")
+        if request_type in self._bulk_types:
+            return self._build_bulk_reply(session, partial(handler, request))
+        return handler(request)
+
+    def _start_task(self, awaitable: Awaitable[T]) -> asyncio.Future[T]:
+        task = asyncio.ensure_future(awaitable)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    def _finish_handler(
+        self, session: _Session, request_id: int, request_type: type[Struct], handler: asyncio.Future[Any]
+    ) -> None:
+        session.handlers.pop(request_id, None)
+        session.handler_counts[request_type] -= 1
+        if handler.cancelled():
+            error = PeerUnreachableError(f"the handler of {request_type.__name__} was cancelled")
+            session.connection.send((request_id, _encode_error(error), None))
+        else:
+            self._send_reply(session.connection, request_id, handler.result)
+
+    def _send_reply(self, connection: Connection, request_id: int, get_result: Callable[[], object]) -> None:
+        try:
+            connection.send_frame(
+                _encode_bounded_frame((request_id, None, get_result()), "reply", self._max_frame_bytes)
+            )
         except Exception as error:
             connection.send((request_id, _encode_error(error), None))
 
-    def _start_task(self, connection: Connection, awaitable: Awaitable[None]) -> None:
-        task = asyncio.ensure_future(awaitable)
-        self._tasks.add(task)
-        task.add_done_callback(partial(self._finish_task, connection))
-
-    def _finish_task(self, connection: Connection, task: asyncio.Future[None]) -> None:
-        self._tasks.discard(task)
-        if task.cancelled():
-            connection.close("request handler was cancelled")
-
-    async def _send_bulk_reply(self, connection: Connection, request_id: int, get_reply: Callable[[], object]) -> None:
-        async with self._bulk_locks.setdefault(connection, asyncio.Lock()):
-            async with self._bulk_limit:
-                if connection.is_closed:
-                    return
-                await _send_reply(connection, request_id, asyncio.to_thread(get_reply))
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(_BULK_FLUSH_TIMEOUT_S):
-                        await connection.wait_flushed()
-            await connection.wait_flushed()
+    async def _build_bulk_reply(self, session: _Session, build_reply: Callable[[], Any]) -> object:
+        with ExitStack() as connection_slot, ExitStack() as server_slot:
+            await session.bulk_lock.acquire()
+            connection_slot.callback(session.bulk_lock.release)
+            await self._bulk_limit.acquire()
+            server_slot.callback(self._bulk_limit.release)
+            reply = await build_reply()
+            # This callback runs after _finish_handler has sent the reply.
+            release = partial(
+                _release_when_flushed, session.connection, connection_slot.pop_all(), server_slot.pop_all()
+            )
+            cast(asyncio.Task[object], asyncio.current_task()).add_done_callback(lambda _: self._start_task(release()))
+        return reply
 
 
-async def _send_reply(connection: Connection, request_id: int, reply: Awaitable[object]) -> None:
-    try:
-        connection.send((request_id, None, await reply))
-    except Exception as error:
-        connection.send((request_id, _encode_error(error), None))
+async def _release_when_flushed(connection: Connection, connection_slot: ExitStack, server_slot: ExitStack) -> None:
+    with connection_slot:
+        with server_slot, suppress(TimeoutError):
+            async with asyncio.timeout(_BULK_FLUSH_TIMEOUT_S):
+                await connection.wait_flushed()
+        await connection.wait_flushed()
 
 
 class RpcClient:
@@ -146,12 +210,14 @@ class RpcClient:
         self, address: str, credentials: Credentials, role: Role, max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES
     ) -> None:
         self.address = address
+        self.reply_count = 0  # Grows as long as the server is alive.
         self._credentials = credentials
         self._role = role
         self._max_frame_bytes = max_frame_bytes
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[Raw]] = {}
-        self._unsent_frames: dict[int, bytes] = {}  # Requests that wait for the connection.
+        self._windows: defaultdict[type[Struct], _Window] = defaultdict(_Window)
+        self._sent_requests: dict[int, tuple[_Window, int]] = {}  # The window and frame size, until the reply.
         self._connection: Connection | None = None
         self._task: asyncio.Task[None] | None = None
 
@@ -163,18 +229,23 @@ class RpcClient:
         """Send request once and return its reply. Raises the handler's ForerunError, or PeerUnreachableError."""
         request_id = next(self._request_ids)
         request_name = type(request).__name__
-        self._send_request(request_id, request)
+        window = self._windows[type(request)]
+        frames = window.unsent_frames
+        frames[request_id] = _encode_bounded_frame((request_id, request), request_name, self._max_frame_bytes)
+        self._send_requests(window)
         reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
         try:
             async with asyncio.timeout(timeout_s):
                 return _get_decoder(reply_type).decode(await reply)
         except TimeoutError:
-            raise self._create_error(f"no reply to {request_name} within {timeout_s:.3g} s") from None
+            raise self._create_error(f"timed out: no reply to {request_name} within {timeout_s:.3g} s") from None
         except DecodeError as error:
             raise self._create_error(f"malformed reply to {request_name}: {error}") from error
         finally:
             del self._replies[request_id], reply  # A failed reply would form a reference cycle with this frame.
-            self._unsent_frames.pop(request_id, None)
+            frames.pop(request_id, None)
+            if self._connection is not None and request_id in self._sent_requests:
+                self._connection.send((request_id, None))
 
     def close(self) -> None:
         """Close the connection and fail the calls in flight. A later call connects again."""
@@ -182,18 +253,18 @@ class RpcClient:
             self._task.cancel()
         self._reset_connection("closed locally")
 
-    def _send_request(self, request_id: int, request: Struct) -> None:
-        frame = encode_frame((request_id, request))
-        if len(frame) - HEADER_BYTES > self._max_frame_bytes:
-            raise InvalidInputError(
-                f"{type(request).__name__} of {len(frame)} bytes exceeds max_frame_bytes={self._max_frame_bytes}"
-            )
-        if self._connection is not None:
-            self._connection.send_frame(frame)
+    def _send_requests(self, window: _Window) -> None:
+        if self._connection is None:
+            self._task = self._task or asyncio.create_task(self._run_connection())
             return
-        self._unsent_frames[request_id] = frame
-        if self._task is None:
-            self._task = asyncio.create_task(self._run_connection())
+        while (
+            window.unsent_frames and window.request_count < MAX_WINDOW_REQUESTS and window.byte_count < MAX_WINDOW_BYTES
+        ):
+            request_id, frame = window.unsent_frames.popitem(last=False)
+            window.request_count += 1
+            window.byte_count += len(frame)
+            self._sent_requests[request_id] = window, len(frame)
+            self._connection.send_frame(frame)
 
     async def _run_connection(self) -> None:
         try:
@@ -203,8 +274,8 @@ class RpcClient:
             return
         try:
             connection.start(_REPLY_DECODER, self._handle_reply, None, self._max_frame_bytes)
-            for request_id in list(self._unsent_frames):
-                connection.send_frame(self._unsent_frames.pop(request_id))
+            for window in self._windows.values():
+                self._send_requests(window)
             await connection.wait_closed()
             self._reset_connection(connection.close_reason)
         finally:
@@ -212,6 +283,11 @@ class RpcClient:
 
     def _handle_reply(self, message: tuple[int, _RemoteError | None, Raw]) -> None:
         request_id, error, value = message
+        self.reply_count += 1
+        window, byte_count = self._sent_requests.pop(request_id)
+        window.request_count -= 1
+        window.byte_count -= byte_count
+        self._send_requests(window)
         reply = self._replies.get(request_id)
         if reply is None or reply.done():
             return  # The call timed out or was cancelled.
@@ -224,7 +300,8 @@ class RpcClient:
         if self._connection is not None:
             self._connection.close()
         self._connection = self._task = None
-        self._unsent_frames.clear()
+        self._windows.clear()
+        self._sent_requests.clear()
         for reply in self._replies.values():
             if not reply.done():
                 reply.set_exception(self._create_error(reason))
@@ -236,6 +313,13 @@ class RpcClient:
 @cache
 def _get_decoder(value_type: Any) -> "msgpack.Decoder[Any]":
     return msgpack.Decoder(value_type)
+
+
+def _encode_bounded_frame(message: object, name: str, max_frame_bytes: int) -> bytes:
+    frame = encode_frame(message)
+    if len(frame) - HEADER_BYTES > max_frame_bytes:
+        raise InvalidInputError(f"{name} of {len(frame)} bytes exceeds max_frame_bytes={max_frame_bytes}")
+    return frame
 
 
 def _encode_error(error: Exception) -> _RemoteError:

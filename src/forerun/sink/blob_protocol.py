@@ -1,9 +1,19 @@
-"""The requests that write blobs to a store. Each is safe to send more than once."""
+"""The requests that write blobs to a store. Each is safe to send more than once.
 
-from msgspec import Struct
+A store keeps each blob in a *group*, the unit of deletion. A job has two: its *submission group*, which exists before
+the job has a key, and its *result group*. A blob in a submission group counts as present in its result groups.
+"""
 
-from forerun.blobs.protocol import Digest
+from hashlib import sha256
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from forerun.blobs.protocol import MAX_BATCH_BLOBS, Digest, Group
 from forerun.errors import BlobUnavailableError
+from forerun.sink.records import JobRecord
+
+DigestBatch = Annotated[list[Digest], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
 class MissingUploadError(BlobUnavailableError):
@@ -18,26 +28,41 @@ class BlobSet(Struct):
     published: dict[Digest, list[str]] = {}  # On the workers with these addresses.
 
 
-class PinBlobs(Struct, tag=True):
-    """Defers the collection of blobs that are about to be uploaded. Schedulers send it too."""
+class PrepareUpload(Struct, tag=True):
+    """Adds to group the blobs that the store already holds. Answered by the other digests."""
 
-    job_id: str
-    digests: list[Digest]
+    group: Group
+    digests: DigestBatch
 
 
 class PublishBlobs(Struct, tag=True):
-    job_id: str
-    blobs: BlobSet
+    """The store pulls blobs from the workers with these addresses. Answered by the digests that it could not get."""
+
+    group: Group
+    sources: Annotated[dict[Digest, list[str]], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
 class StoreBlobs(Struct, tag=True):
     """Answered by the store's incarnation, once the blobs are durable."""
 
-    job_id: str
+    group: Group
     blobs: BlobSet
 
 
 class FindMissingBlobs(Struct, tag=True):
-    """Answered by those of the digests that the store lacks."""
+    """Answered by those of the digests that the store has in no group."""
 
-    digests: list[Digest]
+    digests: DigestBatch
+
+
+def get_submission_group(job_id: str, manifest_digest: bytes) -> str:
+    return sha256(manifest_digest + job_id.encode()).hexdigest()[:32]
+
+
+def get_result_group(job: JobRecord) -> str:
+    return f"{get_submission_group(job.id, job.manifest_digest)}-{job.key}"
+
+
+def get_parent_group(group: str) -> str:
+    """Return the submission group of a result group. A submission group is its own parent."""
+    return group.partition("-")[0]

@@ -2,23 +2,28 @@
 
 import asyncio
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
+from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import BlobSet, PinBlobs, PublishBlobs
-from forerun.sink.pool import StoreLink, StorePool, retry_write
+from forerun.sink.blob_protocol import BlobSet, PrepareUpload, PublishBlobs, get_result_group, get_submission_group
+from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import run_until_all
+from forerun.sink.tasks import run_for_each, split_batches
+
+Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
 # Up to this size, blobs travel inside the request to one store, which forwards them.
-MAX_INLINE_BLOB_BYTES = 8 << 20
-_UPLOAD_STREAM_COUNT = 4  # A stream idles while the store hashes and flushes a blob.
+MAX_INLINE_BLOB_BYTES = 2 << 20
+_MAX_PUBLICATION_BYTES = 256 << 20
+_STREAM_COUNT = 4  # A stream idles while its receiver hashes and flushes a blob.
 _STALL_TIMEOUT_S = 5.0
-_MAX_PUBLICATION_BLOBS = 1024
 
 
 class SinkBlobs:
@@ -32,64 +37,96 @@ class SinkBlobs:
 
     async def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of each digest. The caller bounds their total size."""
-        digests = list(digests)
-        return await self._pool.run_on_any(lambda link: self._blob_client.read_blobs(digests, self._list_sources(link)))
+
+        async def read_batch(batch: list[bytes], link: StoreLink) -> dict[bytes, bytes]:
+            sources = dict.fromkeys([link.address, *self._list_sources()])
+            return await self._blob_client.read_blobs(batch, list(sources))
+
+        blobs: dict[bytes, bytes] = {}
+        for batch in split_batches(digests, MAX_BATCH_BLOBS):  # A failover repeats one batch at most.
+            blobs |= await self._pool.run_on_any(partial(read_batch, batch))
+        return blobs
 
     async def download_blob(self, digest: bytes, path: Path) -> None:
-        await self._pool.run_on_any(
-            lambda link: self._blob_client.download_blob(digest, self._list_sources(link), path)
-        )
+        await self.download_blobs({path: digest})
+
+    async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
+        """Write any number of blobs of any size. A path appears when it is complete and checked, but is not flushed."""
+        paths = defaultdict(list)
+        for path, digest in digests.items():
+            paths[digest].append(path)
+
+        async def download_batch(batch: list[bytes]) -> None:
+            await self._blob_client.download_blobs({digest: paths[digest] for digest in batch}, self._list_sources())
+
+        await run_for_each(download_batch, _split_streams(list(paths)), _STREAM_COUNT)
 
     async def stage_submission(
         self, job_id: str, manifest_digest: bytes, blobs: Mapping[bytes, bytes | Path]
     ) -> BlobSet:
-        return await self._stage_blobs(job_id, blobs)
+        return await self._stage_blobs(get_submission_group(job_id, manifest_digest), blobs)
 
     async def stage_commit(
         self, job: JobRecord, blobs: Mapping[bytes, bytes], published: Mapping[bytes, Sequence[str]]
     ) -> BlobSet:
-        staged = await self._stage_blobs(job.id, blobs)
+        staged = await self._stage_blobs(get_result_group(job), blobs)
         staged.published = {digest: list(addresses) for digest, addresses in published.items()}
         return staged
 
-    async def publish_blobs(self, job: JobRecord, blobs: Mapping[bytes, tuple[int, Sequence[str]]]) -> list[bytes]:
-        """Have a majority pull verified blobs, given as digest -> (size, worker addresses). Outlasts outages.
+    async def publish_blobs(self, job: JobRecord, blobs: Publication) -> list[bytes]:
+        """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages."""
+        unavailable: list[bytes] = []
+        for sources in _split_publication(blobs):
+            while sources:
+                request = PublishBlobs(get_result_group(job), sources)
+                try:
+                    await retry_write(math.inf, partial(self._publish_batch, request))
+                    break
+                except BlobUnavailableError as error:
+                    unavailable += error.digests
+                    sources = {digest: sources[digest] for digest in sources.keys() - error.digests}
+                    await asyncio.sleep(0 if error.digests else RETRY_INTERVAL_S)
+        return unavailable
 
-        Returns the digests that no source supplied.
-        """
-        items = list(blobs.items())
-        if len(items) <= _MAX_PUBLICATION_BLOBS:
-            request = PublishBlobs(job.id, BlobSet(published={digest: list(sources) for digest, (_, sources) in items}))
-            try:
-                await retry_write(math.inf, lambda: self._pool.call_any(request, dict[str, int]))
-                return []
-            except BlobUnavailableError:
-                if len(items) == 1:
-                    return list(blobs)
-        halves = dict(items[: len(items) // 2]), dict(items[len(items) // 2 :])
-        return [digest for half in halves for digest in await self.publish_blobs(job, half)]
+    async def _publish_batch(self, request: PublishBlobs) -> None:
+        """Send request once to every store. A BlobUnavailableError lists the digests that a majority could not get."""
+        missing_sets = []
 
-    def _list_sources(self, first: StoreLink) -> list[str]:
-        return [first.address, *(link.address for link in self._pool.rank_links() if link is not first)]
+        async def publish_to_store(link: StoreLink) -> None:
+            if missing := await link.call(request, list[bytes]):
+                missing_sets.append(set(missing))
+                raise BlobUnavailableError(f"no source supplied {len(missing)} blobs")
 
-    async def _stage_blobs(self, job_id: str, blobs: Mapping[bytes, bytes | Path]) -> BlobSet:
+        try:
+            await self._pool.run_on_all(publish_to_store)
+        except BlobUnavailableError as error:
+            error.digests = list(set.intersection(*missing_sets))
+            raise
+
+    def _list_sources(self) -> list[str]:
+        return [link.address for link in self._pool.rank_links()]
+
+    async def _stage_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> BlobSet:
         """Return blobs inline if they are small, and otherwise upload them to a majority."""
         inline = {digest: content for digest, content in blobs.items() if isinstance(content, bytes)}
         if len(inline) == len(blobs) and sum(map(len, inline.values())) <= MAX_INLINE_BLOB_BYTES:
             return BlobSet(inline=inline)
-        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(job_id, blobs))
+        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(group, blobs))
         return BlobSet(uploaded=list(blobs))
 
-    async def _upload_blobs(self, job_id: str, blobs: Mapping[bytes, bytes | Path]) -> None:
+    async def _upload_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
-        streams = [dict(list(blobs.items())[index::_UPLOAD_STREAM_COUNT]) for index in range(_UPLOAD_STREAM_COUNT)]
+
+        async def upload_batch(link: StoreLink, digests: list[bytes]) -> None:
+            missing = await link.call(PrepareUpload(group, digests), list[bytes])
+            await self._blob_client.upload_blobs(link.address, group, {digest: blobs[digest] for digest in missing})
 
         async def upload_to_store(link: StoreLink) -> None:
-            await link.call(PinBlobs(job_id, list(blobs)), None)
+            await upload_batch(link, [])
             await upload_limit.acquire()
             try:
-                await run_until_all(*(self._blob_client.upload_blobs(link.address, stream) for stream in streams))
+                await run_for_each(partial(upload_batch, link), _split_streams(list(blobs)), _STREAM_COUNT)
             except (DigestMismatchError, OSError) as error:
                 raise InvalidInputError(f"an external file changed during the submission: {error}") from error
             except Exception:
@@ -97,3 +134,19 @@ class SinkBlobs:
                 raise
 
         await self._pool.run_on_majority(upload_to_store)
+
+
+def _split_streams(digests: list[bytes]) -> list[list[bytes]]:
+    return split_batches(digests, min(len(digests) // (4 * _STREAM_COUNT) + 1, MAX_BATCH_BLOBS))
+
+
+def _split_publication(blobs: Publication) -> Iterator[dict[bytes, list[str]]]:
+    batch: dict[bytes, list[str]] = {}
+    byte_count = 0
+    for digest, (size, addresses) in blobs.items():
+        if len(batch) == MAX_BATCH_BLOBS or byte_count >= _MAX_PUBLICATION_BYTES:
+            yield batch
+            batch, byte_count = {}, 0
+        batch[digest] = list(addresses)
+        byte_count += size
+    yield batch

@@ -16,7 +16,7 @@ from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import MissingUploadError
 from forerun.sink.protocol import ProbeStore
 from forerun.sink.quorum import compute_majority
-from forerun.sink.tasks import discard_tasks
+from forerun.sink.tasks import BackgroundTasks, discard_tasks
 
 T = TypeVar("T")
 
@@ -25,7 +25,9 @@ logger = logging.getLogger(__name__)
 OUTAGE_TIMEOUT_S = 10.0
 RETRY_INTERVAL_S = 0.1
 _PROBE_INTERVAL_S = 0.2
-_SUSPICION_TIMEOUT_S = 0.3
+_MIN_SUSPICION_TIMEOUT_S = 0.3
+_MAX_SUSPICION_TIMEOUT_S = 2.0
+MAX_LAGGING_OPERATIONS = 32  # For each store: operations that continue after a majority has finished them.
 _DISCONNECTION_TIMEOUT_S = 5.0
 
 
@@ -35,9 +37,10 @@ class StoreLink:
     def __init__(self, member: Member, credentials: Credentials) -> None:
         self.name = member.name
         self.address = member.address
-        self.is_suspected = False  # The latest probe was late, or the store was not ready.
+        self.is_suspected = False  # The store is silent, or it was not ready.
         self.client = RpcClient(member.address, credentials, Role.STORE)
         self._operation_count = 0
+        self._probe_delay_s = 0.0  # A decaying maximum.
         self._monitor: asyncio.Task[None] | None = None
 
     async def call(self, request: Struct, reply_type: Any) -> Any:
@@ -61,12 +64,25 @@ class StoreLink:
             self._monitor.cancel()
         self.client.close()
 
+    async def _suspect_when_silent(self, timeout_s: float) -> None:
+        reply_count = None
+        while reply_count != self.client.reply_count:
+            reply_count = self.client.reply_count
+            await asyncio.sleep(timeout_s)
+            await asyncio.sleep(0.001)  # If this process was the slow one, a reply may be waiting in the socket.
+        self.is_suspected = True
+
     async def _probe_store(self) -> None:
+        """Suspicion duplicates requests, so a store that is only busy must escape it: its timeout follows its delay."""
         await asyncio.sleep(_PROBE_INTERVAL_S)
+        loop = asyncio.get_running_loop()
         while self._operation_count or self.is_suspected:
-            timer = asyncio.get_running_loop().call_later(_SUSPICION_TIMEOUT_S, setattr, self, "is_suspected", True)
+            sent_at = loop.time()
+            timeout_s = min(max(2 * self._probe_delay_s, _MIN_SUSPICION_TIMEOUT_S), _MAX_SUSPICION_TIMEOUT_S)
+            timer = asyncio.create_task(self._suspect_when_silent(timeout_s))
             try:
                 self.is_suspected = not await self.client.call(ProbeStore(), bool, _DISCONNECTION_TIMEOUT_S)
+                self._probe_delay_s = max(loop.time() - sent_at, self._probe_delay_s * 0.75)
             except ForerunError:
                 self.is_suspected = True
                 self.client.close()  # Fails the calls in flight, and frees what is queued for a paused store.
@@ -81,8 +97,11 @@ class StorePool:
         self.majority = compute_majority(len(self.links))
         self._outage_timeout_s = outage_timeout_s
         self._preference = random.sample(list(self.links.values()), len(self.links))  # Spreads callers over stores.
+        self._lagging = {name: BackgroundTasks() for name in self.links}
 
     def close(self) -> None:
+        for tasks in self._lagging.values():
+            tasks.close()
         for link in self.links.values():
             link.close()
 
@@ -136,6 +155,18 @@ class StorePool:
         tasks = {name: asyncio.create_task(operation(link)) for name, link in self.links.items()}
         try:
             return await self.wait_for_majority(tasks)
+        finally:
+            discard_tasks(tasks.values())
+
+    async def run_on_all(self, operation: Callable[[StoreLink], Coroutine[Any, Any, T]]) -> dict[str, T]:
+        """Like run_on_majority, but after a success the other stores continue, up to MAX_LAGGING_OPERATIONS each."""
+        tasks = {name: asyncio.create_task(operation(link)) for name, link in self.links.items()}
+        try:
+            results = await self.wait_for_majority(tasks)
+            for name, lagging in self._lagging.items():
+                if not tasks[name].done() and len(lagging) < MAX_LAGGING_OPERATIONS:
+                    lagging.add_task(tasks.pop(name))
+            return results
         finally:
             discard_tasks(tasks.values())
 

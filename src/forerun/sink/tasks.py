@@ -13,8 +13,13 @@ class BackgroundTasks:
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
 
+    def __len__(self) -> int:
+        return len(self._tasks)
+
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-        task = asyncio.create_task(coroutine)
+        return self.add_task(asyncio.create_task(coroutine))
+
+    def add_task(self, task: asyncio.Task[T]) -> asyncio.Task[T]:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         task.add_done_callback(_ignore_result)
@@ -52,13 +57,22 @@ async def run_until_all(*coroutines: Coroutine[Any, Any, object]) -> None:
 
 
 async def run_for_each(function: Callable[[T], Awaitable[object]], items: Iterable[T], concurrency: int) -> None:
+    items = list(items)
+    if len(items) == 1:
+        await function(items[0])
+        return
     iterator = iter(items)
 
     async def consume_items() -> None:
         for item in iterator:
             await function(item)
 
-    await run_until_all(*(consume_items() for _ in range(concurrency)))
+    await run_until_all(*(consume_items() for _ in range(min(concurrency, len(items)))))
+
+
+def split_batches(items: Iterable[T], batch_size: int) -> list[list[T]]:
+    items = list(items)
+    return [items[start : start + batch_size] for start in range(0, len(items), batch_size)]
 
 
 def _ignore_result(task: asyncio.Task[Any]) -> None:

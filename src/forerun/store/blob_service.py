@@ -1,30 +1,42 @@
 """The blob half of a store, as its ordering half sees it."""
 
+import asyncio
 from typing import NoReturn
 
 from forerun.blobs.server import register_blob_handlers
+from forerun.blobs.uploads import register_upload_handlers
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import InvalidInputError
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import BlobSet, FindMissingBlobs, PinBlobs, PublishBlobs, StoreBlobs
-from forerun.sink.pool import StorePool
+from forerun.sink.blob_protocol import (
+    BlobSet,
+    FindMissingBlobs,
+    PrepareUpload,
+    PublishBlobs,
+    StoreBlobs,
+    get_result_group,
+    get_submission_group,
+)
+from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import BackgroundTasks
+from forerun.sink.tasks import run_until_first
+from forerun.store.catalog import Acknowledgements, Catalog
+from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance import Maintenance
-from forerun.store.metadata import Acknowledgements, Metadata
 from forerun.store.replica import Replica
 
 
 class BlobService:
     def __init__(
-        self, config: ClusterConfig, node: NodeConfig, pool: StorePool, catalog: Metadata, excluded_stores: set[str]
+        self, config: ClusterConfig, node: NodeConfig, pool: StorePool, catalog: Catalog, excluded_stores: set[str]
     ) -> None:
         self._pool = pool
-        self._replica = Replica(node.name, node.data_dir / "blobs", config.credentials, pool)
-        self._maintenance = Maintenance(self._replica, catalog, pool, excluded_stores)
-        self._tasks = BackgroundTasks()
+        self._storage = BlobStorage(node.data_dir / "blobs")
+        self._replica = Replica(node.name, self._storage, config.credentials, pool)
+        self._maintenance = Maintenance(self._replica, self._storage, catalog, pool, excluded_stores)
+        self._checks = asyncio.create_task(self._storage.run_checks())  # Blobs are served in every state.
 
     @property
     def has_caught_up(self) -> bool:
@@ -32,17 +44,32 @@ class BlobService:
 
     def describe_problem(self) -> str:
         """Return why the store is not ready, or an empty string."""
-        return "" if self.has_caught_up else self._maintenance.last_error or "copying blobs from the other stores"
+        if problem := self._storage.describe_problem():
+            return problem
+        if not self.has_caught_up:
+            return self._maintenance.last_error or "copying blobs from the other stores"
+        return self._maintenance.disk_error and f"cannot write blobs: {self._maintenance.disk_error}"
+
+    def describe_damage(self) -> str:
+        """Return what this process has found wrong with its blobs, or an empty string."""
+        damage, maintenance = self._storage.damage, self._maintenance
+        if lost_count := maintenance.count_lost_blobs():
+            return f"blobs: no store holds {lost_count} that jobs refer to"
+        if not damage.report_count:
+            return ""
+        verb = "repaired" if maintenance.repaired_report_count == damage.report_count else "repairing"
+        return f"blobs: {verb} damage (count={damage.report_count}), most recently: {damage.last_report}"
 
     def close(self) -> None:
-        self._tasks.close()
+        self._checks.cancel()
         self._replica.close()
+        self._storage.close()
 
     async def run_maintenance(self) -> NoReturn:
-        await self._maintenance.run_maintenance()
+        async def wait_for_checks() -> NoReturn:
+            await asyncio.shield(self._checks)
 
-    def release_pin(self, job_id: str) -> None:
-        self._replica.release_pin(job_id)
+        await run_until_first(self._maintenance.run_maintenance(), wait_for_checks())
 
     def request_collection(self) -> None:
         self._maintenance.request_collection()
@@ -55,38 +82,36 @@ class BlobService:
         """Like replicate_blobs, for a job that has no key yet."""
         if blobs.published:  # Only a scheduler knows whether a worker's bytes are verified.
             raise InvalidInputError("a submission cannot have published blobs")
-        return await self._replicate_blobs(job.id, blobs)
+        return await self._replicate_blobs(get_submission_group(job.id, job.manifest_digest), blobs)
 
     async def replicate_blobs(self, job: JobRecord, blobs: BlobSet) -> Acknowledgements:
         """Send blobs to every store, and return as soon as a majority has acknowledged them."""
-        return await self._replicate_blobs(job.id, blobs)
+        return await self._replicate_blobs(get_result_group(job), blobs)
 
     def register_handlers(self, server: RpcServer) -> None:
-        replica, writers = self._replica, {Role.CLIENT, Role.SCHEDULER}
-        register_blob_handlers(server, replica.directory, read_roles=set(Role), write_roles=writers)
-        server.register(PinBlobs, lambda pin: replica.pin_blobs(pin.job_id, pin.digests), writers)
-        server.register(StoreBlobs, lambda request: replica.store_blobs(request.job_id, request.blobs), {Role.STORE})
-        server.register(
-            PublishBlobs, lambda request: self._replicate_blobs(request.job_id, request.blobs), {Role.SCHEDULER}
-        )
-        server.register(
-            FindMissingBlobs,
-            lambda request: replica.directory.find_missing_digests(request.digests, verify=False),
-            {Role.STORE},
-        )
+        storage, replica, writers = self._storage, self._replica, {Role.CLIENT, Role.SCHEDULER}
+        register = server.register
+        register_blob_handlers(server, storage, set(Role))
+        register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
+        register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
+        register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})
+        register(StoreBlobs, lambda request: replica.store_blobs(request.group, request.blobs), {Role.STORE})
+        register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
 
     def get_samples(self) -> list[Sample]:
         maintenance = self._maintenance
         return [
-            Sample("store_repaired_blobs_total", "Blobs copied from other stores.", maintenance.repaired_count),
-            Sample("store_collected_blobs_total", "Unreferenced blobs deleted.", maintenance.collected_count),
-            Sample("store_corrupt_blobs_total", "Corrupt blobs found.", self._replica.directory.corrupt_count),
-            Sample("store_lost_blobs", "Referenced blobs that no store holds.", len(maintenance.lost_digests)),
+            Sample("store_repaired_blobs_total", "Blobs copied from other stores.", self._replica.copied_count),
+            Sample("store_collected_blobs_total", "Blobs deleted with their jobs.", self._storage.deleted_count),
+            Sample("store_corrupt_blobs_total", "Damaged blobs or files found.", self._storage.damage.report_count),
+            Sample("store_lost_blobs", "Referenced blobs that no store holds.", maintenance.count_lost_blobs()),
         ]
 
-    async def _replicate_blobs(self, job_id: str, blobs: BlobSet) -> Acknowledgements:
-        request = StoreBlobs(job_id, blobs)
-        tasks = {self._replica.name: self._tasks.start_task(self._replica.store_blobs(job_id, blobs))}
-        for name in self._pool.links.keys() - tasks.keys():
-            tasks[name] = self._tasks.start_task(self._pool.links[name].call(request, int))
-        return await self._pool.wait_for_majority(tasks)
+    async def _replicate_blobs(self, group: str, blobs: BlobSet) -> Acknowledgements:
+        async def store_blobs(link: StoreLink) -> int:
+            if link.name == self._replica.name:
+                return await self._replica.store_blobs(group, blobs)
+            incarnation: int = await link.call(StoreBlobs(group, blobs), int)
+            return incarnation
+
+        return await self._pool.run_on_all(store_blobs)

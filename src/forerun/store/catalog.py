@@ -6,6 +6,8 @@ from typing import Protocol
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
 
+MAX_PAGE_ENTRIES = 16_384
+
 Acknowledgements = Mapping[str, int]  # Store name -> the incarnation under which it made a write's blobs durable.
 
 
@@ -27,4 +29,4 @@ class Catalog(Protocol):
         """Return, by job key, the blobs that hold the job's sealed records."""
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
-        """Return a page of entries, sealed or not, from start_indices on. It is empty only at the end."""
+        """Return the first MAX_PAGE_ENTRIES entries, sealed or not, from start_indices on."""

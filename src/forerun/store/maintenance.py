@@ -1,50 +1,62 @@
-"""Keeps a store's blobs equal to what etcd references: catch-up, repair, scrubbing and garbage collection."""
+"""Keeps a store's blobs equal to what the catalog references: catch-up, repair and scrubbing."""
 
 import asyncio
 import logging
 import time
-from collections.abc import Collection, Iterator
+from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
+from hashlib import sha256
 from typing import NoReturn
 
 from forerun.blobs.files import DiskFullError
-from forerun.blocking import run_blocking
-from forerun.errors import BlobUnavailableError, ClusterUnavailableError
-from forerun.job.manifest import MANIFEST_FORMAT
-from forerun.net.rpc import InternalError
-from forerun.sink.blob_protocol import FindMissingBlobs
+from forerun.blobs.protocol import MAX_BATCH_BLOBS
+from forerun.errors import ClusterUnavailableError, ForerunError
+from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_group, get_result_group
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.schema import PUBLISHED_LIST_FORMAT
-from forerun.sink.tasks import run_for_each, run_until_all, run_until_first
-from forerun.store.metadata import Metadata, UnknownJobError
+from forerun.sink.tasks import run_for_each, run_until_first, split_batches
+from forerun.store.catalog import Catalog
+from forerun.store.collection import Collector
+from forerun.store.disk.storage import BlobStorage
+from forerun.store.references import ReferenceCursor
 from forerun.store.replica import Replica
 
 logger = logging.getLogger(__name__)
 
 REPAIR_INTERVAL_S = 2.0
-FULL_PASS_INTERVAL_S = 3600.0
+LOST_BLOB_RETRY_INTERVAL_S = 600.0
 SCRUB_INTERVAL_S = 24 * 3600.0
-_CONCURRENT_JOBS = 6
-_CONCURRENT_FETCHES = 4  # For each job. A fetch flushes its blobs one by one.
+_CONCURRENT_JOBS = 4
 _SCRUB_DUTY_CYCLE = 0.1
-_SCRUB_BATCH_BLOBS = 16
+_SCRUB_BATCH_BLOBS = 256
+_SCRUB_ATTEMPT_COUNT = 5
 _CATCH_UP_RETRY_INTERVAL_S = 0.25
 
 
 class Maintenance:
-    def __init__(self, replica: Replica, metadata: Metadata, pool: StorePool, excluded_stores: set[str]) -> None:
+    def __init__(
+        self, replica: Replica, storage: BlobStorage, catalog: Catalog, pool: StorePool, excluded_stores: set[str]
+    ) -> None:
         self.last_error = ""
-        self.repaired_count = 0
-        self.collected_count = 0
-        self.lost_digests: set[bytes] = set()  # Referenced, but on no store.
+        self.disk_error = ""  # Why this store's disk failed the latest repair.
+        self.repaired_report_count = 0  # How many of the damage reports have been dealt with.
+        self.collector = Collector(replica, storage, catalog, self._renew_incarnation)
         self._replica = replica
-        self._directory = replica.directory
-        self._metadata = metadata
+        self._storage = storage
+        self._catalog = catalog
         self._pool = pool
         self._excluded_stores = excluded_stores
         self._collection_requested = asyncio.Event()
-        self._repaired_lengths: dict[JobRecord, dict[int, int]] = {}  # The log prefixes whose blobs are all here.
+        self._stale_groups: set[str] = set()  # Their jobs must be repaired from the start.
+        # By result group.
+        self._cursors: dict[str, ReferenceCursor] = {}  # Every blob before the cursor is here.
+        self._fingerprints: dict[str, bytes] = {}  # Of the ended jobs whose blobs are all here. Survives a restart.
+        self._lost_digests: defaultdict[str, set[bytes]] = defaultdict(set)  # Referenced, but on no store.
+
+    def count_lost_blobs(self) -> int:
+        return sum(map(len, self._lost_digests.values()))
 
     def request_collection(self) -> None:
         self._collection_requested.set()
@@ -55,150 +67,160 @@ class Maintenance:
             self._replica.incarnation = await self._catch_up()
             self._excluded_stores.clear()
             logger.info("ready as incarnation %d", self._replica.incarnation)
-            await run_until_first(self._repair_and_collect(), self._scrub_blobs())
+            await run_until_first(self._repair_continuously(), self._collect_continuously(), self._scrub_continuously())
         finally:
             self._replica.incarnation = None
 
     async def _catch_up(self) -> int:
-        self._repaired_lengths.clear()
+        self._cursors.clear()
         while True:
             with self._record_errors():
+                await self.collector.collect_groups()  # The repair may need the space.
+            with self._record_errors():
+                self._fingerprints = await self._storage.read_fingerprints()
                 # In this order: every commit that an earlier incarnation acknowledged is then visible to the repair.
-                incarnation = await self._metadata.register_incarnation(self._replica.name)
+                incarnation = await self._catalog.register_incarnation(self._replica.name)
                 await self._repair_jobs()
+                await self._storage.delete_migrated_files()
                 return incarnation
             await asyncio.sleep(_CATCH_UP_RETRY_INTERVAL_S)
 
-    async def _repair_and_collect(self) -> NoReturn:
-        full_pass_at = time.monotonic()
-        corrupt_count = self._directory.corrupt_count
-        is_collection_due = True
+    async def _repair_continuously(self) -> NoReturn:
+        retried_at = time.monotonic()
         while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(REPAIR_INTERVAL_S):
-                    is_collection_due = await self._collection_requested.wait()
-            self._collection_requested.clear()
-            if time.monotonic() - full_pass_at > FULL_PASS_INTERVAL_S or self._directory.corrupt_count > corrupt_count:
-                full_pass_at, corrupt_count = time.monotonic(), self._directory.corrupt_count
-                self._repaired_lengths.clear()
-                self.lost_digests.clear()
-                is_collection_due = True
-            if is_collection_due:
-                with self._record_errors():
-                    await self._collect_garbage()
-                    is_collection_due = False
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+            if time.monotonic() - retried_at > LOST_BLOB_RETRY_INTERVAL_S:
+                retried_at = time.monotonic()
+                self._stale_groups.update(self._lost_digests)
             with self._record_errors():
                 await self._repair_jobs()
 
-    async def _repair_jobs(self) -> None:
-        jobs = await self._metadata.list_jobs()
-        self._repaired_lengths = {job: self._repaired_lengths[job] for job in jobs if job in self._repaired_lengths}
-        await run_for_each(self._repair_job, jobs, _CONCURRENT_JOBS)
+    async def _collect_continuously(self) -> NoReturn:
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(REPAIR_INTERVAL_S):
+                    await self._collection_requested.wait()
+            self._collection_requested.clear()
+            with self._record_errors():
+                await self.collector.collect_groups()
 
-    async def _repair_job(self, job: JobRecord) -> None:
-        if job.state == "running" or job not in self._repaired_lengths:
-            digests, lengths = await self._list_references(job, self._repaired_lengths.get(job))
-            await self._repair_blobs(job, digests)
-            self._repaired_lengths[job] = lengths
-
-    async def _repair_blobs(self, job: JobRecord, digests: list[bytes]) -> None:
-        async def fetch_share(share: list[bytes]) -> None:
-            try:
-                await self._replica.fetch_from_stores(share)
-                self.repaired_count += len(share)
-            except BlobUnavailableError:
-                await self._confirm_loss(job, await self._directory.find_missing_digests(share, verify=False))
-
-        missing = await self._directory.find_missing_digests(list(set(digests)), verify=False)
-        shares = (missing[index::_CONCURRENT_FETCHES] for index in range(_CONCURRENT_FETCHES))
-        await run_until_all(*map(fetch_share, filter(None, shares)))
-
-    async def _confirm_loss(self, job: JobRecord, digests: Collection[bytes]) -> None:
-        """Record digests as lost if every other store lacks them too, and otherwise raise ClusterUnavailableError."""
-        for name in self._pool.links.keys() - self._excluded_stores - {self._replica.name}:
-            try:
-                missing = await self._pool.links[name].call(FindMissingBlobs(list(digests)), list[bytes])
-            except ClusterUnavailableError:
-                missing = []
-            if len(missing) < len(digests):
-                raise ClusterUnavailableError(f"waiting for {name}, which may hold {len(digests)} missing blobs")
-        await self._metadata.read_logs(job, {})  # Raises UnknownJobError if the blobs went with their job.
-        for digest in set(digests) - self.lost_digests:
-            logger.error("no store holds blob %s of job %r", digest.hex(), job.id)
-        self.lost_digests.update(digests)
-
-    async def _list_references(
-        self, job: JobRecord, start_indices: dict[int, int] | None = None
-    ) -> tuple[list[bytes], dict[int, int]]:
-        """Return the digests that job references (after start_indices, if given), and the lengths of its logs."""
-        starts = start_indices or dict.fromkeys(range(job.partition_count), 0)
-        logs = await self._metadata.read_logs(job, starts)
-        entries = [entry for log in logs.values() for entry in log]
-        list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
-        digests = [entry.batch_digest for entry in entries] + list_digests
-        for data in await self._read_blobs(job, list_digests):
-            digests += PUBLISHED_LIST_FORMAT.decode(data)
-        if start_indices is None:
-            digests.append(job.manifest_digest)
-            for manifest in map(MANIFEST_FORMAT.decode, await self._read_blobs(job, [job.manifest_digest])):
-                digests += manifest.graph_digests + manifest.names_digests + manifest.file_digests
-        return digests, {partition: starts[partition] + len(log) for partition, log in logs.items()}
-
-    async def _read_blobs(self, job: JobRecord, digests: list[bytes]) -> list[bytes]:
-        """Return the content of those that are not lost. Writes nothing, so that collection works on a full disk."""
-        with suppress(BlobUnavailableError):
-            return await self._replica.read_blobs(digests)
-        contents = []
-        for digest in digests:
-            try:
-                contents += await self._replica.read_blobs([digest])
-            except BlobUnavailableError:
-                await self._confirm_loss(job, [digest])
-        return contents
-
-    async def _collect_garbage(self) -> None:
-        candidates = set(await run_blocking(self._directory.list_digests))
-        with self._replica.track_deletion_candidates(candidates):
-            if not candidates:
-                return
-            # A write that began before this point can no longer commit with this store's acknowledgement, and a
-            # later one removes its blobs from candidates. What is unreferenced below thus stays unreferenced.
-            self._replica.incarnation = await self._renew_incarnation()
-            for job in await self._metadata.list_jobs():
-                digests, _ = await self._list_references(job)
-                if not self.lost_digests.isdisjoint(digests):  # A lost blob may have listed others.
-                    raise BlobUnavailableError(f"no blob is collected while job {job.id!r} has lost blobs")
-                candidates.difference_update(digests)
-            while candidates:
-                self._directory.get_path(candidates.pop()).unlink(missing_ok=True)
-                self.collected_count += 1
-                await asyncio.sleep(0)
-
-    async def _renew_incarnation(self) -> int:
+    async def _renew_incarnation(self) -> None:
         """Retry until the outcome is known, because the current incarnation may have been revoked."""
         while True:
             with self._record_errors():
-                return await self._metadata.register_incarnation(self._replica.name)
+                incarnation = await self._catalog.register_incarnation(self._replica.name)
+                if self._replica.incarnation is not None:
+                    self._replica.incarnation = incarnation
+                return
             await asyncio.sleep(_CATCH_UP_RETRY_INTERVAL_S)
 
-    async def _scrub_blobs(self) -> NoReturn:
-        """Read every blob. The directory deletes and counts a corrupt one, which starts a full repair."""
+    async def _repair_jobs(self) -> None:
+        """Raises the first error, but only after every job has had its turn."""
+        report_count = self._storage.damage.report_count
+        jobs = {get_result_group(job): job for job in await self._catalog.list_jobs()}
+        sealed_digests = await self._catalog.list_sealed_digests()
+        await self._forget_progress(jobs)
+        errors = []
+
+        async def repair_job(job: JobRecord) -> None:
+            try:
+                await self._repair_job(job, list(sealed_digests.get(job.key, [])))
+            except (ForerunError, OSError) as error:
+                errors.append(error)
+
+        await run_for_each(repair_job, reversed(jobs.values()), _CONCURRENT_JOBS)
+        self.disk_error = next((str(error) for error in errors if isinstance(error, OSError | DiskFullError)), "")
+        if errors:
+            raise errors[0]
+        self.repaired_report_count = report_count
+
+    async def _forget_progress(self, jobs: dict[str, JobRecord]) -> None:
+        """Start again with the jobs that have damage, and drop the state of those that are gone."""
+        self._stale_groups |= self._storage.damage.take_groups()
+        for group in {*self._cursors, *self._fingerprints, *self._lost_digests}:
+            if group in jobs and self._stale_groups.isdisjoint((group, get_parent_group(group))):
+                continue
+            if group in jobs and self._fingerprints.get(group):
+                await self._storage.create_group(group)
+                await self._storage.write_fingerprint(group, b"")
+            for table in (self._cursors, self._fingerprints, self._lost_digests):
+                table.pop(group, None)
+        self._stale_groups.clear()
+
+    async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
+        group = get_result_group(job)
+        has_ended = job.state != "running"
+        fingerprint = sha256(b"%d:%b" % (job.run, b"".join(sealed_digests))).digest()
+        if has_ended and self._fingerprints.get(group) == fingerprint:
+            return
+        if group not in self._cursors:
+            await self._storage.create_group(group)
+            self._cursors[group] = ReferenceCursor(self._catalog, self._replica.read_blobs)
+        await self._cursors[group].visit_new_references(job, sealed_digests, partial(self._repair_blobs, job))
+        if has_ended:
+            await self._storage.write_fingerprint(group, fingerprint)
+            self._fingerprints[group] = fingerprint
+
+    async def _repair_blobs(self, job: JobRecord, group: str, digests: list[bytes]) -> set[bytes]:
+        missing = await self._storage.find_missing_digests(group, digests)
+        if not missing:
+            return set()
+        lost = await self._replica.pull_blobs(group, dict.fromkeys(missing, ()))
+        if lost:
+            await self._confirm_loss(job, lost)
+            if get_result_group(job) not in self._lost_digests:
+                await self._storage.rescan_group(group)  # A file that was unreadable may have recovered.
+                lost = list(await self._storage.verify_blobs(group, lost))
+        if lost:
+            logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
+            self._lost_digests[get_result_group(job)].update(lost)
+        return set(lost)
+
+    async def _confirm_loss(self, job: JobRecord, digests: list[bytes]) -> None:
+        """Raise ClusterUnavailableError unless every other store lacks digests too."""
+        for name in self._pool.links.keys() - self._excluded_stores - {self._replica.name}:
+            for batch in split_batches(digests, MAX_BATCH_BLOBS):
+                try:
+                    missing = await self._pool.links[name].call(FindMissingBlobs(batch), list[bytes])
+                except ForerunError:
+                    missing = []
+                if len(missing) < len(batch):
+                    raise ClusterUnavailableError(f"waiting for {name}, which may hold {len(digests)} missing blobs")
+        await self._catalog.read_logs(job, {})  # Raises UnknownJobError if the blobs went with their job.
+
+    async def _scrub_continuously(self) -> NoReturn:
+        """Hash every referenced blob, newest job first. It is found through the index, so that is checked too."""
         while True:
-            digests = await run_blocking(self._directory.list_digests)
-            while batch := digests[-_SCRUB_BATCH_BLOBS:]:
-                del digests[-_SCRUB_BATCH_BLOBS:]
-                started_at = time.monotonic()
-                with self._record_errors():
-                    await self._directory.find_missing_digests(batch, verify=True)
-                await asyncio.sleep((time.monotonic() - started_at) * (1 / _SCRUB_DUTY_CYCLE - 1))
-            await asyncio.sleep(SCRUB_INTERVAL_S)
+            interval_s = REPAIR_INTERVAL_S
+            with self._record_errors():
+                sealed_digests = await self._catalog.list_sealed_digests()
+                for job in reversed(await self._catalog.list_jobs()):
+                    await self._scrub_job(job, sealed_digests.get(job.key, []))
+                interval_s = SCRUB_INTERVAL_S
+            await asyncio.sleep(interval_s)
+
+    async def _scrub_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
+        cursor = ReferenceCursor(self._catalog, self._replica.read_blobs)
+        for _ in range(_SCRUB_ATTEMPT_COUNT):
+            with self._record_errors():
+                return await cursor.visit_new_references(job, sealed_digests, partial(self._scrub_blobs, job))
+            await asyncio.sleep(REPAIR_INTERVAL_S)
+
+    async def _scrub_blobs(self, job: JobRecord, group: str, digests: list[bytes]) -> set[bytes]:
+        lost = self._lost_digests.get(get_result_group(job), set())
+        for batch in split_batches(digests, _SCRUB_BATCH_BLOBS):
+            started_at = time.monotonic()
+            if await self._storage.verify_blobs(group, batch) - lost:
+                self._storage.damage.request_repair(group)
+            await asyncio.sleep((time.monotonic() - started_at) * (1 / _SCRUB_DUTY_CYCLE - 1))
+        return lost.intersection(digests)
 
     @contextmanager
     def _record_errors(self) -> Iterator[None]:
         """Suppress and log the errors that a later attempt may not have."""
         try:
             yield
-        except (ClusterUnavailableError, DiskFullError, InternalError, UnknownJobError, OSError) as error:
+        except (ForerunError, OSError) as error:
             if str(error) != self.last_error:
                 logger.warning("blob maintenance will be retried: %s", error)
             self.last_error = str(error)

@@ -12,14 +12,13 @@ from forerun.sink.protocol import AppendBatch, JobImage, LogEntry, Segment
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary
 from forerun.sink.schema import SEGMENT_FORMAT, check_job_id
 from forerun.store import commands, tables
-from forerun.store.catalog import Acknowledgements as Acknowledgements
+from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 
 T = TypeVar("T")
 
 MAX_PAGE_BYTES = 4 << 20
-MAX_PAGE_ENTRIES = 16_384
 
 
 class UnknownJobError(InvalidInputError):
@@ -61,8 +60,8 @@ class Metadata:
         return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs])
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
-        """Return a page of entries from start_indices on. It is empty only at the end."""
-        return (await self.read_log_page(job, start_indices, 1 << 62))[0]
+        """See Catalog.read_logs."""
+        return (await self.read_log_page(job, start_indices))[0]
 
     async def read_log_page(
         self, job: JobRecord, start_indices: Mapping[int, int], max_count: int = MAX_PAGE_ENTRIES

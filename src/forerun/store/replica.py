@@ -1,4 +1,4 @@
-"""One store's copy of the blobs, and its acknowledgements.
+"""One store's copy of the blobs: how blobs get here, and their acknowledgements.
 
 An acknowledgement carries the store's incarnation, and a commit requires that incarnation to be current. A store
 therefore revokes all of its uncommitted acknowledgements by registering a new one, as it does after a restart and
@@ -6,165 +6,192 @@ before it deletes anything.
 """
 
 import asyncio
-import logging
 import time
-from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from collections import Counter, defaultdict
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
-from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import DiskFullError, run_disk_io
+from forerun.blobs.files import BlobTarget
+from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_parent_group
 from forerun.sink.pool import StorePool
-from forerun.sink.tasks import BackgroundTasks
+from forerun.sink.tasks import BackgroundTasks, run_for_each, split_batches
+from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 
-logger = logging.getLogger(__name__)
+Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the workers that hold it, if any.
 
-PIN_TIMEOUT_S = 6 * 3600.0
 _STALL_TIMEOUT_S = 3.0
-_WARNING_INTERVAL_S = 60.0
+_CONCURRENT_BATCHES = 4  # For each request.
+_CONCURRENT_WORKER_PULLS = 64  # For the whole store.
+_MAX_IDLE_WORKER_CONNECTIONS = 2048  # A TLS handshake costs more than the transfer of a small result.
 
 
-@dataclass
-class _Pin:
-    """The blobs of one job's recent writes. Pins only save repeated transfers; incarnations provide the safety."""
+class _GroupTarget:
+    """Implements BlobTarget for one group."""
 
-    digests: set[bytes] = field(default_factory=set)
-    verified_digests: set[bytes] = field(default_factory=set)
-    used_at: float = 0
+    def __init__(self, storage: BlobStorage, group: str) -> None:
+        self.temporary_directory = storage.temporary_directory
+        self._storage = storage
+        self._group = group
 
+    async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        await self._storage.write_blobs(self._group, blobs)
 
-class _ReplicaDirectory(BlobDirectory):
-    corrupt_count = 0
-
-    def delete_blob(self, digest: bytes) -> None:
-        """Count the deletion. BlobDirectory calls this, from any thread, for a blob that it finds corrupt."""
-        super().delete_blob(digest)
-        self.corrupt_count += 1
-
-    def read_present_blobs(self, digests: list[bytes]) -> dict[bytes, bytes]:
-        blobs = {}
-        for digest in digests:
-            with suppress(BlobUnavailableError):
-                blobs[digest] = self._read_blob(digest)
-        return blobs
+    async def install_file(self, digest: bytes, path: Path) -> None:
+        await self._storage.install_file(self._group, digest, path)
 
 
 class Replica:
-    def __init__(self, name: str, root: Path, credentials: Credentials, pool: StorePool) -> None:
+    def __init__(self, name: str, storage: BlobStorage, credentials: Credentials, pool: StorePool) -> None:
         self.name = name
-        self.directory = _ReplicaDirectory(root, fsync=True)
         self.incarnation: int | None = None  # None until the store has caught up.
+        self.copied_count = 0  # Blobs that came from other stores.
+        self._storage = storage
         self._pool = pool
         self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
-        self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S)
-        self._pins: defaultdict[str, _Pin] = defaultdict(_Pin)
-        self._deletion_candidates: set[bytes] = set()
-        self._pulls: dict[bytes, asyncio.Task[None]] = {}
+        self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
+        self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By group and digest. Set when the pull ends.
+        self._user_counts: Counter[str] = Counter()
+        self._started_at = time.monotonic()
+        self._use_times: dict[str, float] = {}
+        self._deletions: dict[str, asyncio.Task[None]] = {}
         self._tasks = BackgroundTasks()
-        self._next_warning_at = 0.0
 
     def close(self) -> None:
         self._tasks.close()
         self._store_client.close()
         self._worker_client.close()
 
-    async def store_blobs(self, job_id: str, blobs: BlobSet) -> int:
+    async def store_blobs(self, group: str, blobs: BlobSet) -> int:
         """Make blobs durable, and return the incarnation that acknowledges them."""
         incarnation = self.incarnation  # Read first: a collection that starts later must revoke this acknowledgement.
         if incarnation is None:
             raise ClusterUnavailableError("the store has not caught up")
-        self.pin_blobs(job_id, [*blobs.inline, *blobs.uploaded, *blobs.published])
-        try:
-            await self._write_blobs(job_id, blobs)
-        except DiskFullError as error:
-            if time.monotonic() >= self._next_warning_at:
-                self._next_warning_at = time.monotonic() + _WARNING_INTERVAL_S
-                logger.warning("cannot acknowledge writes: %s", error)
-            raise
+        async with self.open_group(group) as target:
+            if blobs.inline:
+                await target.write_blobs(blobs.inline)
+            if missing := await self.pull_blobs(group, dict.fromkeys(blobs.uploaded, ())):
+                raise MissingUploadError(f"no store supplied the uploaded blob {missing[0].hex()}")
+            if missing := await self.pull_blobs(group, blobs.published):
+                sources = ", ".join(blobs.published[missing[0]])
+                raise BlobUnavailableError(
+                    f"no store and none of the workers {sources} supplied blob {missing[0].hex()}"
+                )
         return incarnation
 
-    async def _write_blobs(self, job_id: str, blobs: BlobSet) -> None:
-        if blobs.inline:
-            await self.directory.write_blobs(blobs.inline)
-        if blobs.uploaded:
-            try:
-                await self.fetch_from_stores(blobs.uploaded)
-            except BlobUnavailableError as error:
-                raise MissingUploadError(str(error)) from error
-        if blobs.published:
-            await self._pull_published_blobs(self._pins[job_id], blobs.published)
+    async def prepare_upload(self, group: str, digests: Collection[bytes]) -> list[bytes]:
+        if problem := self._storage.describe_problem():
+            raise ClusterUnavailableError(problem)
+        async with self.open_group(group):
+            return await self._storage.adopt_blobs(group, digests)
 
-    async def fetch_from_stores(self, digests: Collection[bytes]) -> None:
-        await self._store_client.fetch_blobs(digests, self._list_peer_addresses(), self.directory)
+    async def pull_blobs(self, group: str, sources: Sources) -> list[bytes]:
+        """Add blobs to group from this disk, workers or other stores. Return the digests that none of them supplied."""
+        missing: list[bytes] = []
+
+        async def pull_batch(digests: list[bytes]) -> None:
+            # One request at a time transfers a blob. If it fails, the next may have other sources.
+            while digests:
+                shared = {digest: self._pulls[group, digest] for digest in digests if (group, digest) in self._pulls}
+                own_sources = {digest: sources[digest] for digest in digests if digest not in shared}
+                missing.extend(await self._pull_exclusively(group, own_sources))
+                for pull in set(shared.values()):
+                    await pull.wait()
+                digests = list(shared)
+
+        await run_for_each(pull_batch, split_batches(sources, MAX_BATCH_BLOBS), _CONCURRENT_BATCHES)
+        return missing
 
     async def read_blobs(self, digests: list[bytes]) -> list[bytes]:
         """Return blobs from this store or else from another."""
-        blobs = await run_disk_io(self.directory.read_present_blobs, digests)
-        blobs |= await self._store_client.read_blobs(set(digests) - blobs.keys(), self._list_peer_addresses())
+        blobs: dict[bytes, bytes] = {}
+        with suppress(*DISK_ERRORS):
+            blobs = await self._storage.read_blobs(digests, SLOW_READ_S)
+        if missing := set(digests) - blobs.keys():
+            try:
+                blobs |= await self._store_client.read_blobs(missing, self._list_peer_addresses())
+            except BlobUnavailableError:
+                blobs |= await self._storage.read_blobs(missing, MAX_READ_S)
+                if missing - blobs.keys():
+                    raise
         return [blobs[digest] for digest in digests]
 
-    def pin_blobs(self, job_id: str, digests: Collection[bytes]) -> None:
-        pin = self._pins[job_id]
-        pin.digests.update(digests)
-        pin.used_at = time.monotonic()
-        self._deletion_candidates.difference_update(digests)
-
-    def release_pin(self, job_id: str) -> None:
-        self._pins.pop(job_id, None)
-
-    @contextmanager
-    def track_deletion_candidates(self, digests: set[bytes]) -> Iterator[None]:
-        """Remove from digests those that are pinned now, and those that any write uses until the context ends."""
-        for job_id, pin in list(self._pins.items()):
-            if time.monotonic() - pin.used_at > PIN_TIMEOUT_S:
-                self.release_pin(job_id)
-            else:
-                digests -= pin.digests
-        self._deletion_candidates = digests
+    @asynccontextmanager
+    async def open_group(self, group: str) -> AsyncIterator[BlobTarget]:
+        """Every write passes here. It keeps group and its parent from being deleted, and follows a deletion."""
+        groups = {group, get_parent_group(group)}
+        self._user_counts.update(groups)
         try:
-            yield
+            if deletions := [self._deletions[name] for name in groups & self._deletions.keys()]:
+                await asyncio.wait(deletions)
+            yield _GroupTarget(self._storage, group)
         finally:
-            self._deletion_candidates = set()
+            self._user_counts -= Counter(groups)
+            self._use_times.update(dict.fromkeys(groups, time.monotonic()))
+
+    def get_use_time(self, group: str) -> float:
+        """Return the time.monotonic() of the last write to group, or of the start of the process."""
+        return time.monotonic() if group in self._user_counts else self._use_times.get(group, self._started_at)
+
+    async def delete_group(self, group: str, unused_since: float) -> bool:
+        """Delete group and return True, unless a write has used it since unused_since."""
+        if self.get_use_time(group) >= unused_since or group in self._deletions:
+            return False
+        self._use_times.pop(group, None)
+        deletion = self._deletions[group] = self._tasks.start_task(self._storage.delete_group(group))
+        deletion.add_done_callback(lambda _: self._deletions.pop(group))
+        await asyncio.shield(deletion)
+        return True
 
     def _list_peer_addresses(self) -> list[str]:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]
 
-    async def _pull_published_blobs(self, pin: _Pin, published: Mapping[bytes, list[str]]) -> None:
-        while True:
-            by_sources = defaultdict(list)
-            for digest, addresses in published.items():
-                if digest not in pin.verified_digests and digest not in self._pulls:
-                    by_sources[tuple(addresses)].append(digest)
-            own_pulls = []
-            for sources, digests in by_sources.items():
-                own_pulls.append(self._tasks.start_task(self._pull_blobs(pin, digests, sources)))
-                self._pulls.update(dict.fromkeys(digests, own_pulls[-1]))
-            # Another request's pull may have other sources, so its failure only leads to another iteration.
-            if pulls := {self._pulls[digest] for digest in published if digest in self._pulls}:
-                await asyncio.wait(pulls)
-            for pull in own_pulls:
-                pull.result()
-            pin.verified_digests.difference_update(await self.directory.find_missing_digests(list(published), False))
-            if pin.verified_digests.issuperset(published):
-                return
-
-    async def _pull_blobs(self, pin: _Pin, digests: list[bytes], sources: tuple[str, ...]) -> None:
+    async def _pull_exclusively(self, group: str, sources: Sources) -> list[bytes]:
+        pulls = dict.fromkeys(((group, digest) for digest in sources), ended := asyncio.Event())
+        self._pulls.update(pulls)
         try:
-            try:
-                # A file that an earlier job wrote may have become corrupt since.
-                await self._worker_client.fetch_blobs(digests, sources, self.directory, verify_existing=True)
-            except BlobUnavailableError as error:
-                try:
-                    await self.fetch_from_stores(digests)
-                except BlobUnavailableError:
-                    raise error from None
-            pin.verified_digests.update(digests)
+            async with self.open_group(group) as target:
+                missing = await self._storage.adopt_blobs(group, sources)
+                # The first round asks each worker once, for all blobs of which it is the best source.
+                for is_last_round in (False, True):
+                    missing = await self._pull_from_workers(
+                        target, {key: sources[key] for key in missing}, is_last_round
+                    )
+                unavailable = await _copy_blobs(self._store_client, missing, self._list_peer_addresses(), target, True)
+                self.copied_count += len(missing) - len(unavailable)
+                return unavailable
         finally:
-            for digest in digests:
-                del self._pulls[digest]
+            for key in pulls:
+                del self._pulls[key]
+            ended.set()
+
+    async def _pull_from_workers(self, target: BlobTarget, sources: Sources, is_last_round: bool) -> list[bytes]:
+        by_addresses = defaultdict(list)
+        for digest, addresses in sources.items():
+            ranked = self._worker_client.rank_sources(addresses) if addresses else ()
+            by_addresses[tuple(ranked if is_last_round else ranked[:1])].append(digest)
+        missing = by_addresses.pop((), [])
+
+        async def pull_from_addresses(addresses: tuple[str, ...]) -> None:
+            async with self._worker_pull_limit:
+                digests = by_addresses[addresses]
+                missing.extend(await _copy_blobs(self._worker_client, digests, addresses, target, is_last_round))
+
+        await run_for_each(pull_from_addresses, by_addresses, _CONCURRENT_WORKER_PULLS // 2)
+        return missing
+
+
+async def _copy_blobs(
+    client: BlobClient, digests: list[bytes], addresses: Sequence[str], target: BlobTarget, wait_for_slow_disks: bool
+) -> list[bytes]:
+    """Return the digests that no address supplied."""
+    try:
+        await client.copy_blobs(digests, addresses, target, wait_for_slow_disks)
+    except BlobUnavailableError as error:
+        return error.digests
+    return []

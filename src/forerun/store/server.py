@@ -89,15 +89,10 @@ class _Store:
             await asyncio.to_thread(MemberDirectories(self._node.data_dir).retire_legacy_directories)
             await run_until_first(
                 self._blobs.run_maintenance(),
-                follow_deletions(self._records, self._handle_deletion),
+                follow_deletions(self._records, self._blobs.request_collection),
             )
         finally:
             self._is_serving = False
-
-    def _handle_deletion(self) -> None:
-        for job in self._records.get_records().read_table(tables.TOMBSTONES).values():
-            self._blobs.release_pin(job.id)
-        self._blobs.request_collection()
 
     def get_samples(self) -> list[Sample]:
         coordinator = self._coordinator
@@ -164,7 +159,7 @@ class _Store:
             return "catching up", problem
         if problem := self._blobs.describe_problem():
             return "faulty" if self._blobs.has_caught_up else "catching up", problem
-        return "ready", ordering.damage_log.describe_repair()
+        return "ready", "; ".join(filter(None, [ordering.damage_log.describe_repair(), self._blobs.describe_damage()]))
 
     def _is_ready(self) -> bool:
         return self._get_state()[0] == "ready"

@@ -1,6 +1,9 @@
 import asyncio
 import errno
+import os
 import random
+import time
+from contextlib import nullcontext
 from hashlib import sha256
 
 import pytest
@@ -8,12 +11,16 @@ import pytest
 from forerun.blobs.client import BlobClient
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import DigestMismatchError, DiskFullError, PartialFile
-from forerun.blobs.protocol import CHUNK_BYTES, MAX_BATCH_BLOBS, ProbeServer, ReadBlobs, ReadChunk
+from forerun.blobs.protocol import CHUNK_BYTES, MAX_BATCH_BLOBS, SLOW_READ_S, ProbeServer, ReadBlobs, ReadChunk
+from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import register_blob_handlers
+from forerun.blobs.uploads import register_upload_handlers
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import AccessDeniedError, RpcServer
 from forerun.net.tls import Role
+from tests.blob_files import make_reads_fail, make_reads_hang
 
+GROUP = "0" * 32
 LARGE_BYTES = 5 * CHUNK_BYTES + 7
 with_both_sizes = pytest.mark.parametrize("size", [100, LARGE_BYTES])
 
@@ -30,7 +37,8 @@ def create_client(network, role=Role.CLIENT, stall_timeout_s=60):
 def start_server(network, root):
     directory = BlobDirectory(root)
     server = network.add_resource(RpcServer())
-    register_blob_handlers(server, directory, [Role.CLIENT, Role.WORKER], [Role.CLIENT])
+    register_blob_handlers(server, directory, [Role.CLIENT, Role.WORKER])
+    register_upload_handlers(server, directory.temporary_directory, lambda group: nullcontext(directory), [Role.CLIENT])
     return directory, network.start_listener(server.get_acceptors())[1]
 
 
@@ -58,17 +66,18 @@ async def test_blobs_of_every_size_survive_upload_and_fetch(network, tmp_path):
     client = create_client(network)
     boundary_blobs = dict(map(create_blob, [0, CHUNK_BYTES, CHUNK_BYTES + 1, 2 * CHUNK_BYTES, LARGE_BYTES]))
     blobs = boundary_blobs | dict(map(create_blob, range(MAX_BATCH_BLOBS + 10)))
-    await client.upload_blobs(address, blobs)
+    await client.upload_blobs(address, GROUP, blobs)
     assert await client.read_blobs(blobs, [address]) == blobs
     target = BlobDirectory(tmp_path / "target")
     await client.fetch_blobs(blobs, [address], target)
-    assert {digest: await target.read_blob(digest) for digest in target.list_digests()} == blobs
+    assert {digest: target.get_path(digest).read_bytes() for digest in target.list_digests()} == blobs
 
     _, second_address = start_server(network, tmp_path / "second")
-    await client.upload_blobs(second_address, {digest: target.get_path(digest) for digest in boundary_blobs})
+    await client.upload_blobs(second_address, GROUP, {digest: target.get_path(digest) for digest in boundary_blobs})
+    paths = {digest: [tmp_path / f"{digest.hex()}-{index}" for index in range(2)] for digest in boundary_blobs}
+    await client.download_blobs(paths, [second_address])
     for digest, data in boundary_blobs.items():
-        await client.download_blob(digest, [second_address], tmp_path / "download")
-        assert (tmp_path / "download").read_bytes() == data
+        assert [path.read_bytes() for path in paths[digest]] == [data, data]
 
 
 async def test_each_source_supplies_the_blobs_that_it_has(network, tmp_path):
@@ -84,7 +93,7 @@ async def test_each_source_supplies_the_blobs_that_it_has(network, tmp_path):
 
 
 @with_both_sizes
-@pytest.mark.parametrize("method", ["fetch_blobs", "read_blobs", "download_blob"])
+@pytest.mark.parametrize("method", ["fetch_blobs", "read_blobs", "download_blobs"])
 async def test_corrupt_copy_is_refused_and_deleted_at_its_source(network, tmp_path, size, method):
     digest, data = create_blob(size)
     source, address = start_server(network, tmp_path / "source")
@@ -94,9 +103,9 @@ async def test_corrupt_copy_is_refused_and_deleted_at_its_source(network, tmp_pa
     arguments = {
         "fetch_blobs": ([digest], [address], target),
         "read_blobs": ([digest], [address]),
-        "download_blob": (digest, [address], target.root / "download"),
+        "download_blobs": ({digest: [target.root / "download"]}, [address]),
     }
-    with pytest.raises(BlobUnavailableError):
+    with pytest.raises(BlobUnavailableError, match=f"{address}: corrupt"):
         await getattr(create_client(network), method)(*arguments[method])
     assert list_files(target.root) == []
     async with asyncio.timeout(60):
@@ -154,7 +163,7 @@ async def test_cancelled_fetch_leaves_no_file(network, tmp_path):
 async def test_upload_under_another_digest_is_refused(network, tmp_path, size):
     directory, address = start_server(network, tmp_path)
     with pytest.raises(DigestMismatchError):
-        await create_client(network).upload_blobs(address, {bytes(32): create_blob(size)[1]})
+        await create_client(network).upload_blobs(address, GROUP, {bytes(32): create_blob(size)[1]})
     assert list_files(directory.root) == []
 
 
@@ -163,7 +172,7 @@ async def test_roles_limit_reads_and_writes(network, tmp_path, size):
     digest, data = create_blob(size)
     directory, address = start_server(network, tmp_path)
     with pytest.raises(AccessDeniedError):
-        await create_client(network, Role.WORKER).upload_blobs(address, {digest: data})
+        await create_client(network, Role.WORKER).upload_blobs(address, GROUP, {digest: data})
     assert list_files(directory.root) == []
     await directory.write_blob(data)
     with pytest.raises(AccessDeniedError):
@@ -184,25 +193,24 @@ async def test_full_disk_is_distinct_from_a_missing_blob(network, tmp_path, monk
         await create_client(network).fetch_blobs([digest], [address], target)
     assert list_files(target.root) == []
     with pytest.raises(DiskFullError):
-        await create_client(network).upload_blobs(address, dict([create_blob(50)]))
+        await create_client(network).upload_blobs(address, GROUP, dict([create_blob(50)]))
 
 
 async def test_fetch_replaces_a_corrupt_local_copy(network, tmp_path):
     digest, data = create_blob(100)
     source, address = start_server(network, tmp_path / "source")
-    target = BlobDirectory(tmp_path / "target", fsync=True)
+    target = BlobDirectory(tmp_path / "target")
     await asyncio.gather(source.write_blob(data), target.write_blob(data))
     corrupt_blob(target, digest)
     await create_client(network).fetch_blobs([digest], [address], target, verify_existing=True)
-    assert await target.read_blob(digest) == data
+    assert target.get_path(digest).read_bytes() == data
 
 
-async def test_local_read_deletes_a_corrupt_blob(tmp_path):
+async def test_verification_deletes_a_corrupt_blob(tmp_path):
     directory = BlobDirectory(tmp_path / "blobs")
     digest = await directory.write_blob(b"data")
     corrupt_blob(directory, digest)
-    with pytest.raises(BlobUnavailableError):
-        await directory.read_blob(digest)
+    assert not await directory.verify_blob(digest)
     assert list_files(tmp_path) == []
 
 
@@ -212,3 +220,43 @@ async def test_restart_keeps_blobs_and_removes_partial_files(tmp_path):
     PartialFile(directory.temporary_directory).append_chunk(b"da")
     assert BlobDirectory(tmp_path).list_digests() == [digest]
     assert list_files(tmp_path) == [directory.get_path(digest)]
+
+
+@with_both_sizes
+async def test_hanging_read_delays_neither_its_reader_nor_other_blobs(network, tmp_path, size):
+    (hanging, hanging_address), (healthy, healthy_address) = (start_server(network, tmp_path / name) for name in "ab")
+    digest, data = create_blob(size)
+    await asyncio.gather(hanging.write_blob(data), healthy.write_blob(data))
+    other_digest = await hanging.write_blob(b"other")
+    with make_reads_hang(hanging.get_path(digest)):
+        async with asyncio.timeout(60):
+            for _ in range(3):
+                client = create_client(network)
+                assert await client.read_blobs([digest], [hanging_address, healthy_address]) == {digest: data}
+                assert await client.read_blobs([other_digest], [hanging_address]) == {other_digest: b"other"}
+        assert list_hanging_paths(0) == [hanging.get_path(digest)]
+
+
+async def test_slow_disk_is_waited_for_if_no_other_source_has_the_blob(network, tmp_path, monkeypatch):
+    (slow, slow_address), (_, empty_address) = (start_server(network, tmp_path / name) for name in "ab")
+    digest = await slow.write_blob(b"data")
+    pread = os.pread
+    monkeypatch.setattr(os, "pread", lambda *arguments: time.sleep(1.5 * SLOW_READ_S) or pread(*arguments))
+    assert await create_client(network).read_blobs([digest], [slow_address, empty_address]) == {digest: b"data"}
+
+
+async def test_unreadable_blob_is_deleted_and_reported_as_missing(network, tmp_path):
+    directory, address = start_server(network, tmp_path)
+    digest = await directory.write_blob(b"data")
+    make_reads_fail(directory.get_path(digest))
+    assert not await directory.verify_blob(digest)
+    with pytest.raises(BlobUnavailableError, match=f"{address}: missing"):
+        await create_client(network).read_blobs([digest], [address])
+
+
+async def test_blob_that_cannot_fit_is_not_streamed(network, tmp_path):
+    requests = []
+    address = start_mock_server(network, {ReadBlobs: lambda request: [1 << 60], ReadChunk: requests.append})
+    with pytest.raises(DiskFullError):
+        await create_client(network).fetch_blobs([bytes(32)], [address], BlobDirectory(tmp_path))
+    assert requests == []

@@ -8,6 +8,8 @@ from forerun.cluster.ports import reserve_ports
 from forerun.net.dialer import connect
 from forerun.net.rpc import (
     MAX_BULK_REPLIES,
+    MAX_WINDOW_BYTES,
+    MAX_WINDOW_REQUESTS,
     AccessDeniedError,
     InternalError,
     PeerUnreachableError,
@@ -19,6 +21,10 @@ from forerun.net.tls import Role
 
 class Echo(Struct, tag=True):
     text: str
+
+
+class Ping(Struct, tag=True):
+    pass
 
 
 def start_service(network, handler, role=Role.CLIENT, port=0):
@@ -116,7 +122,7 @@ async def test_oversized_request_is_refused_before_it_is_sent(network):
 async def test_peer_that_does_not_read_holds_one_bulk_reply_and_blocks_no_other_peer(network):
     served = []
 
-    def read_data(request):
+    async def read_data(request):
         served.append(request.text)
         return bytes(48 << 20 if request.text == "unread" else 1)
 
@@ -131,3 +137,55 @@ async def test_peer_that_does_not_read_holds_one_bulk_reply_and_blocks_no_other_
     for _ in range(2 * MAX_BULK_REPLIES):
         assert await client.call(Echo("read"), bytes, None) == b"\0"
     assert served.count("unread") == 1
+
+
+@pytest.mark.parametrize("cause", ["cancellation", "timeout", "disconnection"])
+async def test_handler_is_cancelled_when_its_caller_stops_waiting(network, cause):
+    handlers = asyncio.Queue()
+
+    async def wait_forever(request):
+        if request.text == "held":
+            handlers.put_nowait(asyncio.current_task())
+            await asyncio.Event().wait()
+
+    _, client = start_service(network, wait_forever)
+    await client.call(Echo("connect"), None, None)
+    call = asyncio.create_task(client.call(Echo("held"), None, 1 if cause == "timeout" else None))
+    handler = await handlers.get()
+    {"cancellation": call.cancel, "timeout": lambda: None, "disconnection": client.close}[cause]()
+    await asyncio.wait_for(asyncio.gather(call, handler, return_exceptions=True), 60)
+    assert handler.cancelled()
+
+
+@pytest.mark.parametrize(("size", "window_count"), [(1, MAX_WINDOW_REQUESTS), (MAX_WINDOW_BYTES // 4, 4)])
+async def test_flood_queues_in_the_caller_and_delays_no_other_request_type(network, size, window_count):
+    started = []
+    release = asyncio.Event()
+
+    async def wait_for_release(request):
+        started.append(len(request.text))
+        await release.wait()
+
+    server = network.add_resource(RpcServer())
+    server.register(Echo, wait_for_release, [Role.CLIENT])
+    server.register(Ping, lambda request: asyncio.sleep(0), [Role.CLIENT])
+    _, address = network.start_listener(server.get_acceptors())
+    client = network.add_resource(RpcClient(address, network.credentials[Role.CLIENT], Role.STORE))
+    request = Echo("x" * size)
+    calls = asyncio.gather(*(client.call(request, None, None) for _ in range(3 * window_count)))
+    for _ in range(2):
+        await client.call(Ping(), None, None)
+    assert len(started) == window_count
+    release.set()
+    await calls
+    assert len(started) == 3 * window_count
+
+
+async def test_oversized_reply_fails_only_its_call(network):
+    server = network.add_resource(RpcServer(max_frame_bytes=1000))
+    server.register(Echo, lambda request: request.text * 100, [Role.CLIENT])
+    _, address = network.start_listener(server.get_acceptors())
+    client = network.add_resource(RpcClient(address, network.credentials[Role.CLIENT], Role.STORE))
+    with pytest.raises(errors.InvalidInputError, match=r"reply of \d+ bytes exceeds max_frame_bytes=1000"):
+        await client.call(Echo("x" * 10), str, None)
+    assert await client.call(Echo("x"), str, None) == "x" * 100

@@ -4,14 +4,20 @@ from types import SimpleNamespace
 
 import pytest
 
+from forerun.blobs.client import BlobClient
+from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
-from forerun.sink.blob_protocol import BlobSet
-from forerun.sink.pool import StorePool
-from forerun.store.maintenance import Maintenance
+from forerun.sink.blob_protocol import BlobSet, get_result_group, get_submission_group
+from forerun.sink.blobs import SinkBlobs
+from forerun.sink.pool import MAX_LAGGING_OPERATIONS, StoreLink, StorePool
+from forerun.sink.records import JobRecord
+from forerun.store.collection import Collector
+from forerun.store.disk.storage import BlobStorage
 from forerun.store.replica import Replica
 from tests.cluster.store_harness import run_async, wait_until
 
+SUBMISSION_GROUP = get_submission_group("job", bytes(32))
 OUTAGE = ClusterUnavailableError("outage")
 MISSING = BlobUnavailableError("missing")
 
@@ -45,29 +51,134 @@ async def test_majority_outcome(outcomes, expected):
 
 
 @run_async
-async def test_collection_spares_a_blob_that_is_acknowledged_while_it_reads_references(tmp_path):
-    replica = Replica("a", tmp_path, None, create_pool())
-    garbage, reused = [await replica.directory.write_blob(data) for data in (b"garbage", b"reused")]
-    acknowledgements = []
+async def test_store_that_never_answers_holds_a_bounded_number_of_operations():
+    pool = create_pool()
+    lagging = []
 
-    class EmptyMetadata:
-        incarnation = 0
+    async def answer_unless_lagging(link):
+        if link.name == "c":
+            lagging.append(asyncio.current_task())
+            await asyncio.Event().wait()
 
-        async def register_incarnation(self, name):
-            self.incarnation += 1
-            return self.incarnation
+    for _ in range(2 * MAX_LAGGING_OPERATIONS):
+        await pool.run_on_all(answer_unless_lagging)
+    await asyncio.sleep(0)
+    assert sum(not task.done() for task in lagging) == MAX_LAGGING_OPERATIONS
+    pool.close()
 
-        async def list_jobs(self):
-            if self.incarnation == 2 and not acknowledgements:
-                blobs = BlobSet({sha256(b"reused").digest(): b"reused"})
-                acknowledgements.append(await replica.store_blobs("job", blobs))
-            return []
 
-    maintenance = Maintenance(replica, EmptyMetadata(), create_pool(), set())
-    maintenance.request_collection()
-    task = asyncio.create_task(maintenance.run_maintenance())
-    await wait_until(lambda: not replica.directory.contains(garbage))
-    await asyncio.sleep(0.05)
-    task.cancel()
-    assert acknowledgements == [2]
-    assert replica.directory.list_digests() == [reused]
+@run_async
+async def test_publication_sends_each_store_bounded_batches_and_reports_only_what_a_majority_lacks(monkeypatch):
+    *supplied, late, lost = digests = [index.to_bytes(32) for index in range(2 * MAX_BATCH_BLOBS)]
+    requests = []
+
+    async def call_store(link, request, reply_type):
+        requests.append((link.name, list(request.sources)))
+        is_first_attempt = lost in request.sources
+        return [lost, *([late] if link.name == "a" else [])] if is_first_attempt else []
+
+    monkeypatch.setattr(StoreLink, "call", call_store)
+    blobs = SinkBlobs(None, create_pool(), 0)
+    assert await blobs.publish_blobs(create_job(1), dict.fromkeys(digests, (1, ["worker"]))) == [lost]
+    first, second, repeated = (batch for name, batch in requests if name == "a")
+    assert (len(first), first + second) == (MAX_BATCH_BLOBS, [*supplied, late, lost])
+    assert set(repeated) == set(second) - {lost}
+
+
+def create_job(key):
+    return JobRecord("job", key, "", bytes(32), bytes(32), 1, 1, True, "cancelled", 1, 0, 0)
+
+
+def create_blob_set(data):
+    return BlobSet({sha256(data).digest(): data})
+
+
+class Store:
+    """A replica and its collector. It is also their catalog."""
+
+    def __init__(self, data_dir):
+        self.jobs, self.tombstones = [], []
+        self.after_fence = lambda: asyncio.sleep(0)
+        self.storage = BlobStorage(data_dir / "blobs")
+        self.replica = Replica("a", self.storage, None, create_pool())
+        self.replica.incarnation = 1
+        self.collector = Collector(self.replica, self.storage, self, self.renew_incarnation)
+
+    async def list_jobs(self):
+        return self.jobs
+
+    async def list_tombstones(self):
+        return self.tombstones
+
+    async def renew_incarnation(self):
+        self.groups_at_fence = set(await self.storage.list_groups())
+        self.replica.incarnation += 1
+        await self.after_fence()
+
+    async def write_job(self, key):
+        """Return the job's two groups."""
+        await self.storage.check_disk()
+        groups = {SUBMISSION_GROUP, get_result_group(create_job(key))}
+        for group in groups:
+            await self.replica.store_blobs(group, create_blob_set(group.encode()))
+        return groups
+
+    async def collect_groups(self):
+        """Return the groups that remain."""
+        await self.collector.collect_groups()
+        return set(await self.storage.list_groups())
+
+
+@run_async
+async def test_only_a_tombstone_deletes_a_job_and_only_behind_the_fence(tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.store.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
+    store = Store(tmp_path)
+    groups = await store.write_job(1)
+    await store.replica.store_blobs("0" * 32, create_blob_set(b"abandoned upload"))
+    assert await store.collect_groups() == groups  # Although the catalog does not list the job.
+    store.tombstones.append(create_job(1))
+    assert await store.collect_groups() == set()
+    assert store.groups_at_fence == groups
+
+
+@run_async
+async def test_submission_group_outlives_every_job_that_shares_it(tmp_path):
+    store = Store(tmp_path)
+    await store.write_job(1)
+    groups = await store.write_job(2)
+    store.tombstones.append(create_job(1))
+    assert await store.collect_groups() == groups
+    store.tombstones.append(create_job(2))
+    store.jobs.append(create_job(3))
+    assert await store.collect_groups() == {SUBMISSION_GROUP}
+
+
+@run_async
+async def test_collection_spares_a_submission_that_is_acknowledged_after_the_fence(tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.store.collection.RESUBMISSION_TIMEOUT_S", 0)
+    store = Store(tmp_path)
+    await store.write_job(1)
+    store.tombstones.append(create_job(1))
+    store.after_fence = lambda: store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"again"))
+    assert await store.collect_groups() == {SUBMISSION_GROUP}
+
+
+@run_async
+async def test_concurrent_requests_transfer_a_blob_once_and_take_over_from_a_cancelled_one(tmp_path, monkeypatch):
+    store = Store(tmp_path)
+    await store.storage.check_disk()
+    blobs = create_blob_set(b"result").inline
+    transfers = []
+
+    async def copy_blobs(client, digests, sources, target, wait_for_slow_disks):
+        if digests:
+            transfers.append(sources)
+            await (asyncio.Event().wait() if len(transfers) == 1 else target.write_blobs(blobs))
+
+    monkeypatch.setattr(BlobClient, "copy_blobs", copy_blobs)
+    sources = {digest: ["worker"] for digest in blobs}
+    first, *others = (asyncio.create_task(store.replica.pull_blobs(SUBMISSION_GROUP, sources)) for _ in range(10))
+    await wait_until(lambda: transfers)
+    first.cancel()
+    assert await asyncio.gather(*others) == [[]] * 9
+    assert len(transfers) == 2

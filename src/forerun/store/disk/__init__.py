@@ -1,0 +1,1 @@
+"""A store's blobs on its disk: packs, single files and their index."""

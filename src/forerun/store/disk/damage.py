@@ -1,0 +1,42 @@
+"""The damage that a store has found among its blobs."""
+
+import errno
+import logging
+import threading
+
+logger = logging.getLogger(__name__)
+
+_RESOURCE_ERRORS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM}
+
+
+class DamageLog:
+    """Any thread reports damage, and the store's maintenance repairs it."""
+
+    def __init__(self) -> None:
+        self.report_count = 0
+        self.last_report = ""
+        self._groups: set[str] = set()
+        self._lock = threading.Lock()
+
+    def report_damage(self, group: str, description: str) -> None:
+        logger.error("found damage: %s", description)
+        with self._lock:
+            self.report_count += 1
+            self.last_report = description
+            self._groups.add(group)
+
+    def request_repair(self, group: str) -> None:
+        with self._lock:
+            self._groups.add(group)
+
+    def take_groups(self) -> set[str]:
+        """Return the groups with damage that was reported since the last call."""
+        with self._lock:
+            groups, self._groups = self._groups, set()
+        return groups
+
+
+def raise_unless_damage(error: OSError) -> None:
+    """Raise an error that says nothing about the file that was being read."""
+    if error.errno in _RESOURCE_ERRORS:
+        raise error

@@ -1,0 +1,213 @@
+"""Finds a blob's copies. The index is a cache of what the files hold, so it is not flushed with each write."""
+
+import errno
+import sqlite3
+import threading
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+from msgspec import Meta, ValidationError, convert
+
+from forerun.sink.tasks import split_batches
+from forerun.store.disk.damage import DamageLog
+from forerun.store.disk.layout import NO_PACK, UNGROUPED, Location
+from forerun.store.disk.packs import Extent
+
+T = TypeVar("T")
+
+_ROWS_PER_STATEMENT = 1024
+# With a write-ahead log, a power loss drops only the latest transactions. The exclusive mode needs no shared memory.
+_SCHEMA = """
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = NORMAL;
+PRAGMA cache_size = -32768;
+PRAGMA wal_autocheckpoint = 8192;
+CREATE TABLE IF NOT EXISTS groups (
+    id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT UNIQUE, mtime_ns INTEGER DEFAULT 0, fingerprint BLOB DEFAULT x''
+);
+CREATE TABLE IF NOT EXISTS packs (
+    group_id INTEGER, pack INTEGER, size INTEGER, PRIMARY KEY (group_id, pack)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS blobs (
+    digest BLOB, start INTEGER, size INTEGER, group_id INTEGER, pack INTEGER, PRIMARY KEY (digest, group_id)
+) WITHOUT ROWID;
+CREATE INDEX IF NOT EXISTS blobs_by_pack ON blobs (group_id, pack);
+"""
+_IN_GROUP = "group_id = (SELECT id FROM groups WHERE name = ?)"
+
+
+class BlobIndex:
+    """Thread-safe and blocking. A method that finds the database damaged empties it, and raises OSError."""
+
+    def __init__(self, path: Path, damage: DamageLog) -> None:
+        self.reset_count = 0
+        self._path = path
+        self._damage = damage
+        self._lock = threading.RLock()
+        self._connection: sqlite3.Connection | None = None
+
+    def close(self) -> None:
+        with self._lock:
+            if self._connection is not None:
+                self._connection.close()
+            self._connection = None
+
+    def find_locations(self, digests: Collection[bytes], groups: Sequence[str] = ()) -> dict[bytes, Location]:
+        """Return one location of each digest that has any, or any in groups if those are given."""
+        condition = (
+            f"AND group_id IN (SELECT id FROM groups WHERE name IN ({_repeat_text('?', groups)}))" if groups else ""
+        )
+        locations = {}
+        for batch in split_batches(digests, _ROWS_PER_STATEMENT):
+            query = (
+                "SELECT digest, name, pack, start, size FROM blobs CROSS JOIN groups ON id = group_id "
+                f"WHERE digest IN ({_repeat_text('?', batch)}) {condition} GROUP BY digest"
+            )
+            locations.update({each.digest: each for each in self._select_rows(list[Location], query, *batch, *groups)})
+        return locations
+
+    def list_groups(self) -> dict[str, int]:
+        """Return each group with the modification time at which its directory's entries matched the index."""
+        return dict(self._select_rows(list[tuple[str, int]], "SELECT name, mtime_ns FROM groups"))
+
+    def list_fingerprints(self) -> dict[str, bytes]:
+        return dict(self._select_rows(list[tuple[str, bytes]], "SELECT name, fingerprint FROM groups"))
+
+    def list_packs(self, group: str) -> dict[int, int]:
+        """Return each pack's number and the end of its last indexed record."""
+        query = f"SELECT pack, size FROM packs WHERE {_IN_GROUP}"
+        return dict(self._select_rows(list[tuple[int, Annotated[int, Meta(ge=0)]]], query, group))
+
+    def list_unpacked_digests(self, group: str) -> set[bytes]:
+        query = f"SELECT digest FROM blobs WHERE {_IN_GROUP} AND pack = {NO_PACK}"
+        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, group)}
+
+    def count_blobs(self, group: str) -> int:
+        return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_GROUP}", group)[0][0]
+
+    def list_duplicated_digests(self, group: str) -> set[bytes]:
+        """Return the digests of group that another group has too."""
+        query = (
+            f"SELECT digest FROM blobs AS own WHERE {_IN_GROUP} "
+            "AND EXISTS (SELECT 1 FROM blobs WHERE digest = own.digest AND group_id != own.group_id)"
+        )
+        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, group)}
+
+    def add_blobs(self, group: str, pack: int, extents: Sequence[Extent]) -> None:
+        """Record durable blobs. The extents of a pack are in ascending order."""
+        if not extents:
+            return
+        with self._open_transaction() as connection:
+            group_id = _add_group(connection, group)
+            # executemany would release and take the GIL for each row.
+            for batch in split_batches(extents, _ROWS_PER_STATEMENT):
+                rows = _repeat_text(f"(?, ?, ?, {group_id}, {pack})", batch)
+                connection.execute(f"REPLACE INTO blobs VALUES {rows}", [value for row in batch for value in row])
+                _check_rows(connection, group_id, {digest for digest, _, _ in batch})
+            if pack != NO_PACK:
+                connection.execute(
+                    "INSERT INTO packs VALUES (?, ?, ?) "
+                    "ON CONFLICT (group_id, pack) DO UPDATE SET size = max(size, excluded.size)",
+                    (group_id, pack, sum(extents[-1][1:])),
+                )
+
+    def set_mtime(self, group: str, mtime_ns: int) -> None:
+        with self._open_transaction() as connection:
+            connection.execute("UPDATE groups SET mtime_ns = ? WHERE id = ?", (mtime_ns, _add_group(connection, group)))
+
+    def set_fingerprint(self, group: str, fingerprint: bytes) -> None:
+        with self._open_transaction() as connection:
+            group_id = _add_group(connection, group)
+            connection.execute("UPDATE groups SET fingerprint = ? WHERE id = ?", (fingerprint, group_id))
+
+    def discard_copy(self, location: Location, is_file_damaged: bool) -> bool:
+        """Remove a copy, or every blob in its file. Return False if the index did not list it."""
+
+        def is_listed() -> bool:
+            scopes = (), [location.group]
+            return any(location in self.find_locations([location.digest], groups).values() for groups in scopes)
+
+        with self._lock:
+            if not is_listed():
+                return False
+            if is_file_damaged and location.pack != NO_PACK:
+                self.remove_pack(location.group, location.pack)
+            else:
+                self.remove_blobs(location.group, location.pack, [location.digest])
+            if is_listed():
+                self._reset_database("a row that was just deleted is still found")
+        return True
+
+    def remove_blobs(self, group: str, pack: int, digests: Collection[bytes]) -> None:
+        with self._open_transaction() as connection:
+            rows = [(digest, group, pack) for digest in digests]
+            connection.executemany(f"DELETE FROM blobs WHERE digest = ? AND {_IN_GROUP} AND pack = ?", rows)
+
+    def remove_pack(self, group: str, pack: int) -> None:
+        with self._open_transaction() as connection:
+            for table in ("blobs", "packs"):
+                connection.execute(f"DELETE FROM {table} WHERE {_IN_GROUP} AND pack = ?", (group, pack))
+
+    def remove_group(self, group: str) -> None:
+        for pack in (*self.list_packs(group), NO_PACK):  # Separate transactions let other jobs' writes proceed.
+            self.remove_pack(group, pack)
+        with self._open_transaction() as connection:
+            connection.execute("DELETE FROM groups WHERE name = ?", (group,))
+
+    def _reset_database(self, reason: str) -> None:
+        with self._lock:
+            self.close()
+            self.reset_count += 1
+            for suffix in ("-wal", ""):
+                Path(f"{self._path}{suffix}").unlink(missing_ok=True)
+            self._damage.report_damage(UNGROUPED, f"{self._path} is corrupt: {reason}")
+
+    def _select_rows(self, result_type: type[T], query: str, *parameters: object) -> T:
+        with self._open_transaction() as connection:
+            return convert(connection.execute(query, parameters).fetchall(), result_type)
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        with self._lock:
+            try:
+                self._connection = self._connection or _open_database(self._path)
+                with self._connection:
+                    yield self._connection
+            except (sqlite3.Error, ValidationError, UnicodeDecodeError, MemoryError) as error:
+                code = getattr(error, "sqlite_errorcode", None)
+                if code == sqlite3.SQLITE_FULL:
+                    raise OSError(errno.ENOSPC, "No space left on device", str(self._path)) from error
+                if code not in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_IOERR_WRITE):
+                    self._reset_database(str(error))
+                raise OSError(errno.EIO, str(error), str(self._path)) from error
+
+
+def _open_database(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, check_same_thread=False, cached_statements=32)
+    try:
+        connection.executescript(_SCHEMA)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+def _add_group(connection: sqlite3.Connection, group: str) -> int:
+    rows = connection.execute("SELECT id FROM groups WHERE name = ?", (group,)).fetchall()
+    return convert(
+        rows[0][0] if rows else connection.execute("INSERT INTO groups (name) VALUES (?)", (group,)).lastrowid, int
+    )
+
+
+def _check_rows(connection: sqlite3.Connection, group_id: int, digests: set[bytes]) -> None:
+    """A flipped bit can put a page's keys out of order. SQLite then accepts rows that it does not find again."""
+    query = f"SELECT count(*) FROM blobs WHERE digest IN ({_repeat_text('?', digests)}) AND +group_id = {group_id}"
+    if connection.execute(query, list(digests)).fetchall() != [(len(digests),)]:
+        raise sqlite3.DatabaseError("a row that was just written cannot be found")
+
+
+def _repeat_text(placeholder: str, values: Collection[Any]) -> str:
+    return ", ".join([placeholder] * len(values))

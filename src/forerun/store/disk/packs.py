@@ -1,0 +1,69 @@
+"""Packs: append-only files of small blobs. They describe themselves, so the index can be rebuilt from them.
+
+A record is the marker, the blob's SHA-256, its size as 4 big-endian bytes, and its content.
+"""
+
+import os
+import struct
+from collections.abc import Mapping
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+
+from forerun.atomic import sync_path
+from forerun.blobs.reads import iterate_chunks
+
+Extent = tuple[bytes, int, int]  # A blob's digest, and the offset and size of its content.
+
+_MARKER = b"\xf0FRpack1"  # Ends in the format's version. A scan resumes at the next marker after a damaged record.
+_HEADER = struct.Struct(">8s32sI")
+
+
+def append_records(path: Path, pack_size: int, blobs: Mapping[bytes, bytes]) -> list[Extent]:
+    """Durably append blobs to a pack of pack_size bytes, or create it if that is 0. After an error, use a new pack."""
+    parts = []
+    extents = []
+    offset = pack_size
+    for digest, data in blobs.items():
+        parts += [_HEADER.pack(_MARKER, digest, len(data)), data]
+        extents.append((digest, offset + _HEADER.size, len(data)))
+        offset += _HEADER.size + len(data)
+    descriptor = os.open(path, os.O_WRONLY | (0 if pack_size else os.O_CREAT | os.O_EXCL), 0o600)
+    try:
+        remainder = memoryview(b"".join(parts))
+        while remainder:
+            remainder = remainder[os.pwrite(descriptor, remainder, offset - len(remainder)) :]
+        os.fdatasync(descriptor)
+        if not pack_size:
+            sync_path(path.parent)
+    except OSError:
+        with suppress(OSError):  # Frees a full disk at once.
+            os.ftruncate(descriptor, pack_size)
+            if not pack_size:
+                path.unlink()
+        raise
+    finally:
+        os.close(descriptor)
+    return extents
+
+
+def scan_pack(path: Path, start_offset: int) -> list[Extent]:
+    """Return the intact records from start_offset on, and make them durable. Runs within run_reads."""
+    extents = parse_records(b"".join(iterate_chunks(path, start_offset)))
+    sync_path(path)
+    return [(digest, start_offset + offset, size) for digest, offset, size in extents]
+
+
+def parse_records(data: bytes) -> list[Extent]:
+    """Return the records in data whose content has their digest."""
+    extents = []
+    position = 0
+    while 0 <= (position := data.find(_MARKER, position)) <= len(data) - _HEADER.size:
+        _, digest, size = _HEADER.unpack_from(data, position)
+        offset = position + _HEADER.size
+        if offset + size <= len(data) and sha256(memoryview(data)[offset : offset + size]).digest() == digest:
+            extents.append((digest, offset, size))
+            position = offset + size
+        else:
+            position += 1
+    return extents

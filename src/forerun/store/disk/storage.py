@@ -1,0 +1,208 @@
+"""The blobs on a store's disk, as the event loop sees them."""
+
+import asyncio
+import logging
+import shutil
+import time
+from collections.abc import Callable, Collection, Mapping
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+from forerun.blobs.files import DiskFullError
+from forerun.blobs.protocol import SLOW_READ_S, BlobEntry, SlowReadError
+from forerun.blobs.reads import list_hanging_paths, run_reads
+from forerun.errors import ClusterUnavailableError
+from forerun.sink.blob_protocol import get_parent_group
+from forerun.store.disk.damage import DamageLog
+from forerun.store.disk.index import BlobIndex
+from forerun.store.disk.indexer import Indexer
+from forerun.store.disk.layout import UNGROUPED, Layout
+from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
+from forerun.store.disk.write_queue import WriteQueue
+from forerun.store.disk.writer import BlobWriter
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+DISK_ERRORS = (OSError, DiskFullError, ClusterUnavailableError)
+CHECK_INTERVAL_S = 10.0
+_POLL_INTERVAL_S = 1.0
+_MAX_CHECK_DUTY_CYCLE = 0.01
+_MAX_COPY_BYTES = 8 << 20
+
+
+class BlobStorage:
+    """Any method may raise one of DISK_ERRORS. run_checks must be running."""
+
+    def __init__(self, root: Path) -> None:
+        self.damage = DamageLog()
+        self._layout = Layout(root)
+        self.temporary_directory = self._layout.temporary_directory
+        self._index = BlobIndex(self._layout.index_path, self.damage)
+        self._indexer = Indexer(self._layout, self._index, self.damage)
+        self._reader = BlobReader(self._layout, self._index, self.damage)
+        self._writer = BlobWriter(self._layout, self._index)
+        self._writes = WriteQueue()
+        self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
+        self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
+        self._index_error = ""
+        shutil.rmtree(self.temporary_directory, ignore_errors=True)
+        with suppress(OSError):  # The first check reports it.
+            self._writer.create_directories()
+
+    @property
+    def deleted_count(self) -> int:
+        return self._writer.deleted_count
+
+    def close(self) -> None:
+        self._index.close()
+
+    def describe_problem(self) -> str:
+        """Return why blobs cannot be written, or an empty string."""
+        return self._writes.describe_problem() or ("" if self._is_indexed() else self._describe_indexing())
+
+    async def run_checks(self) -> NoReturn:
+        """Keep the index in line with the files, and find out whether the disk accepts writes."""
+        next_check_at = 0.0
+        while True:
+            if (started_at := time.monotonic()) >= next_check_at or self.describe_problem():
+                await self.check_disk()
+                next_check_at = started_at + max(
+                    CHECK_INTERVAL_S,
+                    min((time.monotonic() - started_at) / _MAX_CHECK_DUTY_CYCLE, 60 * CHECK_INTERVAL_S),
+                )
+            if list_hanging_paths(HANG_TIMEOUT_S):
+                with suppress(*DISK_ERRORS):
+                    await self._run_reads(self._reader.discard_hanging_files)
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def check_disk(self) -> None:
+        try:
+            async with self._indexing_lock:
+                reset_count = self._index.reset_count
+                is_rescan = reset_count != (self._indexed_reset_count or 0)
+                await run_reads(lambda: self._indexer.update_index(is_rescan), HANG_TIMEOUT_S)
+                self._indexed_reset_count, self._index_error = reset_count, ""
+        except DISK_ERRORS as error:
+            if str(error) != self._index_error:
+                logger.warning("cannot index the blobs: %s", error)
+            self._index_error = str(error)
+        for group in {UNGROUPED, *self._writes.list_failed_groups()}:
+            with suppress(*DISK_ERRORS):
+                await self._writes.run_write(group, partial(self._writer.probe_disk, group))
+                self._writes.clear_error(group)
+
+    def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
+        return self._read_indexed(lambda: self._reader.read_entries(digests))
+
+    def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
+        return self._read_indexed(lambda: self._reader.read_chunk(digest, offset))
+
+    async def read_blobs(self, digests: Collection[bytes], timeout_s: float) -> dict[bytes, bytes]:
+        """Return the content of the blobs that are intact. Raises SlowReadError once a read has taken timeout_s."""
+        return await self._run_reads(lambda: self._reader.read_blobs(digests), timeout_s)
+
+    async def verify_blob(self, digest: bytes) -> bool:
+        return not await self.verify_blobs(None, [digest])
+
+    async def verify_blobs(self, group: str | None, digests: Collection[bytes]) -> set[bytes]:
+        """Hash blobs, and return the digests that have no intact copy in group, or in any group if that is None."""
+        copies = partial(self._reader.iterate_intact_copies, digests, _list_searched_groups(group))
+        return set(digests) - await self._run_reads(lambda: {location.digest for location, _ in copies()})
+
+    async def find_missing_digests(self, group: str | None, digests: Collection[bytes]) -> list[bytes]:
+        """Like verify_blobs, but consults only the index."""
+        present = await self._run_reads(lambda: self._index.find_locations(digests, _list_searched_groups(group)))
+        return [digest for digest in digests if digest not in present]
+
+    async def adopt_blobs(self, group: str, digests: Collection[bytes]) -> list[bytes]:
+        """Add to group the blobs of which another group has an intact copy. Return the digests that it still lacks."""
+        missing = await self.find_missing_digests(group, digests)
+        candidates = set(missing)
+        with suppress(SlowReadError):  # Another node can supply the blob.
+            while candidates and (copies := await self._run_reads(lambda: self._read_copies(candidates), SLOW_READ_S)):
+                candidates.difference_update(copies)
+                await self.write_blobs(group, {key: copy for key, copy in copies.items() if isinstance(copy, bytes)})
+                for digest, copy in copies.items():
+                    if isinstance(copy, Path):
+                        await self._run_write(group, partial(self._writer.link_file, group, digest, copy))
+        return missing if len(candidates) == len(missing) else await self.find_missing_digests(group, missing)
+
+    async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+        await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
+
+    async def install_file(self, group: str, digest: bytes, path: Path) -> None:
+        await self._run_write(group, lambda: self._writer.install_file(group, digest, path))
+
+    async def create_group(self, group: str) -> None:
+        await self._run_write(group, lambda: self._writer.create_group(group))
+
+    async def list_groups(self) -> list[str]:
+        return await self._run_reads(self._layout.list_groups)
+
+    async def delete_group(self, group: str) -> None:
+        """The caller starts no write to group meanwhile."""
+        async with self._indexing_lock:
+            await self._writes.wait_for_writes(group)
+            try:
+                await self._writes.run_write(group, lambda: self._writer.delete_group(group), timeout_s=None)
+            except BaseException:
+                self._indexed_reset_count = None  # The index may list deleted files.
+                raise
+            finally:
+                self._writes.clear_error(group)
+
+    async def delete_migrated_files(self) -> None:
+        async with self._indexing_lock:
+            await self._writes.run_write(UNGROUPED, self._writer.delete_migrated_files, timeout_s=None)
+
+    async def rescan_group(self, group: str) -> None:
+        """Index every intact blob of group and of its parent again, including those that were unreadable earlier."""
+        async with self._indexing_lock:
+            for name in _list_searched_groups(group):
+                await self._run_reads(partial(self._indexer.update_group, name, None))
+
+    async def read_fingerprints(self) -> dict[str, bytes]:
+        return await self._run_reads(self._index.list_fingerprints)
+
+    async def write_fingerprint(self, group: str, fingerprint: bytes) -> None:
+        """Attach a value to group. If it survives a crash, so does the index of every blob that was written before."""
+        await self._run_write(group, lambda: self._index.set_fingerprint(group, fingerprint))
+
+    def _read_copies(self, digests: Collection[bytes]) -> dict[bytes, bytes | Path]:
+        copies: dict[bytes, bytes | Path] = {}
+        byte_count = 0
+        for location, data in self._reader.iterate_intact_copies(digests):
+            copies[location.digest] = self._reader.get_path(location) if data is None else data
+            if (byte_count := byte_count + location.size) >= _MAX_COPY_BYTES:
+                break
+        return copies
+
+    def _is_indexed(self) -> bool:
+        return self._indexed_reset_count == self._index.reset_count
+
+    def _describe_indexing(self) -> str:
+        return f"cannot index the blobs: {self._index_error}" if self._index_error else "indexing the blobs"
+
+    def _read_indexed(self, function: Callable[[], T]) -> T:
+        """An incomplete index would report blobs as missing."""
+        if self._is_indexed():
+            result = function()
+            if self._is_indexed():
+                return result
+        raise SlowReadError(self._describe_indexing())
+
+    async def _run_reads(self, function: Callable[[], T], timeout_s: float = HANG_TIMEOUT_S) -> T:
+        return await run_reads(lambda: self._read_indexed(function), timeout_s)
+
+    async def _run_write(self, group: str, function: Callable[[], object]) -> None:
+        if not self._is_indexed():
+            raise ClusterUnavailableError(self._describe_indexing())
+        await self._writes.run_write(group, function)
+
+
+def _list_searched_groups(group: str | None) -> list[str]:
+    return [] if group is None else list({group, get_parent_group(group)})

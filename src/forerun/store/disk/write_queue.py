@@ -1,0 +1,57 @@
+"""Runs a store's blob writes in threads, and remembers which of them failed or hang."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+
+from forerun.errors import ClusterUnavailableError
+from forerun.net.dialer import describe_error
+
+logger = logging.getLogger(__name__)
+
+WRITE_TIMEOUT_S = 60.0
+_THREAD_COUNT = 16
+
+
+class WriteQueue:
+    """It has its own threads, so a disk that hangs under blobs blocks nothing else in the process."""
+
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-writer")
+        self._writes: dict[Future[object], tuple[str, float | None]] = {}  # The group and deadline of each.
+        self._errors: dict[str, str] = {}  # By group.
+
+    def describe_problem(self) -> str:
+        if any(deadline and deadline < time.monotonic() for _, deadline in list(self._writes.values())):
+            return f"cannot write blobs: a write has taken more than {WRITE_TIMEOUT_S:g} s"
+        return next(iter(self._errors.values()), "")
+
+    def list_failed_groups(self) -> list[str]:
+        return list(self._errors)
+
+    def clear_error(self, group: str) -> None:
+        self._errors.pop(group, None)
+
+    async def run_write(
+        self, group: str, function: Callable[[], object], timeout_s: float | None = WRITE_TIMEOUT_S
+    ) -> None:
+        """Raises ClusterUnavailableError if the disk fails. A function that has begun outlasts a cancellation."""
+        future = self._executor.submit(function)
+        self._writes[future] = group, timeout_s and time.monotonic() + timeout_s
+        future.add_done_callback(self._writes.pop)
+        try:
+            async with asyncio.timeout(timeout_s):
+                await asyncio.wrap_future(future)
+        except OSError as error:
+            description = f"cannot write blobs: {describe_error(error)}"
+            if not self._errors:
+                logger.error("%s", description)
+            self._errors[group] = description
+            raise ClusterUnavailableError(description) from error
+
+    async def wait_for_writes(self, group: str) -> None:
+        """Wait for the writes to group whose callers have stopped waiting."""
+        futures = [asyncio.wrap_future(future) for future, (name, _) in list(self._writes.items()) if name == group]
+        await asyncio.gather(*futures, return_exceptions=True)

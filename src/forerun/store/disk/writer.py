@@ -1,0 +1,121 @@
+"""Writes and deletes a store's blobs. Every method blocks, and several threads may call them at once."""
+
+import os
+import secrets
+import shutil
+from collections import defaultdict
+from collections.abc import Mapping
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+
+from forerun.atomic import sync_path
+from forerun.blobs.files import PartialFile, check_digest
+from forerun.blobs.protocol import CHUNK_BYTES
+from forerun.blobs.reads import forget_reads
+from forerun.store.disk.index import BlobIndex
+from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
+from forerun.store.disk.packs import append_records
+
+MAX_PACK_BYTES = 64 << 20
+_PROBE_BYTES = 64 << 10
+
+
+class BlobWriter:
+    """A blob is durable before it enters the index."""
+
+    def __init__(self, layout: Layout, index: BlobIndex) -> None:
+        self.deleted_count = 0
+        self._layout = layout
+        self._index = index
+        # By group, the number and size of each pack that this process began and that no thread is appending to. The
+        # pack of an earlier process may end in a torn record, so it is never continued.
+        self._idle_packs: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
+
+    def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+        for digest, data in blobs.items():
+            check_digest(digest, sha256(data).digest())
+        present = self._index.find_locations(blobs, [group])
+        small_blobs = {}
+        for digest, data in blobs.items():
+            if digest in present:
+                continue
+            if len(data) <= CHUNK_BYTES:
+                small_blobs[digest] = data
+                continue
+            with PartialFile(self._layout.temporary_directory) as file:
+                file.path.write_bytes(data)
+                self.install_file(group, digest, file.path)
+        if small_blobs:
+            self._append_blobs(group, small_blobs)
+
+    def install_file(self, group: str, digest: bytes, path: Path) -> None:
+        size = path.stat().st_size
+        sync_path(path)
+        directory = self.create_group(group)
+        forget_reads(path.replace(self._layout.get_path(group, NO_PACK, digest)))
+        sync_path(directory)
+        self._index.add_blobs(group, NO_PACK, [(digest, 0, size)])
+
+    def link_file(self, group: str, digest: bytes, source: Path) -> None:
+        """Share another group's file. The file system frees it when the last of its groups is deleted."""
+        with PartialFile(self._layout.temporary_directory) as file:
+            try:
+                os.link(source, file.path)
+            except OSError:  # The source was deleted, or it has too many links. The blob is then fetched again.
+                return
+            self.install_file(group, digest, file.path)
+
+    def create_group(self, group: str) -> Path:
+        directory = self._layout.get_directory(group)
+        directory.mkdir(exist_ok=True)
+        sync_path(directory.parent)  # Also if it existed: its creator may not have flushed it yet.
+        return directory
+
+    def create_directories(self) -> None:
+        layout = self._layout
+        for directory in (layout.root, layout.groups_directory, layout.temporary_directory):
+            if not directory.is_dir():
+                directory.mkdir(mode=0o700, parents=True)
+                sync_path(directory.parent)
+
+    def probe_disk(self, group: str) -> None:
+        """Raise OSError unless a file can be written to group."""
+        self.create_directories()
+        directory = self._layout.groups_directory if group == UNGROUPED else self.create_group(group)
+        with PartialFile(self._layout.temporary_directory) as file:
+            file.path.write_bytes(bytes(_PROBE_BYTES))
+            sync_path(file.path)
+            file.path.replace(directory / "probe").unlink()
+
+    def delete_group(self, group: str) -> None:
+        """No write to group may be in progress."""
+        self._idle_packs.pop(group, None)
+        try:
+            self.deleted_count += self._index.count_blobs(group)
+            self._index.remove_group(group)
+        finally:  # A full disk has no room for the index's transaction until the files are gone.
+            shutil.rmtree(self._layout.get_directory(group))
+
+    def delete_migrated_files(self) -> None:
+        """Delete the ungrouped files whose blobs are in a group by now."""
+        if migrated := self._index.list_duplicated_digests(UNGROUPED):
+            self._index.remove_blobs(UNGROUPED, NO_PACK, migrated)
+            for digest in migrated:
+                self._layout.get_path(UNGROUPED, NO_PACK, digest).unlink(missing_ok=True)
+
+    def _append_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+        pack, size = self._take_pack(group)
+        extents = append_records(self._layout.get_path(group, pack), size, blobs)
+        self._index.add_blobs(group, pack, extents)
+        if (size := sum(extents[-1][1:])) < MAX_PACK_BYTES:
+            self._idle_packs[group].append((pack, size))
+
+    def _take_pack(self, group: str) -> tuple[int, int]:
+        """Return the number and size of a pack for this thread alone, so that no flush waits for another."""
+        with suppress(IndexError, OSError):
+            pack, size = self._idle_packs[group].pop()
+            if self._layout.get_path(group, pack).stat().st_size == size:
+                return pack, size
+        self.create_group(group)
+        return secrets.randbits(47) + 1, 0

@@ -1,0 +1,58 @@
+"""Enumerates the blobs that a job refers to, in bounded batches."""
+
+from collections.abc import Awaitable, Callable
+
+from forerun.job.manifest import MANIFEST_FORMAT
+from forerun.sink.blob_protocol import get_parent_group, get_result_group
+from forerun.sink.protocol import LogEntry
+from forerun.sink.records import JobRecord
+from forerun.sink.schema import PUBLISHED_LIST_FORMAT
+from forerun.sink.tasks import split_batches
+from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
+
+# Takes a group and digests that belong in it. Returns those that no store holds.
+Visitor = Callable[[str, list[bytes]], Awaitable[set[bytes]]]
+BlobLoader = Callable[[list[bytes]], Awaitable[list[bytes]]]
+
+_LISTS_PER_READ = 256
+
+
+class ReferenceCursor:
+    """A position in the references of one job. A blob that lists others is visited before it is read."""
+
+    def __init__(self, catalog: Catalog, read_blobs: BlobLoader) -> None:
+        self._catalog = catalog
+        self._read_blobs = read_blobs
+        self._visited_sealed_digests: set[bytes] = set()
+        self._log_lengths: dict[int, int] = {}  # Empty until the submission has been visited.
+
+    async def visit_new_references(self, job: JobRecord, sealed_digests: list[bytes], visit: Visitor) -> None:
+        """Advance to the end of the logs. After an error, the next call repeats the batch that had it."""
+        if not self._log_lengths:
+            await self._visit_submission(job, visit)
+            self._log_lengths = dict.fromkeys(range(job.partition_count), 0)
+        if new_digests := set(sealed_digests) - self._visited_sealed_digests:
+            if await visit(get_result_group(job), list(new_digests)):
+                return  # The logs cannot be read.
+            self._visited_sealed_digests |= new_digests
+        entry_count = MAX_PAGE_ENTRIES
+        while entry_count == MAX_PAGE_ENTRIES:
+            logs = await self._catalog.read_logs(job, self._log_lengths)
+            entries = [entry for log in logs.values() for entry in log]
+            if entry_count := len(entries):
+                await self._visit_entries(get_result_group(job), entries, visit)
+            for partition, log in logs.items():
+                self._log_lengths[partition] += len(log)
+
+    async def _visit_submission(self, job: JobRecord, visit: Visitor) -> None:
+        group, digest = get_parent_group(get_result_group(job)), job.manifest_digest
+        if not await visit(group, [digest]):
+            manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
+            await visit(group, manifest.graph_digests + manifest.names_digests + manifest.file_digests)
+
+    async def _visit_entries(self, group: str, entries: list[LogEntry], visit: Visitor) -> None:
+        list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
+        lost = await visit(group, [entry.batch_digest for entry in entries] + list_digests)
+        for batch in split_batches((digest for digest in list_digests if digest not in lost), _LISTS_PER_READ):
+            lists = map(PUBLISHED_LIST_FORMAT.decode, await self._read_blobs(batch))
+            await visit(group, [digest for digests in lists for digest in digests])

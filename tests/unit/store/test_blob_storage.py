@@ -1,0 +1,214 @@
+"""One store's disk, with no peers: whatever happens to its files, it serves nothing wrong and reports the damage."""
+
+import asyncio
+import errno
+import os
+import random
+import shutil
+from contextlib import asynccontextmanager, suppress
+from hashlib import sha256
+
+import pytest
+
+from forerun.blobs.files import DigestMismatchError
+from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
+from forerun.errors import ClusterUnavailableError
+from forerun.store.disk.packs import append_records, parse_records
+from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
+from tests.blob_files import corrupt_blobs, find_blob_path, list_blobs, make_reads_fail, make_reads_hang
+from tests.cluster.store_harness import run_async, wait_until
+
+GROUP, OTHER_GROUP = "a" * 32, "b" * 32
+
+
+def create_blobs(*sizes):
+    return {sha256(data).digest(): data for data in (random.Random(size).randbytes(size) for size in sizes)}
+
+
+BLOBS = create_blobs(1, 0, 5000, CHUNK_BYTES, CHUNK_BYTES + 1)
+*_, LAST_PACKED, UNPACKED = BLOBS
+
+
+@asynccontextmanager
+async def open_storage(data_dir):
+    storage = BlobStorage(data_dir / "blobs")
+    try:
+        for _ in range(2):  # The first check may find the index corrupt.
+            await storage.check_disk()
+        yield storage
+    finally:
+        storage.close()
+
+
+async def read_blobs(storage, digests=BLOBS):
+    return await storage.read_blobs(digests, SLOW_READ_S)
+
+
+def test_damage_to_one_record_spares_the_rest_of_its_pack(tmp_path):
+    extents = append_records(tmp_path / "pack", 0, create_blobs(10, 0, 20))
+    content = (tmp_path / "pack").read_bytes()
+    for position in range(len(content)):
+        complete_count = sum(offset + size <= position for _, offset, size in extents)
+        assert parse_records(content[:position]) == extents[:complete_count]
+        for bit in range(8):
+            flipped = content[:position] + bytes([content[position] ^ 1 << bit]) + content[position + 1 :]
+            assert parse_records(flipped) == extents[:complete_count] + extents[complete_count + 1 :]
+
+
+@run_async
+async def test_small_writes_share_a_pack_and_a_repeated_write_adds_nothing(tmp_path):
+    blobs = create_blobs(*range(50))
+    async with open_storage(tmp_path) as storage:
+        for digest, data in [*blobs.items()] * 2:
+            await storage.write_blobs(GROUP, {digest: data})
+        with pytest.raises(DigestMismatchError):
+            await storage.write_blobs(GROUP, {bytes(32): b"other"})
+        assert await read_blobs(storage, blobs) == blobs
+    (pack,) = (tmp_path / "blobs/groups" / GROUP).iterdir()
+    assert [digest for digest, _, _ in parse_records(pack.read_bytes())] == list(blobs)
+
+
+@pytest.mark.parametrize("fault", ["old", "deleted", "truncated", "overwritten"])
+@run_async
+async def test_blobs_survive_the_loss_of_the_index(tmp_path, fault):
+    """An old index is what a power loss leaves."""
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(GROUP, create_blobs(1))
+        old_contents = {path: path.read_bytes() for path in tmp_path.glob("blobs/index*")}
+        await storage.write_blobs(GROUP, BLOBS)
+        await storage.write_fingerprint(GROUP, b"complete")
+    (index,) = tmp_path.glob("blobs/index*")
+    contents = {
+        "old": old_contents,
+        "truncated": {index: index.read_bytes()[:9000]},
+        "overwritten": {index: b"x" * 999},
+    }
+    index.unlink()
+    for path, content in contents.get(fault, {}).items():
+        path.write_bytes(content)
+    with open(find_blob_path(tmp_path, LAST_PACKED), "ab") as pack:
+        pack.write(b"torn record")
+    async with open_storage(tmp_path) as storage:
+        assert await read_blobs(storage) == BLOBS
+        assert not any((await storage.read_fingerprints()).values())
+
+
+@run_async
+async def test_flipped_bits_in_the_index_serve_nothing_wrong_and_lose_nothing(tmp_path):
+    blobs = create_blobs(*range(150))
+    async with open_storage(tmp_path / "original") as storage:
+        await storage.write_blobs(GROUP, blobs)
+    for seed in range(int(os.environ.get("SEEDS", 100))):
+        data_dir = shutil.copytree(tmp_path / "original", tmp_path / "copy")
+        (index,) = data_dir.glob("blobs/index*")
+        content, generator = bytearray(index.read_bytes()), random.Random(seed)
+        for offset in generator.sample([offset for offset, byte in enumerate(content) if byte], 1 + seed % 8):
+            content[offset] ^= 1 << generator.randrange(8)
+        index.write_bytes(content)
+        async with open_storage(data_dir) as storage:
+            with suppress(*DISK_ERRORS):
+                assert (await read_blobs(storage, blobs)).items() <= blobs.items()
+                await storage.rescan_group(GROUP)
+            await storage.check_disk()
+            assert await read_blobs(storage, blobs) == blobs, f"seed={seed}"
+        shutil.rmtree(data_dir)
+
+
+@pytest.mark.parametrize("digest", [LAST_PACKED, UNPACKED], ids=["packed", "unpacked"])
+@pytest.mark.parametrize("fault", ["flip", "truncate", "delete", "delete directory", "EIO"])
+@run_async
+async def test_damage_is_reported_and_a_new_copy_replaces_it(tmp_path, fault, digest):
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(GROUP, BLOBS)
+        path = find_blob_path(tmp_path, digest)
+        {
+            "flip": lambda: corrupt_blobs(tmp_path, {digest}),
+            "truncate": lambda: os.truncate(path, path.stat().st_size - 1),
+            "delete": path.unlink,
+            "delete directory": lambda: shutil.rmtree(path.parent),
+            "EIO": lambda: make_reads_fail(path),
+        }[fault]()
+        if fault in ("flip", "EIO") or (fault, digest) == ("truncate", UNPACKED):
+            assert digest not in await read_blobs(storage)
+        else:
+            await storage.check_disk()
+        assert storage.damage.take_groups() == {GROUP}
+        assert digest in await storage.find_missing_digests(GROUP, BLOBS)
+        await storage.write_blobs(GROUP, BLOBS)
+    async with open_storage(tmp_path) as storage:
+        assert await read_blobs(storage) == BLOBS
+        assert storage.damage.report_count == 0
+
+
+@run_async
+async def test_file_whose_read_hangs_counts_as_damaged(tmp_path, monkeypatch):
+    for module in ("reader", "storage", "indexer"):
+        monkeypatch.setattr(f"forerun.store.disk.{module}.HANG_TIMEOUT_S", 1.5 * SLOW_READ_S)
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(GROUP, BLOBS)
+        checks = asyncio.create_task(storage.run_checks())
+        with make_reads_hang(find_blob_path(tmp_path, UNPACKED)):
+            with pytest.raises(SlowReadError):
+                await read_blobs(storage)
+            assert await wait_until(storage.damage.take_groups) == {GROUP}
+            await storage.write_blobs(GROUP, BLOBS)
+            assert await read_blobs(storage) == BLOBS
+        checks.cancel()
+
+
+@run_async
+async def test_rescan_recovers_a_file_that_was_unreadable_for_a_while(tmp_path):
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(GROUP, BLOBS)
+        contents = {path: path.read_bytes() for path in (tmp_path / "blobs/groups" / GROUP).iterdir()}
+        for path in contents:
+            make_reads_fail(path)
+        assert await read_blobs(storage) == {}
+        for path, content in contents.items():
+            path.unlink()
+            path.write_bytes(content)
+        await storage.rescan_group(GROUP)
+        assert await read_blobs(storage) == BLOBS
+
+
+@run_async
+async def test_failed_flush_is_not_acknowledged_and_spares_earlier_records(tmp_path, monkeypatch):
+    def fail_flush(descriptor):
+        raise OSError(errno.EIO, "Input/output error")
+
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(GROUP, create_blobs(1))
+        with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
+            patch.setattr(os, "fdatasync", fail_flush)
+            await storage.write_blobs(GROUP, create_blobs(5000))
+        assert "cannot write blobs" in storage.describe_problem()
+        await storage.check_disk()
+        assert storage.describe_problem() == ""
+        assert await read_blobs(storage) == create_blobs(1)
+
+
+@run_async
+async def test_group_adopts_only_intact_blobs_and_keeps_them_when_their_origin_is_deleted(tmp_path):
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(GROUP, BLOBS | create_blobs(77))
+        corrupt_blobs(tmp_path, {LAST_PACKED})
+        assert await storage.adopt_blobs(OTHER_GROUP, BLOBS) == [LAST_PACKED]
+        assert find_blob_path(tmp_path, UNPACKED).stat().st_nlink == 2
+        await storage.delete_group(GROUP)
+        assert list_blobs(tmp_path) == (await read_blobs(storage)).keys() == BLOBS.keys() - {LAST_PACKED}
+
+
+@run_async
+async def test_ungrouped_files_are_served_and_deleted_only_once_a_group_has_them(tmp_path):
+    (tmp_path / "blobs").mkdir()
+    unreferenced = create_blobs(77)
+    for digest, data in (BLOBS | unreferenced).items():
+        (tmp_path / "blobs" / digest.hex()).write_bytes(data)
+    async with open_storage(tmp_path) as storage:
+        assert await read_blobs(storage) == BLOBS
+        assert await storage.adopt_blobs(GROUP, BLOBS) == []
+        await storage.delete_migrated_files()
+    assert [path.name for path in tmp_path.glob("blobs/" + "?" * 64)] == [digest.hex() for digest in unreferenced]
+    async with open_storage(tmp_path) as storage:
+        assert await read_blobs(storage) == BLOBS
+        assert storage.damage.report_count == 0
