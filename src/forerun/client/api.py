@@ -10,10 +10,9 @@ from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, Self
 
 from forerun.client.commits import iterate_commits
-from forerun.client.downloads import check_inline_data
 from forerun.client.explain import Explanation, explain_task
 from forerun.client.export import export_results
-from forerun.client.files import open_file_exporter
+from forerun.client.files import check_inline_data, open_file_exporter
 from forerun.client.ledger import LedgerEntry
 from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor, ClusterStatus

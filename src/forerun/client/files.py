@@ -5,12 +5,13 @@ import os
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping
 from contextlib import asynccontextmanager, suppress
+from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
 from forerun.atomic import sync_path
 from forerun.blocking import run_blocking
-from forerun.client.downloads import FileDownloader
+from forerun.client.retry import add_outage_retries
 from forerun.client.staging import StagingArea, open_staging_area
 from forerun.client.verify import has_digest
 from forerun.errors import ForerunError, InvalidInputError
@@ -36,11 +37,12 @@ class FileExporter:
     def __init__(
         self, sink: SinkClient, job: JobRecord, output_directory: Path, staging_area: StagingArea, follow: bool
     ) -> None:
-        self.downloader = FileDownloader(sink, follow)
+        self._download_blobs = add_outage_retries(sink.blobs.download_blobs, follow)
         self._output_directory = output_directory
         self._staging_area = staging_area
         # With one time for all files of a job, no index is older than its data, whichever task or export wrote them.
         self._mtime = int(job.submitted_at)
+        self._downloads: dict[Path, bytes] = {}  # Staging path -> digest.
         self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
         self._staged_count = self._staged_bytes = 0
         self._digests_by_inode: dict[tuple[int, int], bytes] = {}  # Of the files that this export wrote or kept.
@@ -54,7 +56,9 @@ class FileExporter:
                     await self.flush()
 
     async def flush(self) -> None:
-        await self.downloader.flush()
+        if self._downloads:
+            await self._download_blobs(self._downloads)
+            self._downloads = {}
         while self._staged:
             await run_blocking(self._install_files, *self._staged.popitem())
         self._staged_count = self._staged_bytes = 0
@@ -64,8 +68,10 @@ class FileExporter:
         if path.exists() and await run_blocking(self._keep_existing_file, file, path):
             return
         directory, name = self._staging_area.get_directory(relative_path.rpartition("/")[0]), str(self._staged_count)
-        if not file.is_directory:
-            await self.downloader.add_file(file, directory / name)
+        if file.data is None:
+            self._downloads[directory / name] = file.digest
+        elif not file.is_directory:
+            (directory / name).write_bytes(check_inline_data(file, file.data))
         self._staged[directory].append(_StagedFile(name, relative_path, file))
         self._staged_count += 1
         self._staged_bytes += file.size
@@ -122,11 +128,14 @@ async def open_file_exporter(
     """Yield the only exporter to output_directory, and flush it if the block completes."""
     with open_staging_area(output_directory) as staging_area:
         exporter = FileExporter(sink, job, output_directory, staging_area, follow)
-        try:
-            yield exporter
-            await exporter.flush()
-        finally:
-            await exporter.downloader.cancel_downloads()
+        yield exporter
+        await exporter.flush()
+
+
+def check_inline_data(file: OutputFile, data: bytes) -> bytes:
+    if sha256(data).digest() != file.digest:
+        raise ForerunError(f"the inline content of {file.path!r} does not match its digest {file.digest.hex()}")
+    return data
 
 
 def _sync_paths(directory: Path, relative_paths: Collection[str], filesystem_path: Path) -> None:
