@@ -125,3 +125,15 @@ combination of mount, setgid group and default ACL. `verify` follows a link only
 
 Two links to one directory, or a filesystem that ignores case, let one result overwrite another. An export remembers the inodes
 that it has written or kept, and stops before it replaces one of them with other content.
+
+## Many small blobs
+
+4,000 published files of 16 KiB from three local stores, in three alternating runs at a load average of about 25:
+
+| Download | Wall | CPU |
+| --- | --- | --- |
+| One request for each file, 8 at a time | 7.9-8.9 s | 10.4-15.9 s |
+| `download_blobs`: batches on 4 streams, each file written by a thread and renamed | 4.1-6.2 s | 8.6-11.7 s |
+| Batches read into memory and written by one thread (efd8507) | 2.9-3.6 s | 2.5-2.8 s |
+
+The export uses `download_blobs`, so that batching exists once. The last row shows what its threads and renames cost.
