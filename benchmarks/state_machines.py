@@ -19,8 +19,8 @@ from msgspec import msgpack
 from forerun.job.codec import decode_graph
 from forerun.job.compiler import compile_tasks
 from forerun.net.messages import FromWorker, Hello, ToWorker
+from forerun.partition.components import StoredPartition
 from forerun.scheduler.core import Scheduler
-from forerun.scheduler.partition import Partition
 from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
 from forerun.sink.schema import BATCH_FORMAT
 from forerun.worker.slots import WorkerSlots
@@ -46,17 +46,21 @@ class InProcessCluster:
         self._scheduler = Scheduler(SCHEDULER, 1, [SCHEDULER], scheduler_effects)
         self._workers = {}
         for name in WORKERS:
-            effects = SimpleNamespace(get_time=time.monotonic, send_to_scheduler=partial(self._send_to_scheduler, name))
+            effects = SimpleNamespace(
+                get_time=time.monotonic,
+                send_to_scheduler=partial(self._send_to_scheduler, name),
+                list_replicas=lambda _: [],
+            )
             self._workers[name] = WorkerSlots(effects, Random(0), 1, 1024)
             self._workers[name].add_link(SCHEDULER)
-            self._scheduler.add_worker(Hello(name, "host", 1, 1024, name))
+            self._scheduler.add_worker(Hello(name, name, 1, 1024, name))
         job = JobRecord("job", 1, "job", b"", b"", compiled.manifest.task_count, 1, True, "running", 1, 0, 0)
         self._scheduler.apply_assignments(Assignments(1, [Assignment(job, [Ownership(SCHEDULER, 1, 1)])]))
 
     def _load_partition(self, claim):
         manifest = self._compiled.manifest
         graph = decode_graph(self._compiled.blobs[manifest.graph_digests[0]])
-        partition = Partition(claim, manifest, graph, [], Counters(), self._scheduler.context)
+        partition = self._scheduler.partitions.build_partition(claim, StoredPartition(manifest, graph, [], Counters()))
         self._inboxes[SCHEDULER].append(lambda: self._scheduler.add_partition(partition))
 
     def _append_batch(self, claim, append):

@@ -9,59 +9,95 @@ class Edit(NamedTuple):
     replacement: str
 
 
-RECORDS = "src/forerun/lineage/records.py"
-SLOTS = "src/forerun/worker/slots.py"
-SINK_MODEL = "tests/simulation/sink.py"
-
-
-def edit_scheduler(module: str, original: str, replacement: str) -> Edit:
-    return Edit(f"src/forerun/scheduler/{module}.py", original, replacement)
+def edit_source(module: str, original: str, replacement: str) -> Edit:
+    return Edit(f"src/forerun/{module}.py", original, replacement)
 
 
 MUTATIONS = {
-    "skip-audited-descendant": Edit(
-        RECORDS,
-        "                    if child is not None:\n",
-        "                    if child is not None and not child.audited:\n",
+    "skip-audited-descendant": edit_source(
+        "lineage/tasks", "if RUNNING <= state <= AUDITED:", "if RUNNING <= state < AUDITED:"
     ),
-    "release-on-own-audit": Edit(RECORDS, "or not unverified_counts[each.node]]", "or True]"),
-    "release-without-own-audit": Edit(
-        RECORDS, "elif not count and child.audited:", "elif not count and child.digest and child.auditor:"
+    "release-on-own-audit": edit_source("lineage/tasks", "or not unverified_counts[vertex]]", "or True]"),
+    "release-without-own-audit": edit_source(
+        "lineage/tasks", "and state == AUDITED:", "and state in (PRODUCED, AUDITED):"
     ),
-    "record-only-direct-inputs": Edit(RECORDS, "if input_node < self.task_count:", "if False:"),
-    "tag-only-last-input": Edit(RECORDS, "rebuild_list(hubs + parent.hubs)", "rebuild_list(parent.hubs)"),
-    "tag-keeps-verified-hubs": Edit(RECORDS, "self.hub_table.mark_verified(verified_hubs)", "pass"),
-    "unbounded-tag": Edit("src/forerun/lineage/tags.py", "unverified[:MAX_HUBS]", "unverified"),
-    "pass-every-audit": edit_scheduler("partition", "attempt.digest == attempt.audit_digest and ", ""),
-    "accept-superseded-attempt": edit_scheduler(
-        "rollbacks", "pool.withdraw_executions(own)", "pool.withdraw_executions([])"
+    "record-only-direct-inputs": edit_source("lineage/tasks", "if input_vertex < self.task_count:", "if False:"),
+    "tag-only-last-input": edit_source("lineage/tasks", "rebuild_list(hubs + input_hubs)", "rebuild_list(input_hubs)"),
+    "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self._hub_table.mark_verified(verified_hubs)", "pass"),
+    "unbounded-tag": edit_source("lineage/tags", "unverified[:MAX_HUBS]", "unverified"),
+    "pass-every-audit": edit_source("partition/reactor", "attempt.digest == attempt.audit_digest and ", ""),
+    "audit-ignores-sizes": edit_source("partition/reactor", " and value.files == audit_files.files", ""),
+    "trust-reported-task-id": edit_source(
+        "partition/reactor", "self.parts.specs.read_task_id(attempt.vertex)", "output.task_id"
     ),
-    "accept-old-epoch-messages": edit_scheduler(
-        "edges", "return subscription.owner.epoch == envelope.sender_epoch and is_in_sequence", "return True"
+    "accept-superseded-attempt": edit_source(
+        "partition/rollbacks", "withdraw_executions(own,", "withdraw_executions([],"
     ),
-    "reuse-attempt-numbers": edit_scheduler("replay", "(claim.ownership.epoch - 1) * ATTEMPTS_PER_EPOCH", "0"),
-    "announce-before-commit": edit_scheduler(
-        "exports", "lineage.states[node] == COMMITTED else", "lineage.states[node] > PRODUCED else"
+    "accept-old-epoch-messages": edit_source(
+        "partition/edges", "return subscription.owner.epoch == envelope.sender_epoch and is_in_sequence", "return True"
     ),
-    "confirm-fenced-append": edit_scheduler(
-        "core", "        if self._find_partition(claim):\n", "        if self.confirm_commit(claim):\n"
+    "reuse-attempt-numbers": edit_source("partition/replay", "(claim.ownership.epoch - 1) * ATTEMPTS_PER_EPOCH", "0"),
+    "announce-before-commit": edit_source("partition/exports", "== COMMITTED else", ">= COMMITTED - 1 else"),
+    "confirm-fenced-append": edit_source(
+        "scheduler/core", "self.partitions.abandon_partition(claim)", "self.confirm_commit(claim)"
     ),
-    "drop-epoch-fence": Edit(SINK_MODEL, "if not self._is_current(claim) or append", "if append"),
-    "snapshot-supersedes-everything": edit_scheduler("edges", "if attempt.id not in current_ids", "if True"),
-    "audit-on-same-worker": edit_scheduler("workers", "return partner != worker.name", "return True"),
-    "audit-on-same-host": edit_scheduler("workers", "if self.has_several_hosts and partner:", "if False:"),
-    "count-speculative-errors": edit_scheduler("failures", "        if is_speculative:\n", "        if False:\n"),
-    "omit-published-output": edit_scheduler(
-        "commits", "elif not (reference_counts[row] or flags[node] & PUBLISH_FLAG):", "elif not reference_counts[row]:"
+    "drop-epoch-fence": Edit("tests/simulation/sink.py", "if not self._is_current(claim) or append", "if append"),
+    "snapshot-supersedes-everything": edit_source(
+        "partition/edges", "if tasks.get_attempt_id(each) not in current_ids", ""
     ),
-    "trust-recomputed-output": edit_scheduler(
-        "partition", "if compute_output_digest(result.output) == self.outputs.get_digest(attempt.node):", "if True:"
+    "audit-in-same-domain": edit_source("placement/selection", "else {excluded_domain}", "else set()"),
+    "accept-results-from-one-domain": edit_source(
+        "partition/attempts", "partner.domain == site.domain or partner.worker == site.worker", "False"
     ),
-    "forget-held-audits": edit_scheduler("backlog", "(worker.running | worker.held).items()", "worker.running.items()"),
-    "skip-resubscription": edit_scheduler("core", "partition.imports.reset_subscriptions(scheduler)", "pass"),
-    "never-report-consumed": edit_scheduler(
-        "imports", "self._post_if_synchronized(partition, Consumed(tasks))", "pass"
+    "count-speculative-errors": edit_source(
+        "partition/failures", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
     ),
-    "ignore-memory": Edit(SLOTS, " or dispatch.memory_mb > self._free_memory_mb", ""),
-    "revoke-in-every-job": Edit(SLOTS, "job_key == revoked_job and ", ""),
+    "one-domain-fails-a-task": edit_source("partition/retries", "if len(kinds) > 1 else None", "if kinds else None"),
+    "omit-published-output": edit_source(
+        "partition/commits", "            elif not (reference_count", "            if not (reference_count"
+    ),
+    "trust-recomputed-output": edit_source(
+        "partition/reactor", "if digest == parts.outputs.get_digest(attempt.vertex):", "if True:"
+    ),
+    "forget-delayed-audits": edit_source(
+        "placement/executions", "if not execution.is_suspect:", "if execution.cpus and not execution.is_suspect:"
+    ),
+    "skip-resubscription": edit_source(
+        "partition/reactor", "self.parts.imports.reset_subscriptions(scheduler)", "pass"
+    ),
+    "never-report-consumed": edit_source(
+        "partition/imports", "self._send_if_synchronized(partition, Consumed(tasks))", "pass"
+    ),
+    "ignore-memory": edit_source("worker/slots", " or dispatch.memory_mb > self._free_memory_mb", ""),
+    "revoke-in-every-job": edit_source("worker/slots", "partition.key.job_key == job_key and ", ""),
+    # Adoption
+    "adopt-logged-supersession": edit_source(
+        "partition/adoption", "return attempt_id in self._superseded_ids", "return False"
+    ),
+    "adopt-what-an-earlier-owner-omitted": edit_source(
+        "partition/adoption", "if get_attempt_epoch(attempt_id) < self._adoption_epoch and", "if False and"
+    ),
+    "adopt-without-inputs": edit_source(
+        "partition/adoption", "tasks.states[each] in (RUNNING, COMMITTED) for", "True for"
+    ),
+    "adopt-any-remote-input": edit_source(
+        "partition/builder", "[numbers[each] for each in input_vertices if", "[1 for each in input_vertices if"
+    ),
+    "launch-before-adoption-is-logged": edit_source("partition/commits", "self._is_adoption_logged and self", "self"),
+    "replace-before-supersession-is-logged": edit_source(
+        "partition/commits",
+        "        self._superseded += attempts\n",
+        "        self._tasks.reopen_tasks([each.vertex for each in attempts], self._min_attempt_number)\n",
+    ),
+    "log-only-the-root-of-a-rollback": edit_source(
+        "partition/commits", "for attempt in self._superseded],", "for attempt in self._superseded[:1]],"
+    ),
+    "replace-adopted-attempt-in-its-epoch": edit_source(
+        "lineage/tasks", "if numbers[vertex] < min_attempt_number:", "if False:"
+    ),
+    "forget-executions-that-no-inventory-has": edit_source(
+        "scheduler/reports", "tables.executions.request_executions(adopted, role)", "pass"
+    ),
+    "ignore-inventoried-pins": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
+    "never-discard-results": edit_source("partition/commits", "self._instructions.discard_results(attempts)", "pass"),
 }

@@ -1,6 +1,7 @@
 """Shows that the simulator's checks can fail: python -m experiments.mutations.run [NAME ...].
 
-Each mutation is applied by itself to a temporary copy of the repository, and seeds run until one fails.
+Each mutation is applied by itself to a temporary copy of the repository, and seeds run until one fails. If none does,
+the scripted scenarios run.
 """
 
 import argparse
@@ -39,10 +40,13 @@ def find_first_failure(edit: Edit, seed_count: int) -> tuple[str, ...] | None:
         ]
         environment = os.environ | {"PYTHONPATH": str(root / "src")}
         process = subprocess.run(command, cwd=root, env=environment, stdout=subprocess.PIPE, text=True)
-    if match := re.match(r"seed (\d+): ([^:]+):", process.stdout):
-        return match.groups()
-    process.check_returncode()
-    return None
+        if match := re.match(r"seed (\d+): ([^:]+):", process.stdout):
+            return match.groups()
+        process.check_returncode()
+        command = [sys.executable, "-m", "pytest", "-qx", "tests/simulation", "-k", "not test_seeds", "--ignore", "tests/simulation/test_mutations.py"]
+        process = subprocess.run(command, cwd=root, env=environment, stdout=subprocess.PIPE, text=True)
+    match = re.search(r"^FAILED \S+::(\w+)", process.stdout, re.MULTILINE)
+    return match and ("scenario", match[1])
 
 
 def main() -> None:

@@ -20,7 +20,6 @@ CASES = {
     "release-on-own-audit": (MUTATIONS["release-on-own-audit"], WHOLE_CLUSTER_TEST),
     "release-without-own-audit": (MUTATIONS["release-without-own-audit"], WHOLE_CLUSTER_TEST),
     "pass-every-audit": (MUTATIONS["pass-every-audit"], WHOLE_CLUSTER_TEST),
-    "audit-on-same-worker": (MUTATIONS["audit-on-same-worker"], WHOLE_CLUSTER_TEST),
     "acknowledge-on-one-store": (
         Edit(
             "src/forerun/store/coordinator.py",

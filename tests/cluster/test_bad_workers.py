@@ -7,6 +7,8 @@ from tests.cluster.support import find_violations, read_ledger, write_job_file
 def run_independent_tasks(client, directory, task_count, sleep_ms):
     """Run a job, check its ledger, and return the report and the workers of the committed attempts."""
     tasks = [{"id": f"task{index}", "synthetic": {"sleep_ms": sleep_ms}} for index in range(task_count)]
+    # The job outlasts the others, so that its report counts the executions that were cancelled at their end.
+    tasks.append({"id": "last", "inputs": [task["id"] for task in tasks], "synthetic": {}, "audit_delay_ms": 500})
     job_file = write_job_file(directory / "job.jsonl", tasks)
     report = client.wait(client.submit(job_file))
     ledger = directory / f"{report.job_id}.jsonl"

@@ -11,14 +11,17 @@ from forerun.worker.synthetic import compute_output
 from tests.cluster.support import TIMEOUT_S, run_forerun, wait_until
 from tests.unit.executor.harness import count_processes, create_sleep_command
 
-# A command can see the test's flag files through a mount.
-WAIT_FOR_FLAG = "until [[ -e {flag} ]]; do sleep 0.05; done\n"
+# A command can see the test's flag through a mount. The flag is a file's mtime, because the content is pinned.
+WAIT_FOR_FLAG = "until (($(stat -c %Y {flag}))); do sleep 0.05; done\n"
 
 
 @pytest.fixture
 def flag(tmp_path):
     (tmp_path / "flags").mkdir()
-    return tmp_path / "flags" / "flag"
+    path = tmp_path / "flags" / "flag"
+    path.touch()
+    os.utime(path, (0, 0))
+    return path
 
 
 @pytest.fixture
@@ -63,7 +66,7 @@ def test_commands_and_synthetic_tasks_consume_each_other(client, job):
 
 
 def test_partial_output_of_a_timed_out_command_is_never_reused(client, job, flag):
-    command = "echo first >> out; [[ -e {flag} ]] || sleep 600; echo second >> out"
+    command = "echo first >> out; (($(stat -c %Y {flag}))) || sleep 600; echo second >> out"
     job.add_command("slow", command, flag=str(flag), outputs="out", timeout_s=1)
     job_id = client.submit(job)
     assert "timeout_s=1" in wait_for_failure(client, job_id).message
@@ -152,7 +155,7 @@ def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(clien
 def test_lost_output_is_recomputed_and_checked_against_its_committed_digest(
     shared_cluster, client, job, flag, reproducible
 ):
-    command = "(echo {flags}; seq 5000; {reproducible} || ls {flags}) > out"
+    command = "(echo {flags}; seq 5000; {reproducible} || stat -c %Y {flags}/flag) > out"
     source = job.add_command(
         "source", command, flags=str(flag.parent), reproducible=str(reproducible).lower(), outputs="out"
     )

@@ -155,7 +155,7 @@ def test_deployment_works_with_only_each_roles_files_and_partly_renewed_certific
             return stack.enter_context(start_forerun(role, *options, *arguments, stderr=None))
 
         start_node("store", "store-0", "127.0.0.1", "--bootstrap")
-        worker = start_node("worker", "first", "127.0.0.1", "--port=0")
+        worker = start_node("worker", "first", "127.0.0.1", "--port=0", "--failure-domain=first")
         old_file = (directory / "worker.json").read_text()
         run_forerun("cluster", "renew", directory)
         assert (directory / "worker.json").read_text() != old_file

@@ -5,7 +5,8 @@ import subprocess
 
 import pytest
 
-from forerun.scheduler.retries import MAX_ERRORS
+from forerun.net.messages import ErrorKind
+from forerun.partition.retries import ATTEMPT_LIMITS
 from tests.blob_files import corrupt_blobs, list_blobs
 from tests.cluster.support import wait_until
 from tests.faults.cluster import SLOT_COUNT
@@ -78,7 +79,7 @@ def test_full_disks_on_every_worker_use_no_retries(run_cluster):
         client = cluster.connect_client("client")
         with cluster.keep_disks_full(*names):
             retry_operation(client.submit_job, "job", [create_task("task", output_bytes=1 << 20)])
-            wait_for_disk_errors(cluster, names, error_count=MAX_ERRORS + 1)
+            wait_for_disk_errors(cluster, names, error_count=ATTEMPT_LIMITS[ErrorKind.TASK_FAILED] + 1)
         assert client.finish_job("job").state == "succeeded"
 
 

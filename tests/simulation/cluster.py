@@ -21,7 +21,7 @@ POLL_INTERVAL_S = 0.25
 @dataclass(frozen=True)
 class ClusterOptions:
     scheduler_count: int = 1
-    workers: tuple[WorkerOptions, ...] = (WorkerOptions(),) * 4
+    workers: tuple[WorkerOptions, ...] = tuple(WorkerOptions(f"host-{index}") for index in range(4))
     network_delay_s: float = 0.0005
     sink_delay_s: float = 0.002
     tick_interval_s: float = TICK_INTERVAL_S
@@ -40,6 +40,8 @@ class Cluster:
         self.nodes = self.network.processes
         self.scheduler_names = [f"scheduler-{index}" for index in range(options.scheduler_count)]
         self.worker_options = {f"worker-{index}": each for index, each in enumerate(options.workers)}
+        self.executions = {}  # Every ObservedExecution, by id.
+        self.workers_with_lost_blobs = set()
         self._blob_servers = {}  # The latest worker at each blob address.
         for name in *self.scheduler_names, *self.worker_options:
             self.start_node(name)
@@ -50,14 +52,14 @@ class Cluster:
     def list_workers(self):
         return [self.nodes[name] for name in self.worker_options if self.nodes[name].is_alive]
 
+    def can_reach_blobs(self, reader, address):
+        server = self._blob_servers[address]
+        is_connected = self.network.is_connected(reader, server.name) and self.network.is_connected(server.name, reader)
+        return is_connected and server.is_alive and not (server.is_paused or server.executor.is_unreachable)
+
     def can_fetch_blob(self, reader, digest, sources):
         return any(
-            server.is_alive
-            and not server.is_paused
-            and digest in server.executor.blobs
-            and self.network.is_connected(reader, server.name)
-            and self.network.is_connected(server.name, reader)
-            for server in map(self._blob_servers.get, sources)
+            self.can_reach_blobs(reader, each) and digest in self._blob_servers[each].executor.blobs for each in sources
         )
 
     def submit_job(self, lines, **options):
@@ -67,8 +69,8 @@ class Cluster:
 
     # Faults
 
-    def start_node(self, name, reuse_address=True):
-        """Start a node unless it is running. A worker starts with an empty blob cache."""
+    def start_node(self, name, reuse_address=True, keeps_cache=False):
+        """Start a node unless it is running."""
         previous = self.nodes.get(name)
         if previous and previous.is_alive:
             return
@@ -79,15 +81,30 @@ class Cluster:
         else:
             address = previous.hello.blob_address if previous and reuse_address else f"{name}:{len(self._blob_servers)}"
             worker = WorkerProcess(self, name, self.worker_options[name], address)
+            if previous and keeps_cache:
+                worker.executor.pins, worker.executor.blobs = previous.executor.pins, previous.executor.blobs
+            elif previous:
+                self.workers_with_lost_blobs.add(name)
             self.nodes[name] = self._blob_servers[address] = worker
 
     def kill_node(self, name, peer_delay_s=0.001):
         """Kill a node. Its peers notice that their connections are closed after peer_delay_s."""
         self.network.kill_process(self.nodes[name], peer_delay_s)
 
-    def restart_node(self, name):
+    def restart_node(self, name, keeps_cache=False):
         self.kill_node(name)
-        self.start_node(name)
+        self.start_node(name, keeps_cache=keeps_cache)
+
+    def stop_scheduler(self, name):
+        """Stop a scheduler as SIGTERM does."""
+        if self.nodes[name].is_alive:
+            self.nodes[name].core.announce_departure()
+            self.kill_node(name, peer_delay_s=4 * self.network.mean_delay_s)
+
+    def lose_blobs(self, worker, loss_rate=1):
+        self.loop.trace_event(worker.name, "loses blobs at rate", loss_rate)
+        worker.executor.blobs = {each for each in sorted(worker.executor.blobs) if self.loop.rng.random() > loss_rate}
+        self.workers_with_lost_blobs.add(worker.name)
 
     def isolate_nodes(self, names, duration_s):
         """Cut both directions of every link between names and the other nodes, the sink included."""
@@ -146,4 +163,9 @@ class Cluster:
             yield scheduler.name, internals.find_scheduler_leaks(scheduler.core)
         for worker in self.list_workers():
             yield worker.name, internals.find_worker_leaks(worker.slots, worker.hello)
-            yield f"pins of {worker.name}", list(worker.executor.pins)
+            yield f"pins of {worker.name}", [pin for pin in worker.executor.pins if not self._awaits_retry(pin)]
+
+    def _awaits_retry(self, pin):
+        """A failed job's outputs stay for its retry. Those of its uncommitted tasks go unless a fault intervenes."""
+        job = self.sink.jobs[pin[0]]
+        return job.record.state != "succeeded" and (job.tasks[pin[2]].committed_attempt or self.counts["faults"])

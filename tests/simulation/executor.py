@@ -2,17 +2,12 @@
 
 from msgspec.structs import replace
 
-from forerun.lineage.attempt import RECOMPUTE
-from forerun.net.messages import ErrorKind
+from forerun.net.messages import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.worker.request import ExecutionError
-from tests.simulation.jobs import Behavior
+from tests.simulation.jobs import Behavior, list_blobs
 
 HANG_DURATION_S = 1e9
-
-
-def _list_blobs(output):
-    return output.list_blob_digests() if isinstance(output, FileSet) else []
 
 
 class Executor:
@@ -20,8 +15,12 @@ class Executor:
 
     def __init__(self, cluster, worker_name, address):
         self.blobs = set()
-        self.pins = {}  # (job key, partition, task index) -> digests
+        self.pins = {}  # (job key, partition, task index, output digest) -> blob digests
         self.is_disk_full = False
+        self.is_unreachable = False  # Its blob port.
+        self.error_kind = None  # If set, every execution ends with it.
+        self.misreports_files = False  # It flips a bit in what it says about its outputs.
+        self.mount_fingerprint = b"v1"
         self._cluster = cluster
         self._rng = cluster.loop.rng
         self._worker_name = worker_name
@@ -33,23 +32,38 @@ class Executor:
             self.pins.pop(key, None)
         self.blobs &= set().union(*self.pins.values(), *self._held_inputs)
 
-    def _pin_blobs(self, request, task, digests):
-        if digests:
-            self.pins.setdefault((request.job_key, request.partition, task), set()).update(digests)
+    def _pin_output(self, job_key, partition, task, output):
+        if digests := list_blobs(output):
+            self.pins[job_key, partition, task, compute_output_digest(output)] = set(digests)
+
+    def list_replicas(self, key):
+        return [(*pin[2:], digests <= self.blobs) for pin, digests in self.pins.items() if pin[:2] == key]
+
+    def replicate_outputs(self, request):
+        """A routine that returns Replicated.replicas."""
+        for task, output in zip(request.tasks, request.outputs, strict=True):
+            self._pin_output(*request.partition_key, task, output)
+        yield 2 * self._cluster.network.draw_delay()
+        try:
+            self._fetch_inputs(request.partition_key.job_key, request.outputs)
+        except ExecutionError:
+            return []
+        self._cluster.counts["replicated outputs"] += len(request.tasks)
+        return list(zip(request.tasks, map(compute_output_digest, request.outputs), strict=True))
 
     def run_request(self, request, role, slowdown):
         """A routine that returns (output, input digest) or raises ExecutionError."""
         job = self._cluster.sink.jobs[request.job_key]
         task = job.tasks[request.task]
         for input_task, value in zip(request.input_tasks, request.inputs, strict=False):
-            self._pin_blobs(request, input_task, _list_blobs(value))
-        input_blobs = [digest for value in request.inputs for digest in _list_blobs(value)]
+            self._pin_output(request.job_key, request.partition, input_task, value)
+        input_blobs = [digest for value in request.inputs for digest in list_blobs(value)]
         input_digests = list(map(compute_output_digest, request.inputs))
         self._held_inputs.append(input_blobs)
         try:
             if not self.blobs.issuperset(input_blobs):
                 yield 2 * self._cluster.network.draw_delay()
-                self._fetch_inputs(request.inputs)
+                self._fetch_inputs(request.job_key, request.inputs)
             has_corrupt_input = input_digests != [each.expected_digest for each in task.inputs]
             hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
             yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
@@ -58,24 +72,41 @@ class Executor:
             self._held_inputs.remove(input_blobs)
             self.release_pins([])
         output = task.program.compute_output(task.id, request.inputs, corruption)
-        if digests := _list_blobs(output):
+        if digests := list_blobs(output):
             self._write_blobs(digests)
-            self._pin_blobs(request, request.task, digests)
+            self._pin_output(request.job_key, request.partition, request.task, output)
             output = replace(output, sources=[self._address])
+        if self.misreports_files and isinstance(output, FileSet):
+            output = self._misreport_files(output, role)
         return output, combine_input_digests(input_digests)
 
-    def _fetch_inputs(self, inputs):
+    def _misreport_files(self, output, role):
+        if role == RECOMPUTE or self._rng.random() < 0.5:
+            return replace(output, task_id=output.task_id + "?")
+        return replace(
+            output, files=[replace(file, size=file.size ^ self._rng.getrandbits(30)) for file in output.files]
+        )
+
+    def _fetch_inputs(self, job_key, inputs):
         unavailable = {}
         for index, value in enumerate(inputs):
-            for digest in _list_blobs(value):
+            for digest in list_blobs(value):
                 if digest in self.blobs:
                     continue
-                if self._cluster.can_fetch_blob(self._worker_name, digest, value.sources):
+                if (job_key, digest) in self._cluster.sink.blobs or self._cluster.can_fetch_blob(
+                    self._worker_name, digest, value.sources
+                ):
                     self._write_blobs([digest])
                 else:
                     unavailable[index] = None
         if unavailable:
-            raise ExecutionError(ErrorKind.INPUT_UNAVAILABLE, "no source has the input", list(unavailable))
+            sources = [address for index in unavailable for address in inputs[index].sources]
+            unreachable = [
+                address for address in sources if not self._cluster.can_reach_blobs(self._worker_name, address)
+            ]
+            raise ExecutionError(
+                ErrorKind.INPUT_UNAVAILABLE, f"none of {sources} has the input", list(unavailable), unreachable
+            )
 
     def _write_blobs(self, digests):
         if self.is_disk_full:
@@ -84,6 +115,10 @@ class Executor:
 
     def _apply_behavior(self, job, task, request, role, has_corrupt_input):
         """Raise the task's error, or return bytes that make its output differ, or return None."""
+        if any(each != self.mount_fingerprint for each in request.mount_fingerprints.values()):
+            raise ExecutionError(ErrorKind.MOUNT_CHANGED, "a mount has changed")
+        if self.error_kind is not None:
+            raise ExecutionError(self.error_kind, "the machine is broken")
         match task.program.behavior:
             case Behavior.CRASHES_ON_CORRUPT_INPUT if has_corrupt_input:
                 raise ExecutionError(ErrorKind.TASK_FAILED, "corrupt input")

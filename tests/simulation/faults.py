@@ -3,9 +3,18 @@
 from functools import partial
 from math import inf
 
+from forerun.net.messages import ErrorKind
+from forerun.net.peer_messages import Offer
 from tests.simulation.sink import SINK_NAME
 
 OWNER_ISOLATION_S = 4.0
+
+
+def find_largest_pair(worker_options):
+    """Return the names of the two workers on different hosts that can run the largest task, the smaller first."""
+    ascending = sorted(worker_options, key=lambda name: worker_options[name].slots)
+    largest_by_host = {worker_options[name].host: name for name in ascending}
+    return sorted(largest_by_host.values(), key=ascending.index)[-2:]
 
 
 class RandomFaults:
@@ -24,7 +33,10 @@ class RandomFaults:
             partial(self._pause_node, workers),
             partial(self._pause_node, schedulers),
             partial(self._remove_node, rng.sample(schedulers, len(schedulers) - 1)),
-            partial(self._remove_node, sorted(workers, key=lambda name: self._cluster.worker_options[name].slots)[:-2]),
+            partial(
+                self._remove_node,
+                [name for name in workers if name not in find_largest_pair(self._cluster.worker_options)],
+            ),
             self._reset_connections,
             self._cut_links,
             self._isolate_nodes,
@@ -37,6 +49,9 @@ class RandomFaults:
             self._fill_disk,
             self._drain_worker,
             self._cancel_job,
+            self._stop_scheduler,
+            self._offer_partition,
+            self._damage_worker,
         ]
         for start_fault in rng.choices(rng.sample(kinds, rng.choice([1, 2, 4, len(kinds)])), k=fault_count):
             delay_s = rng.uniform(0, interval_s)
@@ -57,7 +72,9 @@ class RandomFaults:
         rng = self._rng
         for name in rng.sample(names, rng.choice([1, 1, rng.randint(1, len(names))])):
             self._cluster.kill_node(name, peer_delay_s=rng.choice([0.001, duration_s]))
-            self._loop.call_later(rng.uniform(0, duration_s), self._cluster.start_node, name, rng.random() < 0.5)
+            self._loop.call_later(
+                rng.uniform(0, duration_s), self._cluster.start_node, name, rng.random() < 0.5, rng.random() < 0.5
+            )
 
     def _remove_node(self, spare_names, duration_s):
         """Stop a node for good. If its peers never notice, that equals an endless pause."""
@@ -110,8 +127,7 @@ class RandomFaults:
         """Blobs rot or vanish. The two are the same to a reader, because every read checks the digest."""
         loss_rate = self._rng.choice([0.3, 1])
         for worker in self._rng.choice([[self._choose_worker()], self._cluster.list_workers()]):
-            self._loop.trace_event(worker.name, "loses blobs at rate", loss_rate)
-            worker.executor.blobs = {each for each in sorted(worker.executor.blobs) if self._rng.random() > loss_rate}
+            self._cluster.lose_blobs(worker, loss_rate)
 
     def _lose_blobs_repeatedly(self, duration_s):
         for _ in range(8):
@@ -122,7 +138,34 @@ class RandomFaults:
 
     def _drain_worker(self, _duration_s):
         worker = self._choose_worker()
-        worker.start_routine(worker.drain_executions(partial(self._cluster.restart_node, worker.name)))
+        worker.start_routine(
+            worker.drain_executions(partial(self._cluster.restart_node, worker.name, self._rng.random() < 0.5))
+        )
+
+    def _damage_worker(self, duration_s):
+        attribute, value = self._rng.choice(
+            [
+                ("is_unreachable", True),
+                ("misreports_files", True),
+                ("error_kind", ErrorKind.TASK_FAILED),
+                ("error_kind", ErrorKind.TERMINATED),
+            ]
+        )
+        normal_value = None if attribute == "error_kind" else False
+        self._set_temporarily(self._choose_worker().executor, attribute, value, normal_value, duration_s)
+
+    def _stop_scheduler(self, duration_s):
+        name = self._rng.choice(self._cluster.scheduler_names)
+        self._cluster.stop_scheduler(name)
+        self._loop.call_later(duration_s, self._cluster.start_node, name)
+
+    def _offer_partition(self, _duration_s):
+        """Hand a partition over, as an overloaded scheduler does."""
+        schedulers = [each for each in self._cluster.list_schedulers() if not each.is_paused]
+        if len(schedulers) > 1:
+            owner, target = self._rng.sample(schedulers, 2)
+            if keys := list(owner.checker.lineages):
+                owner.send_if_connected(target.name, Offer(self._rng.choice(keys)))
 
     def _cancel_job(self, duration_s):
         sink = self._cluster.sink

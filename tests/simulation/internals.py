@@ -4,18 +4,21 @@ import sys
 from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
-from forerun.lineage import records
-from forerun.lineage.tags import make_attempt_id
+from forerun.lineage import tasks
 
 STATE_NAMES = {
-    records.WAITING: "waiting",
-    records.RUNNING: "running",
-    records.PRODUCED: "produced",
-    records.VERIFIED: "verified",
-    records.COMMITTED: "committed",
-    records.FAILED: "failed",
-    records.BLOCKED: "blocked",
+    tasks.WAITING: "waiting",
+    tasks.RUNNING: "running",
+    tasks.PRODUCED: "produced",
+    tasks.AUDITED: "produced",
+    tasks.SUPERSEDED: "superseded",
+    tasks.VERIFIED: "verified",
+    tasks.COMMITTED: "committed",
+    tasks.FAILED: "failed",
+    tasks.BLOCKED: "blocked",
 }
+
+STATE_MACHINE_PACKAGES = "forerun.partition.", "forerun.placement.", "forerun.scheduler.", "forerun.worker."
 
 # Limits that only large jobs reach, and values that make small jobs reach them.
 SMALL_LIMITS = {
@@ -29,13 +32,17 @@ SMALL_LIMITS = {
     "MAX_STARTS_PER_STEP": 2,
     "MAX_INLINE_INPUT_BYTES": 96,
     "RETAINED_REVOCATION_COUNT": 1,
+    "MAX_LOOKAHEAD_COUNT": 2,
+    "MAX_PUBLICATION_BLOBS": 2,
+    "MAX_BATCH_FILES": 2,
+    "MAX_REQUEST_OUTPUTS": 2,
 }
 
 
 @contextmanager
 def reduce_limits(names):
     """Set each of the named SMALL_LIMITS in every scheduler and worker module that has it."""
-    modules = [each for name, each in sys.modules.items() if name.startswith(("forerun.scheduler.", "forerun.worker."))]
+    modules = [each for name, each in sys.modules.items() if name.startswith(STATE_MACHINE_PACKAGES)]
     with ExitStack() as stack:
         for name in names:
             holders = [module for module in modules if name in vars(module)]
@@ -48,86 +55,95 @@ def reduce_limits(names):
 class PartitionProbe:
     """Reports the tasks of a partition, remote inputs included, whose state or attempt has changed."""
 
-    def __init__(self, partition, graph):
-        self._lineage = partition.lineage
-        self._tasks = [*range(graph.first_task, graph.first_task + graph.task_count), *graph.remote_tasks.tolist()]
-        self._states = bytes(len(self._tasks))
-        self._attempts = [None] * len(self._tasks)
+    def __init__(self, partition):
+        self._table = partition.reactor.parts.tasks
+        self._states = bytes(len(self._table.states))
+        self._numbers = self._table.attempt_numbers[:]
 
     def read_changes(self):
         """Return (task index, state name, id of the live or verified attempt or 0) for each change."""
-        states, attempts = self._lineage.states, self._lineage.attempts
-        previous_states, previous_attempts = self._states, self._attempts
-        if states == previous_states and attempts == previous_attempts:
+        table = self._table
+        states, numbers = table.states, table.attempt_numbers
+        previous_states, previous_numbers = self._states, self._numbers
+        if states == previous_states and numbers == previous_numbers:
             return ()
-        self._states, self._attempts = bytes(states), attempts.copy()
+        self._states, self._numbers = bytes(states), numbers[:]
         return [
-            (task, STATE_NAMES[states[node]], self._get_attempt_id(node))
-            for node, task in enumerate(self._tasks)
-            if states[node] != previous_states[node] or attempts[node] is not previous_attempts[node]
+            (table.get_task(vertex), STATE_NAMES[state], self._get_attempt_id(vertex))
+            for vertex, state in enumerate(states)
+            if state != previous_states[vertex] or numbers[vertex] != previous_numbers[vertex]
         ]
 
-    def _get_attempt_id(self, node):
-        if self._states[node] == records.VERIFIED:
-            return make_attempt_id(self._tasks[node], self._lineage.attempt_numbers[node])
-        return self._attempts[node].id if self._attempts[node] else 0
+    def _get_attempt_id(self, vertex):
+        return self._table.get_attempt_id(vertex) if tasks.RUNNING <= self._states[vertex] <= tasks.VERIFIED else 0
 
 
 def is_partition_loaded(core, partition):
-    return core.partitions.get(partition.key) is partition
+    takeover = core.partitions.takeovers.get(partition.reactor.key)
+    return is_partition_active(core, partition) or (takeover and takeover.partition is partition)
+
+
+def is_partition_active(core, partition):
+    return core.partitions.active.get(partition.reactor.key) is partition
 
 
 def is_execution_assigned(core, worker_name, execution):
-    """Return whether the scheduler still awaits execution. A timeout withdraws one without any message."""
-    worker = core.pool.workers[worker_name]
-    return execution in worker.running or execution in worker.held
+    return execution in core.tables.executions.by_worker.get(worker_name, ())
 
 
-def list_eligible_workers(core):
-    return [worker.name for worker in core.pool.eligible]
+def is_worker_responsive(core, name):
+    worker = core.tables.registry.workers.get(name)
+    return worker is not None and worker.is_responsive
 
 
 def list_running_executions(slots):
     """Return (attempt id, Dispatch) of each execution that occupies a slot."""
-    return [(execution.message.attempt_id, execution.dispatch) for execution in slots._running]
+    return [(execution.entry.attempt_id, execution.dispatch) for execution in slots._running]
 
 
 def get_execution_role(execution):
     return execution.dispatch.role
 
 
+def list_retained_results(slots, job_key):
+    return [key for key, each in slots._results._retained.items() if each.partition.key.job_key == job_key]
+
+
 def find_partition_leaks(partition):
     """Return what a partition still holds, which must be nothing once its whole job is committed."""
-    outputs, lineage = partition.outputs, partition.lineage
+    parts = partition.reactor.parts
+    outputs = parts.outputs
     return _select_nonempty(
         reference_counts=outputs.reference_counts.nonzero()[0].tolist(),
-        values=[node for node, value in enumerate(outputs.values) if value is not None],
-        pins=outputs.pins,
-        attempts=partition.list_unfinished_attempts(),
-        live_count=lineage.live_count,
-        running_count=lineage.running_count,
-        uncommitted_count=partition.commits.uncommitted_count,
-        publishing=partition.frontier.publishing,
-        histories=partition.retries.histories,
+        values=[vertex for vertex, value in enumerate(outputs.values) if value and not outputs.is_published(vertex)],
+        replicas=partition.replicas.list_tasks(),
+        attempts=parts.attempts.live | parts.attempts.auxiliary,
+        live_count=parts.tasks.live_count,
+        running_count=parts.tasks.running_count,
+        uncommitted_count=parts.commits.uncommitted_count,
+        publishing=parts.publisher.list_attempts(),
+        missing=parts.recovery.missing,
+        histories=parts.attempts.histories,
     )
 
 
 def find_scheduler_leaks(core):
     """Return what a scheduler still holds, which must be nothing once every job has ended."""
-    workers = core.pool.workers.values()
+    executions = core.tables.executions
     return _select_nonempty(
-        partitions=list(core.partitions),
-        backlog=core.context.backlog.execution_count,
-        deferred=core.dispatcher.deferred,
-        executions=[worker.name for worker in workers if worker.running or worker.held],
-        reservations=[each.name for each in workers if each.reservations or each.extra_cpus or each.reserved_memory_mb],
+        partitions=list(core.partitions.claims),
+        waiting=executions.waiting.execution_count,
+        executions=[name for name, assigned in executions.by_worker.items() if assigned],
+        reservations=[name for name, load in core.tables.loads.by_name.items() if load.cpus or load.memory_mb],
+        mounts=core.tables.registry.mounts,
     )
 
 
 def find_worker_leaks(slots, hello):
     return _select_nonempty(
         executions=not slots.is_idle,
-        definitions=[name for name, link in slots.links.items() if link.definitions],
+        jobs=slots.list_job_keys(),
+        results=list(slots._results._retained),
         slots=hello.slots - slots._free_slots,
         memory_mb=hello.memory_mb - slots._free_memory_mb,
     )

@@ -57,6 +57,10 @@ class Program(Struct, frozen=True):
         return FileSet([file, SHARED_FILE] if self.has_shared_file else [file], task_id, not self.is_command)
 
 
+def list_blobs(output):
+    return output.list_blob_digests() if isinstance(output, FileSet) else []
+
+
 def make_synthetic(task_id, inputs=(), sleep_ms=1, cpu_ms=0, output_bytes=32, **fields):
     synthetic = {"sleep_ms": sleep_ms, "cpu_ms": cpu_ms, "output_bytes": output_bytes}
     return {"id": task_id, "inputs": list(inputs), "synthetic": synthetic, **fields}
@@ -84,7 +88,10 @@ class Task:
         self.ancestors = {each.index for each in inputs}.union(*(each.ancestors for each in inputs))
         self.expected_output = self.program.compute_output(self.id, [each.expected_output for each in inputs])
         self.expected_digest = compute_output_digest(self.expected_output)
+        self.has_published_blobs = is_published and bool(list_blobs(self.expected_output))
         # What the checks have observed.
+        self.failing_hosts = set()  # Those that reported an error or a wrong output.
+        self.committed_epoch = None
         self.attempts = []
         self.committed_attempt = None
         self.recomputation_counts = Counter()  # By outcome: "dispatched" or "failed".
@@ -96,8 +103,8 @@ class Task:
 class Job:
     """lines are task lines with inputs before consumers. options are those of compile_tasks."""
 
-    def __init__(self, lines, speculation=True, audit_failure_rate=0.0, injection_seed=0, **options):
-        header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}}
+    def __init__(self, lines, speculation=True, audit_failure_rate=0.0, injection_seed=0, mounts=(), **options):
+        header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}, "mounts": list(mounts)}
         compiled = compile_tasks(lines, header=header, **options)
         self.speculation = speculation
         self.manifest = manifest = compiled.manifest
@@ -124,6 +131,7 @@ class Job:
         self.owners = []
         self.logs = []
         self.summaries = []
+        self.mount_fingerprints = {}
 
     def __getitem__(self, task_id):
         return self.tasks_by_id[task_id]
@@ -131,6 +139,20 @@ class Job:
     @property
     def is_running(self):
         return self.record.state == "running"
+
+    def is_logged_superseded(self, attempt):
+        return any(
+            attempt.id in batch.superseded
+            or (
+                batch.adoption_epoch > attempt.epoch
+                and attempt.id not in batch.adopted
+                and not self._is_committed_before(attempt, batch)
+            )
+            for batch in self.logs[attempt.task.partition]
+        )
+
+    def _is_committed_before(self, attempt, batch):
+        return attempt.task.committed_attempt is attempt and attempt.task.committed_epoch < batch.adoption_epoch
 
     def get_failures(self):
         """Return the failure message of each task that failed in the current run, by task id."""

@@ -1,13 +1,14 @@
 """Checks each launch, release and rollback of one partition against naive transitive sets."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from math import inf
 
 from msgspec import msgpack
 
-from forerun.lineage.attempt import AUDIT, PRIMARY
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH, TASK_BITS, make_attempt_id, split_hubs
+from forerun.net.messages import AUDIT, PRIMARY
 from forerun.net.status import ExplainTasks
+from forerun.outputs import FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
 from tests.simulation.internals import PartitionProbe
 from tests.simulation.violations import require
@@ -19,6 +20,35 @@ MIN_ERROR_COUNT = 3
 MIN_COMMAND_MISMATCH_COUNT = 12
 MIN_SYNTHETIC_MISMATCH_COUNT = 64
 MAX_RETRY_COUNT = 300
+
+
+class Progress:
+    """The results that the owner of one epoch has accepted for an attempt."""
+
+    def __init__(self):
+        self.executions = {}  # ObservedExecution by role.
+        self.digests = {}  # By role.
+        self._contents = {}  # What the audit compares, by role.
+
+    def accept_result(self, execution, input_digest, output):
+        """Returns False if the role has a result already, or the other role has one from the same host."""
+        if any(
+            role == execution.role or each.worker.host == execution.worker.host
+            for role, each in self.executions.items()
+        ):
+            return False
+        self.executions[execution.role] = execution
+        self.digests[execution.role] = compute_output_digest(output)
+        self._contents[execution.role] = input_digest, output.files if isinstance(output, FileSet) else output
+        return True
+
+    @property
+    def is_audited(self):
+        return len(self.digests) == 2 and self._contents[PRIMARY] == self._contents[AUDIT]
+
+    @property
+    def has_mismatch(self):
+        return len(self.digests) == 2 and not self.is_audited
 
 
 class ObservedAttempt:
@@ -33,39 +63,42 @@ class ObservedAttempt:
         self.launched_at = launched_at
         self.compared_at = inf
         self.ancestors = {parent.id: parent for parent in parents}
-        self.local_ancestors = self.ancestors.copy()  # Each path ends where it leaves the partition or epoch.
+        self.local_ancestors = self.ancestors.copy()  # Each path ends where it leaves the partition.
         for parent in parents:
             self.ancestors |= parent.ancestors
-            if (parent.task.partition, parent.epoch) == (task.partition, epoch):
+            if parent.task.partition == task.partition:
                 self.local_ancestors |= parent.local_ancestors
         hubs = [each for each in self.ancestors.values() if each.task.is_hub]
         own_hub = {attempt_id} if task.is_hub else set()
         # The partition may not have heard yet that another partition's hub is verified.
         self.required_hubs = own_hub | {hub.id for hub in hubs if not hub.is_verified}
         self.allowed_hubs = self.required_hubs | {
-            hub.id for hub in hubs if hub.task.partition != task.partition or hub.epoch != epoch
+            hub.id for hub in hubs if hub.task.partition != task.partition or epoch not in hub.verified_epochs
         }
         self.may_omit_hubs = len(self.allowed_hubs) > TAG_HUB_COUNT or any(each.may_omit_hubs for each in parents)
         self.tag_hubs = set()
-        self.executions = {}  # The latest ObservedExecution of each role.
-        self.digests = {}  # The accepted output digest of each role.
-        self.needs_two_hosts = False
+        self.executions = {}  # The latest dispatched ObservedExecution of each role.
+        self.progress = defaultdict(Progress, {epoch: Progress()})  # By epoch.
         self.has_error = False
         self.is_unavailable = False  # A fetch of its output has failed.
-        self.is_publishing = False
-        self.is_verified = False
-        self.is_superseded = False
+        self.verified_epochs = set()
+        self.is_superseded = False  # By any owner. A later one may adopt it unless the log has that.
 
     def __repr__(self):
         return f"attempt {self.number} (id {self.id}) of {self.task}"
 
     @property
-    def is_audited(self):
-        return len(self.digests) == 2 and self.digests[PRIMARY] == self.digests[AUDIT]
+    def is_verified(self):
+        return bool(self.verified_epochs)
 
     @property
-    def has_mismatch(self):
-        return len(self.digests) == 2 and self.digests[PRIMARY] != self.digests[AUDIT]
+    def latest_progress(self):
+        return self.progress[max(self.progress)]
+
+    @property
+    def primary_digests(self):
+        """The outputs that its owners have accepted. They differ only if a duplicate of the primary was corrupt."""
+        return {each.digests[PRIMARY] for each in self.progress.values() if PRIMARY in each.digests}
 
     def check_tag(self, hubs):
         size = len(msgpack.encode(self.id) + msgpack.encode(hubs))
@@ -83,10 +116,13 @@ class LineageChecker:
         self.job = job
         self.partition = partition
         self.dropped_remote_attempts = []
+        self.epoch = claim.ownership.epoch
+        self.is_active = self.epoch == 1  # Otherwise it collects inventories.
+        self.pending_outcomes = {}  # Worker name -> what it has reported during the takeover.
         self._claim = claim
         self._scheduler = scheduler_checker
         self._counts = scheduler_checker.counts
-        self._probe = PartitionProbe(partition, job.graphs[claim.partition])
+        self._probe = PartitionProbe(partition)
         self._live = {}
         self._released = {}
         self._audited = {}  # A subset of _live.
@@ -96,6 +132,9 @@ class LineageChecker:
 
     def record_report(self, attempt):
         self._reported.append(attempt)
+
+    def get_progress(self, attempt):
+        return attempt.progress[self.epoch]
 
     def is_live(self, attempt):
         return self._live.get(attempt.task.index) is attempt
@@ -114,10 +153,10 @@ class LineageChecker:
 
     def check_changes(self):
         """Check what the last event or step did to the partition."""
-        changes = self._probe.read_changes()
+        changes, is_takeover, self.is_active = self._probe.read_changes(), not self.is_active, True
         if not (changes or self._reported):
             return
-        removed, launched, produced, verified, failed = [], [], [], [], []
+        removed, launched, produced, verified, failed, adopted = [], [], [], [], [], []
         for index, state, attempt_id in changes:
             task, previous = self.job.tasks[index], self._live.pop(index, None)
             attempt = self.job.attempts.get(attempt_id)
@@ -125,30 +164,47 @@ class LineageChecker:
                 attempt = task.committed_attempt
                 require(attempt, "P4", "{} counts as committed, but the sink does not hold it", task)
             require(self._released.get(index, attempt) is attempt, "P1", "the release of {} is retracted", task)
+            if attempt and self._is_own(task) and state != "committed" and attempt is not previous:
+                require(is_takeover, "attempt number", "{} is reused", attempt)
+                adopted.append(attempt)
             if state in ("verified", "committed"):
                 self._released[index] = attempt
                 verified += [attempt] * (state == "verified")
-            elif attempt_id and self._is_own(task) and (previous is None or previous is not attempt):
+            elif attempt_id and attempt is None:
                 launched.append((task, attempt_id))
             elif attempt_id:
                 self._live[index] = attempt
-                produced.append(attempt)
+                produced += [attempt] * (state == "produced")
             if previous is not None and previous is not attempt:
                 removed.append(previous)
                 failed += [previous] * (state == "failed")
+        self._check_adoptions(adopted)
         self._check_reported()
         if removed:
             self._check_rollback(removed, failed)
         self._check_releases(verified)
         self._check_records([self._check_launch(*each) for each in launched] + self._check_outputs(produced))
 
+    def _check_adoptions(self, adopted):
+        for attempt in adopted:
+            is_replaced_owner = self.job.owners[attempt.task.partition].epoch > self.epoch
+            require(
+                is_replaced_owner or not self.job.is_logged_superseded(attempt),
+                "adoption",
+                "the log has superseded {}",
+                attempt,
+            )
+            require(self._has_current_inputs(attempt), "adoption", "{} is adopted without the inputs it read", attempt)
+            self._counts["adopted attempts"] += 1
+
     def _check_reported(self):
         for attempt in dict.fromkeys(self._reported):
-            if len(attempt.digests) == 2:
+            progress = self.get_progress(attempt)
+            if len(progress.digests) == 2:
                 attempt.compared_at = self._scheduler.loop.now
-            if attempt.is_audited:
+            if progress.is_audited:
                 self._audited[attempt.task.index] = attempt
-            elif attempt.has_mismatch:
+            elif progress.has_mismatch:
                 require(not self.is_live(attempt), "rollback missed", "{} survives its failed audit", attempt)
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
@@ -158,8 +214,8 @@ class LineageChecker:
 
     def _count_retry(self, attempt, counts):
         if self.has_released_inputs(attempt):
-            self._counts["used retries"] += 1
             counts[attempt.task.index] += 1
+            self._counts["used retries"] += 1
             require(counts[attempt.task.index] <= MAX_RETRY_COUNT, "P5", "{} is retried without end", attempt.task)
 
     def _check_rollback(self, removed, failed):
@@ -167,7 +223,8 @@ class LineageChecker:
             if attempt in failed:
                 self._check_failure(attempt.task)
             elif self._is_own(attempt.task):
-                is_root = attempt.has_mismatch or attempt.has_error or attempt.is_unavailable
+                is_root = self.get_progress(attempt).has_mismatch or attempt.has_error or self._is_lost(attempt)
+                is_root = is_root or any(len(parent.primary_digests) > 1 for parent in attempt.parents)
                 is_affected = is_root or not self._has_current_inputs(attempt)
                 require(
                     is_affected or self._is_preempted(attempt),
@@ -182,9 +239,17 @@ class LineageChecker:
             is_intact = not self._is_own(attempt.task) or self._has_current_inputs(attempt)
             require(is_intact, "rollback missed", "{} survives the rollback of an input", attempt)
 
+    def _is_lost(self, attempt):
+        """Return whether a fetch of the audited attempt's output has failed, or both its workers have been absent."""
+        progress = self.get_progress(attempt)
+        workers = [execution.worker.name for execution in progress.executions.values()]
+        return progress.is_audited and (
+            attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
+        )
+
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1
-        is_speculative = not attempt.digests and not self.has_released_inputs(attempt)
+        is_speculative = not self.get_progress(attempt).digests and not self.has_released_inputs(attempt)
         return is_speculative and self._scheduler.may_preempt and self._scheduler.has_starved_execution()
 
     def check_remote_rollbacks(self):
@@ -192,8 +257,12 @@ class LineageChecker:
         while self.dropped_remote_attempts:
             attempt = self.dropped_remote_attempts.pop()
             has_epoch_ended = self.job.owners[attempt.task.partition].epoch > attempt.epoch
-            is_obsolete = attempt.is_superseded or (has_epoch_ended and attempt.task.committed_attempt is not attempt)
+            is_obsolete = attempt.is_superseded or (has_epoch_ended and not self._is_continued(attempt))
             require(is_obsolete, "needless rollback", "partition {} drops the live {}", self._claim.partition, attempt)
+
+    def _is_continued(self, attempt):
+        """Return whether the attempt was committed in its own epoch, so that no snapshot can have omitted it."""
+        return attempt.task.committed_attempt is attempt and attempt.task.committed_epoch == attempt.epoch
 
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
@@ -203,31 +272,34 @@ class LineageChecker:
             self._error_counts[task.index] >= MIN_ERROR_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
             or any(each.recomputation_counts["failed"] >= MIN_ERROR_COUNT for each in ancestors)
-            or any(self._scheduler.count_capable_workers(each) < 2 for each in (task, *ancestors))
         )
         require(is_justified, "needless failure", "{} fails before its retries are exhausted", task)
+        hosts = set().union(*(each.failing_hosts for each in (task, *ancestors)))
+        require(len(hosts) > 1, "needless failure", "{} fails on the reports of {} alone", task, hosts)
         self._counts["failed tasks"] += 1
 
     def _check_releases(self, verified):
         for attempt in verified:
-            attempt.is_verified = True
+            attempt.verified_epochs.add(self.epoch)
         for attempt in verified:
-            for each in attempt, *attempt.ancestors.values():
-                is_valid = each.is_audited and each.is_verified and not each.is_superseded
-                require(is_valid, "P1", "{} is released, but {} is not verified", attempt, each)
+            require(self.get_progress(attempt).is_audited, "P1", "{} is released without a passed audit", attempt)
+            for each in attempt.ancestors.values():
+                require(each.is_verified, "P1", "{} is released, but {} is not verified", attempt, each)
         for index, attempt in list(self._audited.items()):
             if not self.is_live(attempt):
                 del self._audited[index]
-            elif not attempt.is_publishing:
+            elif not attempt.task.has_published_blobs:
                 require(not self.has_released_inputs(attempt), "release missed", "{} has an empty record", attempt)
 
     def _check_launch(self, task, attempt_id):
         epoch, parents = self._claim.ownership.epoch, list(map(self._find_current, task.inputs))
-        has_inputs = all(parent and PRIMARY in parent.digests for parent in parents)
+        has_inputs = all(parent and parent.primary_digests for parent in parents)
         require(has_inputs, "launch", "{} launches before its inputs exist", task)
         attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now)
         is_fresh = attempt_id not in self.job.attempts and attempt.number // ATTEMPTS_PER_EPOCH == epoch - 1
         require(is_fresh, "attempt number", "{} is reused or outside the range of epoch {}", attempt, epoch)
+        unlogged = [each for each in task.attempts if each.id < attempt_id and not self.job.is_logged_superseded(each)]
+        require(not unlogged, "P3", "{} is launched before the supersession of {} is logged", attempt, unlogged)
         is_allowed = self.job.speculation or self.has_released_inputs(attempt)
         require(is_allowed, "launch", "{} speculates although speculation is off", attempt)
         self.job.attempts[attempt_id] = self._live[task.index] = attempt
@@ -238,7 +310,7 @@ class LineageChecker:
     def _check_outputs(self, produced):
         """Returns those of produced that belong to this partition."""
         for attempt in produced:
-            require(PRIMARY in attempt.digests, "stale result", "{} has an output but no current result", attempt)
+            require(attempt.primary_digests, "stale result", "{} has an output but no current result", attempt)
         return [attempt for attempt in produced if self._is_own(attempt.task)]
 
     def _check_records(self, attempts):
@@ -249,5 +321,10 @@ class LineageChecker:
             record = {make_attempt_id(task, number) for task, number, _ in explanation.record}
             record.update(self._live[task].id for task in explanation.remote_inputs)
             expected = {key for key, each in attempt.local_ancestors.items() if each.task.index not in self._released}
+            for (
+                each
+            ) in attempt.local_ancestors.values():  # A new owner may not know yet that a remote one is committed.
+                if each.task.index in self._released and self._is_own(each.task):
+                    expected -= each.ancestors.keys() - record
             expected.add(attempt.id)
             require(record == expected, "record", "the record of {} is {}; expected {}", attempt, record, expected)

@@ -1,6 +1,6 @@
 """Building blocks of the scripted scenarios. Every check of the random runs applies to them too."""
 
-from forerun.lineage.attempt import AUDIT, PRIMARY
+from forerun.net.messages import AUDIT, PRIMARY
 from tests.simulation import internals
 from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.jobs import make_synthetic
@@ -32,7 +32,7 @@ def wait_for_dispatch(cluster, task):
 
 
 def wait_for_output(cluster, task):
-    cluster.run_until(lambda: task.attempts and PRIMARY in task.attempts[-1].digests)
+    cluster.run_until(lambda: task.attempts and task.attempts[-1].primary_digests)
 
 
 def wait_for_commit(cluster, task):
@@ -41,7 +41,7 @@ def wait_for_commit(cluster, task):
 
 def lose_all_blobs(cluster):
     for worker in cluster.list_workers():
-        worker.executor.blobs.clear()
+        cluster.lose_blobs(worker)
 
 
 def get_owner_name(job, task_id):

@@ -7,11 +7,11 @@ from msgspec import msgpack
 from forerun.net.messages import FromWorker
 from forerun.net.peer_messages import PeerHello, PeerMessage, Preempt
 from forerun.net.status import GetStatus
+from forerun.partition.components import StoredPartition
+from forerun.partition.interfaces import Append
 from forerun.scheduler.core import Scheduler
-from forerun.scheduler.effects import Append
 from forerun.scheduler.introspection import build_status
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
-from forerun.scheduler.partition import Partition
 from tests.simulation import internals
 from tests.simulation.events import Process
 from tests.simulation.scheduler_checks import SchedulerChecker
@@ -38,8 +38,9 @@ class SchedulerProcess(Process):
         self._incarnation = self.loop.rng.getrandbits(62) + 1
         self._wall_clock_offset_s = 1e6 + self.loop.rng.uniform(-5, 5)
         self.core = Scheduler(name, self._incarnation, cluster.scheduler_names, self)
-        self.checker = SchedulerChecker(self.core, self.loop, self._sink.jobs, cluster.counts)
+        self.checker = SchedulerChecker(self.core, cluster)
         self.append_delay_s = 0  # Added to the time that an append takes to reach the sink.
+        self.busy_s = 0.0
         self._endpoints = {}  # By peer name, from its first message on.
         self._operations = {}  # Routines by partition key.
         self._timers = []
@@ -63,6 +64,8 @@ class SchedulerProcess(Process):
             self.call_later(self._cluster.options.step_delay_s, self._run_step)
 
     def _run_step(self):
+        if self.core.partitions.takeovers:  # Checked apart from the launches that follow.
+            self._deliver_event(self.core.complete_takeovers)
         self._deliver_event(self.core.run_step)
         self._is_step_scheduled = False
 
@@ -81,8 +84,13 @@ class SchedulerProcess(Process):
         if self._endpoints.get(name) is endpoint:
             del self._endpoints[name]
             is_peer = name in self._cluster.scheduler_names
+            self.checker.remove_worker(name)
             self._deliver_event(self.core.remove_peer if is_peer else self.core.remove_worker, name)
         self._dial_peer(name)
+
+    def send_if_connected(self, name, message):
+        if name in self._endpoints:
+            self._endpoints[name].send_frame([message])
 
     def receive_frame(self, endpoint, frame):
         name, core = endpoint.peer_name, self.core
@@ -101,7 +109,7 @@ class SchedulerProcess(Process):
         if is_peer:
             self._deliver_event(core.receive_from_peer, name, messages, may_preempt=Preempt in map(type, messages))
         else:
-            min_count = core.stale_result_count + self.checker.record_received_frame(endpoint, messages)
+            min_count = core.stale_result_count + self.checker.record_received_frame(name, messages)
             self._deliver_event(core.receive_from_worker, name, messages)
             require(core.stale_result_count >= min_count, "stale result", "one from {} is not refused", name)
 
@@ -167,7 +175,9 @@ class SchedulerProcess(Process):
         job, index = self._sink.jobs[claim.job.key], claim.partition
         batches, summary = yield from self._repeat_request(lambda: (job.logs[index].copy(), job.summaries[index]))
         batches, counters = deepcopy((batches, summary.counters))
-        partition = Partition(claim, job.manifest, job.graphs[index], batches, counters, self.core.context)
+        partition = self.core.partitions.build_partition(
+            claim, StoredPartition(job.manifest, job.graphs[index], batches, counters)
+        )
         self._deliver_event(self._add_partition, claim, partition)
 
     def _add_partition(self, claim, partition):
@@ -183,17 +193,25 @@ class SchedulerProcess(Process):
         self.loop.trace_event(self.name, "learns the outcome of an append to", claim.key, is_committed)
         self._deliver_event(self.core.confirm_commit if is_committed else self.core.abandon_partition, claim)
 
-    def _publish_blobs(self, claim, attempt, sources_by_digest):
-        succeeded = yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, sources_by_digest)
-        self.loop.trace_event(self.name, "learns the outcome of publishing", attempt, succeeded)
-        attempt.is_publishing = False
-        attempt.is_unavailable |= not succeeded
-        self._deliver_event(self.core.end_publication, claim, attempt.id, succeeded)
+    def _start_publication(self, claim, batch_id, blobs):
+        self._start_operation(
+            claim, self._publish_blobs(claim, batch_id, blobs, self.checker.check_publication(claim, blobs))
+        )
+
+    def _publish_blobs(self, claim, batch_id, blobs, attempts):
+        unavailable = yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, blobs)
+        self.loop.trace_event(self.name, "learns that a publication lacks", unavailable)
+        for attempt in attempts:
+            attempt.is_unavailable |= not set(unavailable).isdisjoint(attempt.task.expected_output.list_blob_digests())
+        self._deliver_event(self.core.end_publication, claim, batch_id, unavailable)
 
     # SchedulerEffects
 
     def get_wall_time(self):
         return self.loop.now + self._wall_clock_offset_s
+
+    def get_busy_time(self):
+        return self.busy_s
 
     def send_to_worker(self, worker, messages):
         self.checker.defer_check(self.checker.check_sent_frame, self._endpoints[worker], list(messages))
@@ -220,8 +238,11 @@ class SchedulerProcess(Process):
         self.checker.defer_check(check_sent_batch, self._sink.jobs[claim.job.key], append.batch)
         self._start_operation(claim, self._append_batch(claim, append))
 
-    def publish_blobs(self, claim, attempt_id, digests, sources):
-        attempt = self._sink.jobs[claim.job.key].attempts[attempt_id]
-        attempt.is_publishing = True
-        self.checker.defer_check(self.checker.check_publication, claim, attempt_id, digests)
-        self._start_operation(claim, self._publish_blobs(claim, attempt, dict.fromkeys(digests, sources)))
+    def publish_blobs(self, claim, batch_id, blobs):
+        self.checker.defer_check(self._start_publication, claim, batch_id, blobs)
+
+    def pin_mounts(self, claim, fingerprints):
+        self.start_routine(self._repeat_request(self._sink.pin_mounts, claim.job, fingerprints))
+
+    def put_worker_record(self, worker, record):
+        self.start_routine(self._repeat_request(self._sink.put_worker_record, worker, record))

@@ -2,9 +2,8 @@
 
 from typing import NamedTuple
 
-from forerun.lineage.attempt import AUDIT, PRIMARY, RECOMPUTE
 from forerun.lineage.tags import TASK_MASK
-from forerun.net.messages import Dispatch, ErrorKind, Hello, Report
+from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKind, Failure, Hello, Inventory, Report
 from forerun.outputs import compute_output_digest
 from tests.simulation import internals
 from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt
@@ -21,30 +20,38 @@ class ObservedExecution(NamedTuple):
 
 
 class SchedulerChecker:
-    def __init__(self, core, loop, jobs, counts):
-        self.loop = loop
+    def __init__(self, core, cluster):
+        self.loop = cluster.loop
         self.lineages = {}  # LineageChecker by partition key.
         self.workers = {}  # The latest Hello of each worker that has ever connected.
         self.core = core
-        self._jobs = jobs
-        self.counts = counts
+        self._jobs = cluster.sink.jobs
+        self.counts = cluster.counts
+        self._cluster = cluster
         self.may_preempt = False  # The present event is a tick or has a Preempt message.
-        self._executions = {}  # By (endpoint, execution id).
+        self._executions = cluster.executions
         self._deferred_checks = []
 
     def add_partition(self, claim, partition):
         self.lineages[claim.key] = LineageChecker(self._jobs[claim.job.key], claim, partition, self)
 
-    def count_capable_workers(self, task):
-        return sum(_can_fit(worker, task) for worker in self.workers.values())
+    def may_have_lost_blobs(self, name):
+        return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
+
+    def remove_worker(self, name):
+        for lineage in self.lineages.values():
+            lineage.pending_outcomes.pop(name, None)
 
     def has_starved_execution(self):
         """Return whether an audit anywhere has waited long enough to preempt, or a recomputation may have."""
         return any(
-            attempt.is_unavailable or min(attempt.compared_at, self.loop.now) - attempt.launched_at > MIN_STARVATION_S
+            attempt.is_unavailable
+            or self.counts["recomputations"]
+            or len(attempt.progress) > 1
+            or min(attempt.compared_at, self.loop.now) - attempt.launched_at > MIN_STARVATION_S
             for job in self._jobs.values()
             for attempt in job.attempts.values()
-            if PRIMARY in attempt.digests and (attempt.has_mismatch or not attempt.is_superseded)
+            if attempt.primary_digests and (attempt.latest_progress.has_mismatch or not attempt.is_superseded)
         )
 
     def defer_check(self, check, *args):
@@ -54,7 +61,11 @@ class SchedulerChecker:
     def check_event(self, may_preempt):
         self.may_preempt = may_preempt
         for lineage in self.lineages.values():
-            lineage.check_changes()
+            if internals.is_partition_active(self.core, lineage.partition):
+                for name in list(lineage.pending_outcomes):
+                    for outcome in lineage.pending_outcomes.pop(name):
+                        self._record_outcome(lineage, outcome)
+                lineage.check_changes()
         for lineage in self.lineages.values():
             if lineage.dropped_remote_attempts:
                 lineage.check_remote_rollbacks()
@@ -65,10 +76,11 @@ class SchedulerChecker:
     def check_sent_frame(self, endpoint, messages):
         for dispatch in messages:
             if isinstance(dispatch, Dispatch):
-                for execution_id, message in enumerate(dispatch.executions, dispatch.first_execution):
-                    key = endpoint, execution_id
-                    require(key not in self._executions, "execution id", "{} is reused", execution_id)
-                    self._executions[key] = self._check_execution(self.workers[endpoint.peer_name], dispatch, message)
+                for execution_id, message in enumerate(dispatch.entries, dispatch.first_execution):
+                    require(execution_id not in self._executions, "execution id", "{} is reused", execution_id)
+                    self._executions[execution_id] = self._check_execution(
+                        self.workers[endpoint.peer_name], dispatch, message
+                    )
 
     def _check_execution(self, worker, dispatch, message):
         lineage = self.lineages[dispatch.partition_key]
@@ -80,74 +92,94 @@ class SchedulerChecker:
             attempt.task.recomputation_counts["dispatched"] += 1
             self.counts["recomputations"] += 1
         elif dispatch.role in (PRIMARY, AUDIT):
-            is_due = lineage.is_live(attempt) and dispatch.role not in attempt.digests
+            is_due = lineage.is_live(attempt) and dispatch.role not in lineage.get_progress(attempt).digests
             require(is_due, "dispatch", "role {} of {} is superseded or complete", dispatch.role, attempt)
             attempt.check_tag(message.hubs)
             attempt.executions[dispatch.role] = execution
             for parent, value in zip(attempt.parents, message.inputs, strict=True):
-                is_parent_output = isinstance(value, int) or compute_output_digest(value) == parent.digests[PRIMARY]
+                is_parent_output = isinstance(value, int) or compute_output_digest(value) in parent.primary_digests
                 require(is_parent_output, "dispatch", "{} is not sent the output of {}", attempt, parent)
-            self._record_host_choice(execution, dispatch)
         return execution
 
-    def _record_host_choice(self, execution, dispatch):
-        """Both executions may use one host only if the later of them had no other host to go to."""
-        others = map(self.workers.get, internals.list_eligible_workers(self.core))
-        has_choice = any(other.host != execution.worker.host and _can_fit(other, dispatch) for other in others)
-        execution.attempt.needs_two_hosts = has_choice
-
-    def record_received_frame(self, endpoint, messages):
+    def record_received_frame(self, name, messages):
         """Record the current results and errors among messages. Returns the number of superseded ones."""
         stale_count = 0
-        for report in messages:
-            if isinstance(report, Report):
-                self.counts["recalled executions"] += len(report.returned)
-                for outcomes, record_outcome in (report.results, _record_result), (report.failures, _record_failure):
-                    for outcome in outcomes:
-                        if execution := self._find_current_execution(endpoint, report, outcome.execution):
-                            record_outcome(execution, outcome)
-                        else:
-                            stale_count += 1
+        for message in messages:
+            if isinstance(message, Inventory):
+                self._record_inventory(name, message)
+            elif isinstance(message, Report):
+                follows_inventory = any(isinstance(each, Inventory) for each in messages)
+                stale_count += self._record_report(name, message, follows_inventory)
         self.counts["stale results"] += stale_count
         return stale_count
 
-    def _find_current_execution(self, endpoint, report, execution_id):
-        if not internals.is_execution_assigned(self.core, endpoint.peer_name, execution_id):
-            return None
-        execution, lineage = self._executions[endpoint, execution_id], self.lineages.get(report.partition_key)
-        attempt = execution.attempt
-        require(lineage, "stale result", "an execution of {} is awaited after its epoch", attempt)
-        if execution.role in (PRIMARY, AUDIT):
-            is_current = lineage.is_live(attempt) and attempt.executions[execution.role] is execution
-            require(is_current, "stale result", "the superseded execution {} of {} is awaited", execution_id, attempt)
-            lineage.record_report(attempt)
-        return execution
+    def _record_inventory(self, name, inventory):
+        lineage = self.lineages.get(inventory.partition_key)
+        if lineage and lineage.epoch == inventory.epoch:
+            results = [entry for entry in inventory.entries if entry.output is not None]
+            if lineage.is_active:
+                for result in results:
+                    if lineage.is_live(self._executions[result.execution].attempt):
+                        self._record_outcome(lineage, result)
+            else:
+                lineage.pending_outcomes[name] = results
 
-    def check_publication(self, claim, attempt_id, digests):
+    def _record_report(self, name, report, follows_inventory):
+        self.counts["recalled executions"] += len(report.returned)
+        lineage, stale_count = self.lineages.get(report.partition_key), 0
+        if lineage and not lineage.is_active:
+            lineage.pending_outcomes.get(name, []).extend(report.results + report.failures)
+            return 0
+        for outcome in report.results + report.failures:
+            execution = self._executions[outcome.execution]
+            attempt = execution.attempt
+            if internals.is_execution_assigned(self.core, name, outcome.execution):
+                require(lineage, "stale result", "an execution of {} is awaited after its epoch", attempt)
+                is_current = execution.role > AUDIT or lineage.is_live(attempt)
+                require(is_current, "stale result", "an execution of the superseded {} is awaited", attempt)
+            elif not (follows_inventory and lineage and (execution.role > AUDIT or lineage.is_live(attempt))):
+                stale_count += 1
+                continue
+            stale_count += not self._record_outcome(lineage, outcome)
+        return stale_count
+
+    def _record_outcome(self, lineage, outcome):
+        """Returns whether the scheduler must accept outcome."""
+        execution = self._executions[outcome.execution]
+        if execution.role <= AUDIT:
+            lineage.record_report(execution.attempt)
+        if isinstance(outcome, Failure):
+            _record_failure(execution, outcome)
+            return True
+        return _record_result(lineage, execution, outcome)
+
+    def check_publication(self, claim, digests):
+        """Returns the attempts that the blobs belong to."""
         lineage = self.lineages[claim.key]
-        attempt = lineage.job.attempts[attempt_id]
-        is_verified = attempt.is_audited and lineage.has_released_inputs(attempt)
-        is_correct = digests == attempt.task.expected_output.list_blob_digests()
-        require(is_verified and is_correct, "unverified bytes", "the stores are told to pull {}", attempt)
+        attempts = [
+            attempt
+            for task in lineage.job.tasks
+            if task.has_published_blobs and task.partition == claim.partition
+            for attempt in task.attempts
+            if lineage.is_live(attempt)
+            and lineage.get_progress(attempt).is_audited
+            and lineage.has_released_inputs(attempt)
+        ]
+        allowed = {digest for attempt in attempts for digest in attempt.task.expected_output.list_blob_digests()}
+        require(allowed.issuperset(digests), "unverified bytes", "the stores are told to pull {}", digests)
+        return attempts
 
 
-def _can_fit(worker, demand):
-    return worker.slots >= demand.cpus and worker.memory_mb >= demand.memory_mb
-
-
-def _record_result(execution, result):
-    attempt, digest = execution.attempt, compute_output_digest(result.output)
+def _record_result(lineage, execution, result):
+    attempt, task = execution.attempt, execution.attempt.task
     has_same_tag = (result.attempt_id, result.hubs) == (attempt.id, execution.hubs)
     require(has_same_tag, "tag", "a result of {} has another tag than its execution", attempt)
+    if is_wrong := compute_output_digest(result.output) != task.expected_digest:
+        task.failing_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
-        attempt.task.recomputation_counts["failed"] += digest != attempt.task.expected_digest
-        return
-    attempt.digests[execution.role] = digest
-    if len(attempt.digests) == 2:
-        worker, auditor = (attempt.executions[role].worker for role in (PRIMARY, AUDIT))
-        require(worker.name != auditor.name, "audit placement", "{} ran twice on {}", attempt, worker.name)
-        is_independent = worker.host != auditor.host or not attempt.needs_two_hosts
-        require(is_independent, "audit placement", "{} ran twice on host {}", attempt, worker.host)
+        task.recomputation_counts["failed"] += is_wrong
+        return True
+    return lineage.get_progress(attempt).accept_result(execution, result.input_digest, result.output)
 
 
 def _record_failure(execution, failure):
@@ -155,7 +187,9 @@ def _record_failure(execution, failure):
     if failure.kind is ErrorKind.INPUT_UNAVAILABLE:
         for index in failure.failed_sources:
             attempt.parents[index].is_unavailable = True
-    elif execution.role == RECOMPUTE:
+        return
+    attempt.task.failing_hosts.add(execution.worker.host)
+    if execution.role == RECOMPUTE:
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:
         attempt.has_error = True

@@ -6,7 +6,7 @@ from random import Random
 
 from tests.simulation import internals
 from tests.simulation.cluster import Cluster, ClusterOptions
-from tests.simulation.faults import RandomFaults
+from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job
 from tests.simulation.jobs import Behavior
 from tests.simulation.violations import require
@@ -28,12 +28,14 @@ def run_seed(seed, is_tracing=False):
 
 
 def _draw_cluster_options(rng):
-    host_count = rng.choice([1, 1, 2, 3, 100])
+    host_count = rng.choice([2, 2, 3, 100, 100])
     slot_counts = rng.choice([[1], [2], [1, 2, 4], [4, 8]])
     workers = [
         WorkerOptions(f"host-{rng.randrange(host_count)}", rng.choice(slot_counts), rng.choice([1000, 1000, 4000]))
         for _ in range(rng.choices([2, 3, 4, 5, 8, 20], [20, 30, 25, 14, 10, 1])[0])
     ]
+    if workers[0].host == workers[1].host:
+        workers[1] = replace(workers[1], host="host-1" if workers[0].host == "host-0" else "host-0")
     if rng.random() < 0.15:
         workers[0] = replace(workers[0], corrupt_rate=rng.choice([0.2, 1]))
     if rng.random() < 0.15:
@@ -50,7 +52,7 @@ def _draw_cluster_options(rng):
 
 def _run_with_faults(cluster, rng):
     """Returns whether any node, link or job was disturbed."""
-    max_cpus = sorted(worker.slots for worker in cluster.options.workers)[-2]
+    max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
     is_slow = rng.random() < 0.2
     interval_s = rng.choice([1, 3, 8] if is_slow else [0.15, 0.3, 1, 3])
     cluster.sink.hides_successes = rng.random() < 0.5
@@ -72,8 +74,12 @@ def _run_with_faults(cluster, rng):
 
 
 def _run_to_completion(cluster, has_faults):
+    if any(task.cpus == UNFIT_CPUS for job in cluster.sink.jobs.values() for task in job.tasks):
+        for name in "large-0", "large-1":
+            cluster.worker_options[name] = WorkerOptions(name, UNFIT_CPUS)
+            cluster.start_node(name)
     cluster.wait_for_jobs()
-    cluster.wait_for_cleanup(partial(_find_partition_leaks, cluster, has_faults))
+    cluster.wait_for_cleanup(partial(_find_partition_leaks, cluster))
     cluster.sink.reveal_successes()
     for job in cluster.sink.jobs.values():
         if _list_avoidable_failures(job):
@@ -95,10 +101,10 @@ def _run_to_completion(cluster, has_faults):
 def _list_avoidable_failures(job):
     failed_tasks = map(job.tasks_by_id.get, job.get_failures())
     behaviors = Behavior.ALWAYS_FAILS, Behavior.NEVER_AGREES
-    return [task for task in failed_tasks if task.program.behavior not in behaviors and task.cpus != UNFIT_CPUS]
+    return [task for task in failed_tasks if task.program.behavior not in behaviors]
 
 
-def _find_partition_leaks(cluster, has_faults):
+def _find_partition_leaks(cluster):
     """Outputs must be freed when their consumers commit, and not only when the schedulers see the job end."""
     for job_key, job in cluster.sink.jobs.items():
         if job_key not in cluster.sink.hidden_successes:
@@ -107,5 +113,6 @@ def _find_partition_leaks(cluster, has_faults):
             for key, lineage in scheduler.checker.lineages.items():
                 if lineage.job is job:
                     yield f"partition {key}", internals.find_partition_leaks(lineage.partition)
-        for worker in () if has_faults else cluster.list_workers():  # A fault can lose a Release.
+        for worker in cluster.list_workers():
+            yield f"results of job {job_key} on {worker.name}", internals.list_retained_results(worker.slots, job_key)
             yield f"pins of job {job_key} on {worker.name}", [key for key in worker.executor.pins if key[0] == job_key]

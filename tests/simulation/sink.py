@@ -16,6 +16,7 @@ class Sink:
         self.is_available = True
         self.fault_rate = 0.0  # Of slow requests, slow replies, lost replies and stale assignments.
         self.jobs = {}  # By job key.
+        self.worker_records = {}
         self.blobs = set()  # (job key, digest)
         self.history = [Assignments(0, [])]  # Indexed by revision.
         # While set, schedulers keep the partitions of jobs that have succeeded, so that their state can be checked.
@@ -42,9 +43,17 @@ class Sink:
         return self.hidden_successes.get(job.record.key, job.record)
 
     def _add_revision(self):
-        assignments = [Assignment(self._get_visible_record(job), job.owners.copy()) for job in self.jobs.values()]
+        assignments = [
+            Assignment(self._get_visible_record(job), job.owners.copy(), job.mount_fingerprints)
+            for job in self.jobs.values()
+        ]
         running = [assignment for assignment in assignments if assignment.job.state == "running"]
-        self.history.append(Assignments(len(self.history), running))
+        resumable_keys = [key for key, job in self.jobs.items() if job.record.state in ("failed", "cancelled")]
+        self.history.append(
+            Assignments(
+                len(self.history), running, worker_records=self.worker_records.copy(), resumable_keys=resumable_keys
+            )
+        )
         for notify_watcher in self.watchers.values():
             notify_watcher()
 
@@ -114,13 +123,26 @@ class Sink:
             self.jobs[expected.job.key].owners[expected.partition] = ownership
             self._add_revision()
 
-    def publish_blobs(self, job_key, sources_by_digest):
-        """Pull blobs from workers. Returns whether the sink holds them all."""
-        for digest, sources in sources_by_digest.items():
-            if (job_key, digest) not in self.blobs and not self._can_fetch_blob(SINK_NAME, digest, sources):
-                return False
-            self.blobs.add((job_key, digest))
-        return True
+    def pin_mounts(self, record, fingerprints):
+        job = self.jobs[record.key]
+        if job.record == record and not job.mount_fingerprints:
+            job.mount_fingerprints = fingerprints
+            self._add_revision()
+
+    def put_worker_record(self, name, record):
+        self.worker_records[name] = record
+        if record is None:
+            del self.worker_records[name]
+        self._add_revision()
+
+    def publish_blobs(self, job_key, blobs):
+        """Pull blobs from workers. Returns the digests that the sink still lacks."""
+        self.blobs.update(
+            (job_key, digest)
+            for digest, (_, sources) in blobs.items()
+            if self._can_fetch_blob(SINK_NAME, digest, sources)
+        )
+        return [digest for digest in blobs if (job_key, digest) not in self.blobs]
 
     def append_batch(self, claim, append):
         """Return whether the entry is committed. Repeating a request changes nothing."""
@@ -131,7 +153,7 @@ class Sink:
         if not self._is_current(claim) or append.log_index != len(log):
             self.counts["fenced appends"] += 1
             return False
-        if not self.publish_blobs(claim.job.key, append.published):
+        if self.publish_blobs(claim.job.key, append.published):
             return False
         self._loop.trace_event("partition", claim.key, "commits", append)
         log.append(append.batch)

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from forerun.lineage.attempt import PRIMARY
+from forerun.net.messages import PRIMARY
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
@@ -21,10 +21,10 @@ from tests.simulation.scenarios import (
 
 
 @pytest.mark.parametrize(("append_delay_s", "committed_epoch"), [(0.1, 1), (2, 2), (6, 2)])
-def test_f1_task_commits_once_in_any_order_of_two_attempts(append_delay_s, committed_epoch):
+def test_task_commits_once_in_any_order_of_two_attempts(append_delay_s, committed_epoch):
     """https://github.com/apache/spark/pull/21577
 
-    A dead owner's append arrives before the takeover, while the new attempt runs, or after that has committed.
+    A dead owner's append arrives before the takeover, soon after it, or long after the adopted attempt has committed.
     """
     cluster = start_cluster(scheduler_count=2)
     job = cluster.submit_job([make_synthetic("a", sleep_ms=3000), make_synthetic("b", ["a"], sleep_ms=5000)])
@@ -36,28 +36,29 @@ def test_f1_task_commits_once_in_any_order_of_two_attempts(append_delay_s, commi
     cluster.kill_node(owner)
 
     finish_job(cluster, job)
+    cluster.run_for(append_delay_s)
 
-    assert job["a"].committed_attempt.epoch == committed_epoch
+    assert job["a"].committed_epoch == committed_epoch
     assert cluster.counts["fenced appends"] == committed_epoch - 1
     assert [task for batch in job.logs[0] for task in batch.tasks] == [job["a"].index, job["b"].index]
 
 
-def test_f2_late_error_of_a_reissued_execution_changes_nothing():
+def test_late_error_of_a_duplicated_execution_changes_nothing():
     """https://github.com/apache/airflow/issues/72716"""
     cluster = start_cluster()
     job = cluster.submit_job([make_command("a", [], Program(duration_s=4, output_bytes=BLOB_BYTES))])
     worker, _ = wait_for_dispatch(cluster, job["a"])
     cluster.nodes[worker].executor.is_disk_full = True
-    cluster.isolate_nodes([worker], duration_s=5)  # Its error arrives while the same attempt runs elsewhere.
+    cluster.isolate_nodes([worker], duration_s=8)  # Its error arrives after the result of its duplicate.
 
     finish_job(cluster, job)
 
     assert job["a"].committed_attempt.number == 1
     assert job["a"].committed_attempt.executions[PRIMARY].worker.name != worker
-    assert sum_counter(job, "stale_result_count") == 1
+    assert cluster.nodes["scheduler-0"].get_status().stale_result_count == 1
 
 
-def test_f3_forgotten_worker_returns_and_is_used_again():
+def test_forgotten_worker_returns_and_is_used_again():
     """https://github.com/Parsl/parsl/issues/3632"""
     cluster = start_cluster(make_workers(2))
     job = cluster.submit_job(make_tasks("a", 10, sleep_ms=100))
@@ -70,7 +71,7 @@ def test_f3_forgotten_worker_returns_and_is_used_again():
     finish_job(cluster, job)  # Every attempt needs both workers.
 
 
-def test_f4_rollback_reaches_every_descendant_and_nothing_else():
+def test_rollback_reaches_every_descendant_and_nothing_else():
     """https://github.com/apache/spark/pull/25508"""
     cluster = start_cluster(scheduler_count=3)
     lines = [
@@ -82,8 +83,8 @@ def test_f4_rollback_reaches_every_descendant_and_nothing_else():
     ]
     job = cluster.submit_job(lines, partitions=[0, 0, 0, 1, 2])
     cluster.run_for(0.9)
-    assert job["join"].attempts[0].is_audited  # An audit on corrupted inputs passes.
-    assert not any(job.logs)
+    assert job["join"].attempts[0].latest_progress.is_audited  # An audit on corrupted inputs passes.
+    assert not cluster.counts["commits"]
 
     finish_job(cluster, job)
 
@@ -91,7 +92,7 @@ def test_f4_rollback_reaches_every_descendant_and_nothing_else():
 
 
 @pytest.mark.parametrize("is_address_reused", [False, True])
-def test_f5_executions_of_a_vanished_worker_are_reissued(is_address_reused):
+def test_executions_of_a_vanished_worker_are_reissued(is_address_reused):
     """https://github.com/dask/distributed/issues/3256"""
     cluster = start_cluster()
     job = cluster.submit_job([make_synthetic("last", sleep_ms=1000)])
@@ -104,7 +105,7 @@ def test_f5_executions_of_a_vanished_worker_are_reissued(is_address_reused):
     assert count_attempts(job) == {"last": 1}
 
 
-def test_f6_failed_audit_ends_in_a_rerun_or_a_diagnosis():
+def test_failed_audit_ends_in_a_rerun_or_a_diagnosis():
     """https://github.com/BOINC/boinc/issues/1005"""
     cluster = start_cluster()
     lines = [
@@ -122,7 +123,7 @@ def test_f6_failed_audit_ends_in_a_rerun_or_a_diagnosis():
     assert "the outputs differ at offset 0" in job.get_failures()["nondeterministic"]
 
 
-def test_f7_corrupting_worker_is_quarantined():
+def test_corrupting_worker_is_quarantined():
     """https://github.com/BOINC/boinc/issues/3061"""
     corrupting, *healthy = make_workers(8)
     cluster = start_cluster([replace(corrupting, corrupt_rate=1), *healthy])
@@ -138,11 +139,11 @@ def test_f7_corrupting_worker_is_quarantined():
 
 def test_known_bad_worker_does_not_use_up_retries_while_a_healthy_one_is_down():
     corrupting, *healthy = make_workers(3)
-    cluster = start_cluster([replace(corrupting, corrupt_rate=1), *healthy])
+    cluster = start_cluster([replace(corrupting, corrupt_rate=1), *healthy], tick_interval_s=0.25)
     finish_job(cluster, cluster.submit_job(make_tasks("a", 200, sleep_ms=100)))
     cluster.kill_node("worker-1")
     job = cluster.submit_job([make_synthetic("b")])
-    cluster.run_for(60)
+    cluster.run_for(900)  # Longer than its quarantine and probation.
 
     cluster.start_node("worker-1")
     finish_job(cluster, job)
@@ -164,7 +165,7 @@ def lose_committed_outputs(cluster, behavior):
     return job
 
 
-def test_f14_lost_outputs_are_recomputed_without_a_second_commit():
+def test_lost_outputs_are_recomputed_without_a_second_commit():
     """https://github.com/ray-project/ray/issues/46425"""
     cluster = start_cluster(scheduler_count=2)
     job = lose_committed_outputs(cluster, Behavior.SUCCEEDS)
@@ -175,7 +176,7 @@ def test_f14_lost_outputs_are_recomputed_without_a_second_commit():
     assert set(count_attempts(job).values()) == {1}
 
 
-def test_f14_recomputation_with_another_digest_fails_the_consumer_clearly():
+def test_recomputation_with_another_digest_fails_the_consumer_clearly():
     """https://github.com/ray-project/ray/issues/46425"""
     cluster = start_cluster(scheduler_count=2)
     job = lose_committed_outputs(cluster, Behavior.DIFFERS_WHEN_RECOMPUTED)
@@ -183,4 +184,5 @@ def test_f14_recomputation_with_another_digest_fails_the_consumer_clearly():
     finish_job(cluster, job, "failed")
 
     assert list(job.get_failures()) == ["c"]
+    assert "'b'" in job.get_failures()["c"]
     assert "its digest differs from the committed digest" in job.get_failures()["c"]

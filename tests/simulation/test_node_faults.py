@@ -2,7 +2,7 @@
 
 import pytest
 
-from forerun.lineage.attempt import AUDIT, PRIMARY
+from forerun.net.messages import AUDIT, PRIMARY
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
@@ -50,8 +50,8 @@ def test_paused_scheduler_wakes_and_its_commit_is_fenced():
     owner.resume()
     cluster.run_for(1)
 
-    assert [attempt.is_verified for attempt in job["a"].attempts] == [True, True]
-    assert job["a"].committed_attempt.epoch == 2
+    assert [attempt.verified_epochs for attempt in job["a"].attempts] == [{1, 2}]
+    assert job["a"].committed_epoch == 2
     assert cluster.counts["fenced appends"] == 1
     assert not owner.get_status().partitions
     cluster.sink.watchers[owner.name] = notify_owner
@@ -71,7 +71,7 @@ def test_output_that_a_replaced_owner_announces_is_refused():
     finish_job(cluster, job)
 
     assert consumer.get_status().stale_result_count == 1
-    assert count_attempts(job) == {"a": 2, "b": 1}
+    assert count_attempts(job) == {"a": 1, "b": 1}
 
 
 def test_takeover_frees_the_slots_of_a_paused_owner():
@@ -94,7 +94,7 @@ def test_minority_computes_but_never_commits():
     assert finish_job(cluster, job) < 20
 
     assert job["a"].attempts[0].is_verified
-    assert job["a"].committed_attempt.epoch == 2
+    assert job["a"].committed_epoch == 2
 
 
 def test_outage_of_the_sink_discards_no_work():
@@ -118,13 +118,14 @@ def test_owner_that_reaches_no_workers_yields():
     cluster.network.cut_links([(name, get_owner_name(job, "a")) for name in cluster.worker_options], duration_s=30)
 
     assert finish_job(cluster, job) < 30
-    assert job["a"].committed_attempt.epoch == 2
+    assert job["a"].committed_epoch == 2
 
 
 def test_loss_of_an_unverified_output_supersedes_its_attempt():
     cluster = start_cluster()
     lines = [
-        make_synthetic("a", output_bytes=BLOB_BYTES, audit_delay_ms=2000),
+        make_synthetic("root", audit_delay_ms=2000),
+        make_synthetic("a", ["root"], output_bytes=BLOB_BYTES),
         make_synthetic("slow", sleep_ms=500),
         make_synthetic("b", ["a", "slow"]),
     ]
@@ -134,7 +135,7 @@ def test_loss_of_an_unverified_output_supersedes_its_attempt():
 
     finish_job(cluster, job)
 
-    assert count_attempts(job) == {"a": 2, "slow": 1, "b": 2}
+    assert count_attempts(job) == {"root": 1, "a": 2, "slow": 1, "b": 2}
 
 
 def test_output_lost_between_verification_and_commit_is_recomputed_by_the_next_owner():

@@ -17,7 +17,7 @@ from tests.simulation.worker import WorkerOptions
 
 
 @pytest.mark.parametrize("scheduler_count", [1, 3])
-@pytest.mark.parametrize("host_count", [1, 2, 6])
+@pytest.mark.parametrize("host_count", [2, 3, 6])
 def test_independent_tasks_keep_the_slots_busy(scheduler_count, host_count):
     workers = [WorkerOptions(host=f"host-{index % host_count}", slots=4) for index in range(6)]
     cluster = start_cluster(workers, scheduler_count=scheduler_count)
@@ -73,30 +73,30 @@ def test_execution_on_a_slow_worker_is_reissued():
     assert finish_job(cluster, job) < 5
 
 
-def test_unfit_task_is_reported_and_then_fails_alone():
-    cluster = start_cluster([*make_workers(2, slots=2), WorkerOptions(slots=8)])
-    job = cluster.submit_job([make_synthetic("unfit", cpus=8), make_synthetic("other")])
-    cluster.run_for(1)
+@pytest.mark.parametrize("large_count", [0, 1, 2])
+def test_task_waits_with_a_reason_until_two_domains_have_large_workers(large_count):
+    cluster = start_cluster([*make_workers(2), *[WorkerOptions("large", slots=8)] * large_count], tick_interval_s=0.25)
+    job = cluster.submit_job([make_synthetic("large", cpus=8), make_synthetic("other")])
+    cluster.run_for(100)
+    cluster.restart_node("scheduler-0")
+    cluster.run_for(100)
     (status,) = cluster.nodes["scheduler-0"].get_status().partitions
-
-    finish_job(cluster, job, "failed")
-
+    assert any("cpus=8" in reason and "two failure domains" in reason for reason in status.wait_reasons)
     assert job["other"].committed_attempt
-    assert "cpus=8" in job.get_failures()["unfit"]
-    assert job.get_failures()["unfit"] in status.wait_reasons
 
-
-def test_unfit_task_runs_when_large_workers_join():
-    cluster = start_cluster()
-    job = cluster.submit_job([make_synthetic("large", cpus=8)])
-    cluster.run_for(10)
     for name in "large-0", "large-1":
-        cluster.worker_options[name] = WorkerOptions(slots=8)
+        cluster.worker_options[name] = WorkerOptions(name, slots=8)
         cluster.start_node(name)
-
     finish_job(cluster, job)
 
-    assert count_attempts(job) == {"large": 1}
+
+def test_small_idle_worker_does_not_slow_tasks_of_many_sizes():
+    cluster = start_cluster([*make_workers(8, slots=1, memory_mb=8000), WorkerOptions("small", 1, memory_mb=100)])
+    job = cluster.submit_job([make_synthetic(f"a-{n}", sleep_ms=50, memory_mb=1000 + n) for n in range(400)])
+    cluster.run_for(0.5)
+    assert len(cluster.nodes["scheduler-0"].core.tables.executions.waiting.list_keys()) <= 9
+
+    assert finish_job(cluster, job) < 1.2 * (2 * 400 * 0.05 / 8)
 
 
 def test_task_waits_with_a_reason_while_a_large_worker_is_down():

@@ -47,7 +47,7 @@ def test_outer_rollback_supersedes_the_audited_retry_of_a_nested_one():
     finish_job(cluster, job)
 
     assert count_attempts(job) == {"outer": 2, "inner": 3, "leaf": 3}
-    assert job["inner"].attempts[1].is_audited and job["inner"].attempts[1].is_superseded
+    assert job["inner"].attempts[1].latest_progress.is_audited and job["inner"].attempts[1].is_superseded
 
 
 @pytest.mark.parametrize("failing_index", range(MAX_HUBS + 2))
@@ -108,7 +108,7 @@ def test_rollback_completes_when_an_owner_dies_before_its_messages_arrive(task_i
 
     finish_job(cluster, job)
 
-    assert {task.id for task in job.tasks if task.committed_attempt.epoch == 2} == {task_id}
+    assert {task.id for task in job.tasks if task.committed_epoch == 2} == {task_id}
     assert not any(task.committed_attempt is task.attempts[0] for task in job.tasks)
 
 

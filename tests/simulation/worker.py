@@ -7,8 +7,21 @@ from random import Random
 
 from msgspec import msgpack
 
-from forerun.lineage.attempt import COMPARE
-from forerun.net.messages import Draining, ErrorKind, HeldJobs, Hello, Release, ToWorker
+from forerun.net.messages import (
+    COMPARE,
+    Drained,
+    Draining,
+    EndedJobs,
+    ErrorKind,
+    GetMounts,
+    Hello,
+    Mounts,
+    Release,
+    Replicate,
+    Replicated,
+    RetainedJobs,
+    ToWorker,
+)
 from forerun.worker.request import ExecutionError
 from forerun.worker.slots import WorkerSlots
 from tests.simulation import internals
@@ -18,6 +31,7 @@ from tests.simulation.violations import require
 
 JOB_QUERY_INTERVAL_S = 5.0
 DRAIN_POLL_INTERVAL_S = 0.05
+HANDOVER_TIMEOUT_S = 60.0
 TIMER_DELAY_S = 1e-6
 
 _decode_frame = msgpack.Decoder(list[ToWorker]).decode
@@ -45,6 +59,7 @@ class WorkerProcess(Process):
         self.is_draining = False
         self._network = cluster.network
         self._endpoints = {}
+        self._drained_by = set()
         self._routines = {}  # By execution.
         self._step_at = inf
         for scheduler in cluster.scheduler_names:
@@ -88,9 +103,9 @@ class WorkerProcess(Process):
         """Asks the schedulers in turn and not at random, so that the time to reach a live one is bounded."""
         for query_index in count():
             yield JOB_QUERY_INTERVAL_S
-            job_keys = sorted({key[0] for key in self.executor.pins})
+            job_keys = sorted({key[0] for key in self.executor.pins} | self.slots.list_job_keys())
             if job_keys and self._endpoints:
-                list(self._endpoints.values())[query_index % len(self._endpoints)].send_frame([HeldJobs(job_keys)])
+                list(self._endpoints.values())[query_index % len(self._endpoints)].send_frame([RetainedJobs(job_keys)])
 
     def drain_executions(self, on_drained):
         """A routine that takes no more executions, and calls on_drained when the present ones are reported."""
@@ -98,6 +113,9 @@ class WorkerProcess(Process):
         for endpoint in self._endpoints.values():
             endpoint.send_frame([Draining()])
         while not self.slots.is_idle:
+            yield DRAIN_POLL_INTERVAL_S
+        deadline = self.loop.now + HANDOVER_TIMEOUT_S
+        while self.executor.pins and self.slots.list_owners() - self._drained_by and self.loop.now < deadline:
             yield DRAIN_POLL_INTERVAL_S
         on_drained()
 
@@ -135,8 +153,25 @@ class WorkerProcess(Process):
         if routine := self._routines.pop(execution, None):
             routine.close()
 
-    def release_blobs(self, message):
-        if isinstance(message, Release):
-            self.executor.release_pins([(*message.partition_key, task) for task in message.tasks])
-        else:
-            self.executor.release_pins([key for key in self.executor.pins if key[0] in message.job_keys])
+    def list_replicas(self, key):
+        return self.executor.list_replicas(key)
+
+    def handle_cache_message(self, scheduler, message):
+        match message:
+            case Release(key, replicas):
+                self.executor.release_pins([(*key, *replica) for replica in replicas])
+            case EndedJobs(job_keys):
+                self.executor.release_pins([key for key in self.executor.pins if key[0] in job_keys])
+            case Drained():
+                self._drained_by.add(scheduler)
+            case GetMounts(job_key, paths):
+                self.slots.send_message(
+                    scheduler, Mounts(job_key, dict.fromkeys(paths, self.executor.mount_fingerprint))
+                )
+            case Replicate():
+                self.start_routine(self._replicate_outputs(scheduler, message))
+
+    def _replicate_outputs(self, scheduler, request):
+        replicas = yield from self.executor.replicate_outputs(request)
+        self.slots.send_message(scheduler, Replicated(request.partition_key, replicas))
+        self._run_step()

@@ -10,12 +10,14 @@ import forerun
 LAYERS = [
     ["atomic", "blocking", "errors", "machine", "outputs", "text"],
     ["formats", "programs", "sink.records", "workloads"],
-    ["job"],
+    ["job", "lineage.tags"],
     ["lineage", "net"],
     ["config", "metrics"],
     ["blobs", "cluster"],
     ["sink"],
     ["store", "worker"],
+    ["partition"],
+    ["placement"],
     ["scheduler", "cluster.readiness"],
     ["cluster.local"],
     ["client"],
@@ -49,7 +51,7 @@ def find_layer_entry(module):
 def test_imports_have_no_cycle_and_never_reach_a_higher_layer():
     imports = read_imports()
     TopologicalSorter(imports).prepare()
-    assert "lineage.records" in imports["scheduler.partition"]
+    assert "lineage.tasks" in imports["partition.reactor"]
     for module, imported_modules in imports.items():
         for imported in imported_modules:
             source, target = find_layer_entry(module), find_layer_entry(imported)

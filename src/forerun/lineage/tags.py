@@ -1,6 +1,6 @@
 """The tag that travels with every output: an attempt id and the unverified hubs in its ancestry.
 
-The attempt id is the handle of the exact record (see records.py). The hubs let any node recognise a descendant
+The attempt id is the handle of the exact record (see tasks.py). The hubs let any node recognise a descendant
 of a revoked reference from the tag alone.
 """
 
@@ -21,6 +21,11 @@ MAX_TAG_BYTES = BASE_TAG_BYTES[-1] + MAX_HUBS * HUB_BYTES
 
 def make_attempt_id(task: int, attempt_number: int) -> int:
     return attempt_number << TASK_BITS | task
+
+
+def get_attempt_epoch(attempt_id: int) -> int:
+    """Return the epoch that launched the attempt."""
+    return (attempt_id >> TASK_BITS) // ATTEMPTS_PER_EPOCH + 1
 
 
 def encode_hub(attempt_id: int) -> bytes:

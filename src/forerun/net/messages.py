@@ -1,53 +1,75 @@
 """Messages between a scheduler and a worker. A frame is a list of messages, applied in order.
 
-Execution ids and partition definitions belong to one connection. When it closes, both sides discard its executions.
+Executions outlive connections. Each connection defines the partitions again, and the worker's inventories reconcile
+the two sides.
 """
 
+from collections.abc import Iterable
 from enum import IntEnum
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
-from forerun.outputs import FileSet, Output
+from forerun.lineage.tags import TASK_MASK
+from forerun.outputs import FileSet, Output, compute_output_digest
 
 MAX_FRAME_BYTES = 1 << 30  # The widest join with the largest inline inputs fits.
+
+# Roles of an execution. Plain integers, because they index tables on the hot path.
+PRIMARY = 0
+AUDIT = 1
+RECOMPUTE = 2  # Reproduces the lost output of a verified attempt.
+COMPARE = 3  # Describes how two outputs differ.
+
+
+class PartitionKey(NamedTuple):
+    job_key: int
+    partition: int
 
 
 class Message(Struct, array_like=True, tag=True, gc=False):
     """Base class: a message is an array that starts with its class name."""
 
 
-class Execution(Struct, array_like=True, gc=False):
+class DispatchEntry(Struct, array_like=True, gc=False):
+    """What a worker needs for one execution."""
+
     attempt_id: int  # The tag, with hubs.
     hubs: bytes
     spec: bytes  # An encoded TaskSpec.
     inputs: list[bytes | int | FileSet]  # An int is a key of DefinePartition.shared_inputs.
+    remote_attempts: list[int] | None = None  # The attempt number of each input from another partition.
     input_tasks: list[int] | None = None  # Set if an input is a FileSet.
 
 
 class DefinePartition(Message):
-    """Replaces what a partition's later dispatches refer to, so that it crosses the connection once.
+    """Sets what a partition's later dispatches refer to, so that it crosses the connection once.
 
-    It also drops the partition's executions of earlier epochs, which a paused or cut-off owner cannot cancel.
+    The first one of an epoch or a connection fences the earlier epochs, and is answered by an Inventory.
     """
 
-    partition_key: tuple[int, int]
+    partition_key: PartitionKey
     epoch: int
+    run: int  # The executions and results of an earlier run are dropped.
     settings: bytes  # Encoded JobSettings.
     shared_inputs: dict[int, bytes]
+    mount_fingerprints: dict[str, bytes]
 
 
 class ForgetPartition(Message):
-    partition_key: tuple[int, int]
+    """The sender no longer owns the partition. Unless its run has ended, the worker keeps it for the next owner."""
+
+    partition_key: PartitionKey
+    has_ended: bool
 
 
 class Dispatch(Message):
     """Executions of one role. Their ids count up from first_execution."""
 
-    partition_key: tuple[int, int]
+    partition_key: PartitionKey
     role: int
     first_execution: int
-    executions: list[Execution]
+    entries: list[DispatchEntry]
     urgent: bool = False
     cpus: int = 1
     memory_mb: int = 0
@@ -62,17 +84,21 @@ class Cause(Struct, array_like=True, frozen=True, gc=False):
 
 
 class Revoke(Message):
-    """Drops every present and future execution of the job whose tag names cause.root. Answered by Contained."""
+    """Drops every present and future execution of the job whose tag names cause.root. Answered by Contained.
 
-    partition_key: tuple[int, int]
+    The partition's next epoch lifts it, because its owner may adopt the root.
+    """
+
+    partition_key: PartitionKey
+    epoch: int
     cause: Cause
 
 
 class Cancel(Message):
-    """Drops executions. Answered by Contained if cause is set."""
+    """Drops executions of the partitions that the sender owns. Answered by Contained if cause is set."""
 
     executions: list[int]
-    partition_key: tuple[int, int] = (0, 0)
+    partition_key: PartitionKey | None = None
     cause: Cause | None = None
 
 
@@ -82,15 +108,48 @@ class Recall(Message):
     executions: list[int]
 
 
-class Release(Message):
-    """Unpins the blobs of these tasks' outputs."""
+class Discard(Message):
+    """No owner will need these executions' results again: the log has their attempt, or they were refused."""
 
-    partition_key: tuple[int, int]
+    executions: list[int]
+
+
+class Release(Message):
+    """Unpins outputs."""
+
+    partition_key: PartitionKey
+    replicas: list[tuple[int, bytes]]  # (task index, output digest)
+
+
+class Replicate(Message):
+    """Asks the worker to fetch and pin outputs, without using a slot. Answered by Replicated."""
+
+    partition_key: PartitionKey
     tasks: list[int]
+    outputs: list[FileSet]
+
+
+class Recheck(Message):
+    """An execution that read these tasks' outputs failed its audit, so the worker hashes its copies again."""
+
+    partition_key: PartitionKey
+    tasks: list[int]
+
+
+class GetMounts(Message):
+    """Answered by Mounts."""
+
+    job_key: int
+    paths: list[str]
 
 
 class EndedJobs(Message):
     job_keys: list[int]
+    resumable_keys: list[int] = []  # Failed or cancelled: their outputs stay while the disk has room.
+
+
+class Drained(Message):
+    """The draining worker holds no output that it could still hand over."""
 
 
 class Ping(Message):
@@ -105,6 +164,7 @@ class Hello(Message):
     slots: Annotated[int, Meta(ge=1)]
     memory_mb: int
     blob_address: str
+    kernel_id: str = ""
 
 
 class Result(Struct, array_like=True, gc=False):
@@ -115,8 +175,17 @@ class Result(Struct, array_like=True, gc=False):
     output: Output
 
 
+def list_replicas(results: Iterable[Result]) -> list[tuple[int, bytes]]:
+    """Return the (task index, output digest) under which the worker has pinned each result that has files."""
+    return [
+        (each.attempt_id & TASK_MASK, compute_output_digest(each.output))
+        for each in results
+        if isinstance(each.output, FileSet)
+    ]
+
+
 class ErrorKind(IntEnum):
-    """Why an execution has no output. INPUT_UNAVAILABLE and WORKER_FAULT use none of the task's retries."""
+    """Why an execution has no output. partition/retries.py says which kinds use a task's retries."""
 
     TASK_FAILED = 0  # Nonzero exit status, timeout or invalid output.
     OUT_OF_MEMORY = 1
@@ -135,19 +204,56 @@ class Failure(Struct, array_like=True):
     kind: ErrorKind
     message: str
     failed_sources: dict[int, list[str]]  # Input index -> the blob addresses that did not supply it.
+    unreachable_sources: list[str] = []  # Those of the addresses that did not answer.
 
 
 class Report(Message):
     """What happened to one partition's executions since the previous report."""
 
-    partition_key: tuple[int, int]
-    held: list[int] = []  # Audits that left their slot. Their results follow after the audit delay.
+    partition_key: PartitionKey
+    delayed: list[int] = []  # Audits that left their slot. Their results follow after the audit delay.
     results: list[Result] = []
     failures: list[Failure] = []
     returned: list[int] = []
     started_count: int = 0
     ended_count: int = 0
     busy_s: float = 0  # Total duration of the ended executions.
+
+
+class InventoryEntry(Struct, array_like=True, gc=False):
+    """An execution that a worker has queued, runs, or has ended with a result."""
+
+    execution: int
+    attempt_id: int
+    hubs: bytes
+    role: int
+    remote_attempts: list[int] | None
+    input_digest: bytes
+    age_s: float  # Since it started.
+    cpus: int = 0  # 0 once it has left its slot.
+    memory_mb: int = 0
+    output: Output | None = None  # None until the result is due.
+
+
+class Inventory(Message):
+    """Everything that a worker has of one partition."""
+
+    partition_key: PartitionKey
+    epoch: int
+    entries: list[InventoryEntry] = []
+    replicas: list[tuple[int, bytes, bool]] = []  # (task index, output digest, whether every blob is present)
+    revoked: list[int] = []  # Attempt ids of the job.
+    started_count: int = 0  # Executions that ended while the partition had no connected owner.
+
+
+class Replicated(Message):
+    partition_key: PartitionKey
+    replicas: list[tuple[int, bytes]]  # Empty after a failure.
+
+
+class Mounts(Message):
+    job_key: int
+    fingerprints: dict[str, bytes]  # Empty bytes stand for a missing mount.
 
 
 class Occupancy(Message):
@@ -160,26 +266,28 @@ class Occupancy(Message):
 class Contained(Message):
     """The worker no longer runs, and cannot start, an execution that a Revoke or Cancel named."""
 
-    partition_key: tuple[int, int]
+    partition_key: PartitionKey
     root: int
     delay_s: float  # Since the verdict.
     tainted_start_count: int  # Matching executions that started after the verdict.
 
 
-class HeldJobs(Message):
-    """The jobs that have blobs on the worker. Answered by EndedJobs."""
+class RetainedJobs(Message):
+    """The jobs that have blobs, executions or results on the worker. Answered by EndedJobs."""
 
     job_keys: list[int]
 
 
 class Draining(Message):
-    """The worker takes no more executions and exits when it has reported its present ones."""
+    """The worker takes no more executions. It exits when it has reported its present ones and is Drained."""
 
 
 class Pong(Message):
     sent_at: float
     worker_time: float
+    is_idle: bool  # It has reported every execution of the partitions that the scheduler owns.
 
 
-ToWorker = DefinePartition | ForgetPartition | Dispatch | Revoke | Cancel | Recall | Release | EndedJobs | Ping
-FromWorker = Hello | Report | Occupancy | Contained | HeldJobs | Draining | Pong
+CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | Drained
+ToWorker = DefinePartition | ForgetPartition | Dispatch | Revoke | Cancel | Recall | Discard | CacheMessage | Ping
+FromWorker = Hello | Report | Inventory | Replicated | Mounts | Occupancy | Contained | RetainedJobs | Draining | Pong

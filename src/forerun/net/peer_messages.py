@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from forerun.net.messages import Cause, Message
+from forerun.net.messages import Cause, Message, PartitionKey
 from forerun.outputs import Output
 
 
@@ -12,6 +12,8 @@ class RemoteOutput(Struct, array_like=True, gc=False):
     exposure: float
     output: Output | None  # None if the attempt is committed and its output must be recomputed.
     committed_digest: bytes  # Empty while the attempt is uncommitted.
+    holders: list[str] = []  # Some of the workers that hold the output's blobs.
+    is_published: bool = False  # The stores hold them too.
 
 
 class Subscribe(Message):
@@ -27,10 +29,10 @@ class Consumed(Message):
 
 
 class Missing(Message):
-    """Consumer to producer: none of failed_sources supplies this attempt's output."""
+    """Consumer to producer: no known worker supplies this attempt's output. Repeated until one does."""
 
     attempt_id: int  # Attempt number 0 stands for the committed attempt.
-    failed_sources: list[str]
+    failed_holders: list[str]
 
 
 class NotLoaded(Message):
@@ -94,10 +96,18 @@ class Demand(Message):
 
     slot_count: int  # Slots that it could fill now.
     remaining_counts: dict[int, int]  # Job key -> tasks that have no output yet.
+    utilization: float = 0  # The share of its time that it is busy.
+    task_cost_s: float = 0  # Its busy time per task, or 0 if unknown.
 
 
-class Quarantine(Message):
-    worker: str
+class Offer(Message):
+    """Invites the receiver to claim one of the sender's partitions."""
+
+    partition_key: PartitionKey
+
+
+class Leaving(Message):
+    """The sender stops, so its partitions can be claimed without a timeout."""
 
 
 class Preempt(Message):
@@ -106,4 +116,4 @@ class Preempt(Message):
     worker: str
 
 
-PeerMessage = Envelope | PeerHello | Demand | Quarantine | Preempt
+PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | Preempt

@@ -1,1 +1,1 @@
-"""The scheduler node: partition state machines, policy, placement, ownership and commits."""
+"""The scheduler process: ownership of partitions, routing and I/O."""

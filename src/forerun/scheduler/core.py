@@ -4,7 +4,6 @@ The caller delivers any number of events, then calls run_step. It also calls run
 there are running jobs.
 """
 
-import logging
 from collections import Counter
 from collections.abc import Sequence
 from math import inf
@@ -15,26 +14,34 @@ from forerun.net.messages import (
     Draining,
     EndedJobs,
     FromWorker,
-    HeldJobs,
     Hello,
+    Inventory,
+    Mounts,
     Occupancy,
+    PartitionKey,
     Pong,
+    Release,
+    Replicated,
     Report,
+    RetainedJobs,
+    list_replicas,
 )
-from forerun.net.peer_messages import Demand, Envelope, NotLoaded, PeerMessage, Preempt, Quarantine, Subscribe
-from forerun.scheduler.context import SchedulerContext
-from forerun.scheduler.edges import apply_envelope
-from forerun.scheduler.effects import Claim, SchedulerEffects
+from forerun.net.peer_messages import Demand, Envelope, Leaving, NotLoaded, Offer, PeerMessage, Preempt, Subscribe
+from forerun.partition.interfaces import Claim
+from forerun.placement.dispatcher import Dispatcher
+from forerun.placement.preemption import Preemptor
+from forerun.placement.rebalancing import Rebalancer
+from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
+from forerun.placement.replication import Replicator
+from forerun.placement.shares import ShareAllocator, is_significant_change, sum_remaining_counts
+from forerun.placement.tables import Partition, PlacementTables
+from forerun.scheduler.effects import SchedulerEffects
+from forerun.scheduler.handover import HandoverPlanner
 from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
-from forerun.scheduler.partition import Partition
-from forerun.scheduler.placement import Dispatcher
-from forerun.scheduler.preemption import Preemptor
-from forerun.scheduler.rebalancing import Rebalancer
-from forerun.scheduler.shares import ShareAllocator, is_significant_change, sum_remaining_counts
-from forerun.scheduler.workers import LIVENESS_INTERVAL_S, Worker
+from forerun.scheduler.partitions import OwnedPartitions
+from forerun.scheduler.reports import apply_inventory, apply_report
+from forerun.scheduler.routing import PeerOutbox
 from forerun.sink.records import Assignments, Heartbeat
-
-logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.02
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
@@ -44,80 +51,124 @@ MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overl
 class Scheduler:
     def __init__(self, name: str, incarnation: int, scheduler_names: list[str], effects: SchedulerEffects) -> None:
         self.name = name
-        self.context = SchedulerContext(effects)
-        self.pool = self.context.pool
-        self.partitions: dict[tuple[int, int], Partition] = {}
-        self.assignments = Assignments(0, [])
-        self.dispatcher = Dispatcher(self.context, self.partitions)
+        self.effects = effects
         self.stale_result_count = 0
-        self.load_errors: dict[tuple[int, int], str] = {}  # Set by the caller while it retries a load.
-        self._effects = effects
+        self.tables = tables = PlacementTables(
+            incarnation, effects.send_to_worker, effects.get_time, effects.get_wall_time
+        )
+        self._peers = PeerOutbox(name, effects)
         self._ownership = OwnershipTracker(name, incarnation, scheduler_names)
-        self._shares = ShareAllocator(name, self.pool)
-        self._rebalancer = Rebalancer(self.pool, self.dispatcher, self.partitions)
-        self._preemptor = Preemptor(self.pool, self.dispatcher, self.partitions)
-        self._claims: dict[tuple[int, int], Claim] = {}  # Owned partitions, loaded or not.
-        self._pending_claims: set[tuple[int, int]] = set()
-        self._abandoned: dict[tuple[int, int], Claim] = {}
-        self._reachable: dict[str, None] = {name: None}
+        self.partitions = OwnedPartitions(tables, self._peers, self._ownership.is_own, effects)
+        self._active = active = self.partitions.active
+        self._dispatcher = Dispatcher(tables, active)
+        self._shares = ShareAllocator(name, tables.registry, tables.loads)
+        self._rebalancer = Rebalancer(tables, active)
+        self._replicator = Replicator(tables, active)
+        self._preemptor = Preemptor(tables, self._dispatcher, active)
+        self._handover = HandoverPlanner(name)
+        self._pending_claims: set[PartitionKey] = set()
         self._next_check_at = 0.0
         self._heartbeat_at = -inf
+        self._has_ticked = False
 
     # Workers
 
     def add_worker(self, hello: Hello) -> None:
-        self.pool.add_worker(hello)
+        self.tables.loads.add_worker(self.tables.registry.connect_worker(hello))
+        self._replicator.reset_worker(hello.name)
+        self.partitions.request_inventories(hello.name)
 
     def remove_worker(self, name: str) -> None:
-        worker = self.pool.workers[name]
-        self.context.backlog.reissue_unreported(worker)
-        self.pool.remove_worker(worker)
+        self.tables.registry.disconnect_worker(self.tables.registry.workers[name])
+        self.tables.executions.mark_unconfirmed(name)
+        self._replicator.reset_worker(name)
+        for takeover in self.partitions.takeovers.values():
+            takeover.remove_worker(name)
 
     def receive_from_worker(self, name: str, messages: Sequence[FromWorker]) -> None:
-        worker = self.pool.workers[name]
-        self.pool.record_contact(worker)
+        registry, now = self.tables.registry, self.effects.get_time()
+        worker = registry.workers[name]
+        absent_since = worker.absent_since
+        if registry.record_contact(worker):
+            self.tables.executions.trust_all(name, absent_since, now)
+            self._replicator.reset_worker(name)
         for message in messages:
             match message:
                 case Report():
-                    self._accept_report(worker, message)
+                    self._accept_report(worker, message, now)
                 case Pong():
-                    self.pool.record_pong(worker, message)
+                    registry.record_pong(worker, message)
+                    if message.is_idle:
+                        self.tables.executions.reissue_unreported(name, message.sent_at)
                 case Occupancy():
-                    self._rebalancer.apply_occupancy(worker, message)
-                case Contained() if message.partition_key in self.partitions:
-                    self.partitions[message.partition_key].rollbacks.record_containment(message)
-                case HeldJobs(job_keys) if self._effects.get_time() - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S:
-                    running_keys = {assignment.job.key for assignment in self.assignments.jobs}
-                    ended = [key for key in job_keys if key <= self.assignments.revision and key not in running_keys]
-                    self.pool.queue_message(worker, EndedJobs(ended))
+                    self._accept_occupancy(worker, message)
+                case Inventory():
+                    self._accept_inventory(worker, message, now)
+                case Contained() if message.partition_key in self._active:
+                    self._active[message.partition_key].reactor.record_containment(message)
+                case Replicated():
+                    self._accept_replicas(worker, message)
+                case Mounts():
+                    registry.record_mounts(worker, message)
+                case RetainedJobs(job_keys) if now - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S:
+                    self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case Draining():
-                    worker.draining = self.pool.membership_changed = True
+                    registry.start_drain(worker)
+                    self._replicator.copy_outputs(now)
 
-    def _accept_report(self, worker: Worker, report: Report) -> None:
-        now = self._effects.get_time()
-        if partition := self.partitions.get(report.partition_key):
-            self.stale_result_count += partition.accept_report(worker, report, now)
+    def _accept_report(self, worker: Worker, report: Report, now: float) -> None:
+        if partition := self._active.get(report.partition_key):
+            self.stale_result_count += apply_report(self.tables, partition, worker, report, now)
+        elif takeover := self.partitions.takeovers.get(report.partition_key):
+            takeover.add_message(worker.name, report)
         else:
             self.stale_result_count += len(report.results) + len(report.failures)
+            if report.partition_key.job_key in self.partitions.assignments.resumable_keys:
+                self.tables.outbox.queue_message(
+                    worker.name, Release(report.partition_key, list_replicas(report.results))
+                )
         if report.ended_count:
-            worker.progress_at = now
-            worker.record_durations(report.ended_count, report.busy_s)
-        self.pool.update_availability(worker)
+            loads = self.tables.loads
+            loads.record_durations(loads.by_name[worker.name], report.ended_count, report.busy_s, now)
+            self._preemptor.record_progress(report, now)
+
+    def _accept_inventory(self, worker: Worker, inventory: Inventory, now: float) -> None:
+        key, claim = inventory.partition_key, self.partitions.claims.get(inventory.partition_key)
+        if claim is None or claim.ownership.epoch != inventory.epoch:
+            return
+        if key in self._active:
+            self.stale_result_count += apply_inventory(self.tables, self._active[key], worker, inventory, now)
+        elif key in self.partitions.takeovers:
+            self.partitions.takeovers[key].add_message(worker.name, inventory)
+
+    def _accept_occupancy(self, worker: Worker, occupancy: Occupancy) -> None:
+        load = self.tables.loads.by_name[worker.name]
+        self.tables.loads.record_occupancy(load, occupancy)
+        self._rebalancer.duplicate_stragglers(load)
+        # These descend from a hub whose revocation has not reached the worker.
+        unknown = [
+            each for each in occupancy.elapsed_s if each not in self.tables.executions.by_worker.get(worker.name, ())
+        ]
+        if unknown and len(self._active) == len(self.partitions.claims):
+            self.tables.outbox.queue_message(worker.name, Cancel(unknown))
+
+    def _accept_replicas(self, worker: Worker, reply: Replicated) -> None:
+        self._replicator.end_request(worker.name, reply)
+        for task, digest in reply.replicas if reply.partition_key in self._active else ():
+            self._active[reply.partition_key].reactor.add_replica(task, digest, worker.name, is_complete=True)
 
     # Other schedulers
 
     def add_peer(self, scheduler: str) -> None:
-        self._reachable[scheduler] = None
+        self._peers.add_peer(scheduler)
         self._ownership.record_contact(scheduler, connected=True)
 
     def remove_peer(self, scheduler: str) -> None:
-        del self._reachable[scheduler]
+        self._peers.remove_peer(scheduler)
         self._ownership.record_contact(scheduler, connected=False)
-        self._shares.demands.pop(scheduler, None)
-        self.context.peer_outboxes.pop(scheduler, None)
-        for partition in self.partitions.values():
-            partition.exports.remove_subscribers(scheduler)
-            partition.imports.reset_subscriptions(scheduler)
+        self._shares.remove_demand(scheduler)
+        for partition in self._active.values():
+            partition.reactor.remove_peer(scheduler)
 
     def receive_from_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None:
         if scheduler != self.name:
@@ -127,187 +178,180 @@ class Scheduler:
                 case Envelope():
                     self._deliver_envelope(scheduler, message)
                 case Demand():
-                    self._shares.demands[scheduler] = message
+                    self._shares.set_demand(scheduler, message)
                 case Preempt(worker):
                     self._preemptor.preempt_execution(worker)
-                case Quarantine(worker):
-                    self.pool.health.adopt_quarantine(worker, self._effects.get_time())
-                    self.pool.membership_changed = True
+                case Offer():
+                    self._accept_offer(scheduler, message)
+                case Leaving():
+                    self._ownership.record_departure(scheduler)
+                    self._shares.remove_demand(scheduler)
+                    self._claim_partitions()
+
+    def announce_departure(self) -> None:
+        """Hand the partitions over, because the process is about to stop."""
+        self._peers.broadcast_message(Leaving())
+        self._peers.flush_messages()
 
     def _deliver_envelope(self, scheduler: str, envelope: Envelope) -> None:
-        partition = self.partitions.get((envelope.job_key, envelope.receiver))
-        if partition is not None and partition.claim.ownership.epoch == envelope.receiver_epoch:
-            self.stale_result_count += not apply_envelope(partition, scheduler, envelope, self._effects.get_time())
+        partition = self._active.get(PartitionKey(envelope.job_key, envelope.receiver))
+        if partition is not None and partition.reactor.claim.ownership.epoch == envelope.receiver_epoch:
+            self.stale_result_count += not partition.reactor.apply_envelope(scheduler, envelope)
         elif isinstance(envelope.body, Subscribe):
-            self.context.post_message(scheduler, envelope.build_reply(NotLoaded()))
+            self._peers.queue_message(scheduler, envelope.build_reply(NotLoaded()))
         else:
             self.stale_result_count += 1
 
-    def _broadcast_to_peers(self, message: PeerMessage) -> None:
-        for scheduler in self._reachable:
-            if scheduler != self.name:
-                self.context.post_message(scheduler, message)
+    def _accept_offer(self, scheduler: str, offer: Offer) -> None:
+        job_key, index = offer.partition_key
+        for assignment in self.partitions.assignments.jobs:
+            if assignment.job.key == job_key and assignment.owners[index].scheduler == scheduler:
+                is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
+                if is_settled and self._handover.accept_offer(self.effects.get_time()):
+                    self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
 
     # The sink
 
     def build_heartbeat(self) -> Heartbeat:
-        return self._ownership.build_heartbeat(self.pool.count_responsive())
+        return self._ownership.build_heartbeat(self.tables.registry.responsive_count)
 
     def apply_heartbeats(self, heartbeats: dict[str, Heartbeat]) -> None:
-        self._heartbeat_at = self._effects.get_time()
+        self._heartbeat_at = self.effects.get_time()
         for scheduler in self._ownership.record_heartbeats(heartbeats):
-            self._shares.demands.pop(scheduler, None)
+            self._shares.remove_demand(scheduler)
         self._claim_partitions()
 
     def apply_assignments(self, assignments: Assignments) -> None:
-        if assignments.revision < self.assignments.revision:
-            return
-        self.assignments = assignments
-        claims = {
-            (assignment.job.key, index): Claim(assignment.job, index, ownership)
-            for assignment in assignments.jobs
-            for index, ownership in enumerate(assignment.owners)
-            if self._ownership.is_own(ownership)
-        }
-        for key, claim in list(self._claims.items()):
-            if key not in claims or claims[key].ownership != claim.ownership:
-                self._drop_partition(self._claims.pop(key))
-                self._abandoned.pop(key, None)
-        for key, claim in claims.items():
-            if key not in self._claims:
-                self._claims[key] = claim
-                self._effects.load_partition(claim)
-        self._update_subscriptions()
-        self._claim_partitions()
-        self._update_demand(force=False)
+        if assignments.revision >= self.partitions.assignments.revision:
+            self.partitions.apply_assignments(assignments)
+            self._claim_partitions()
+            self._update_quarantines()
+            self._update_demand(force=False)
 
     def _claim_partitions(self) -> None:
-        if self.pool.count_responsive() >= MIN_WORKER_COUNT:
-            for expected in [*self._ownership.find_claimable(self.assignments), *self._abandoned.values()]:
-                if expected.key not in self._pending_claims:
-                    self._pending_claims.add(expected.key)
-                    self._effects.claim_partition(expected)
+        for expected in [
+            *self._ownership.find_claimable(self.partitions.assignments),
+            *self.partitions.abandoned.values(),
+        ]:
+            self._claim_partition(expected)
+
+    def _claim_partition(self, expected: Claim) -> None:
+        if self.tables.registry.responsive_count >= MIN_WORKER_COUNT and expected.key not in self._pending_claims:
+            self._pending_claims.add(expected.key)
+            self.effects.claim_partition(expected)
 
     def end_claim(self, expected: Claim) -> None:
         self._pending_claims.discard(expected.key)
 
     def add_partition(self, partition: Partition) -> None:
-        claim = partition.claim
-        if self._claims.get(claim.key) is claim:
-            logger.info("owns partition %d of job %s in epoch %d", claim.partition, claim.job.id, claim.ownership.epoch)
-            self.partitions[claim.key] = partition
-            self.load_errors.pop(claim.key, None)
-            if claim.ownership.epoch > 1:
-                for worker in self.pool.workers.values():
-                    self.pool.define_partition(worker, partition.outputs.definition)
-            self._update_subscriptions()
-            self._update_demand(force=False)
+        self.partitions.add_partition(partition)
+        self._update_demand(force=False)
 
     def confirm_commit(self, claim: Claim) -> None:
-        if partition := self._find_partition(claim):
-            partition.commits.confirm_entry()
+        if reactor := self.partitions.find_reactor(claim):
+            reactor.confirm_entry()
 
-    def end_publication(self, claim: Claim, attempt_id: int, succeeded: bool) -> None:
-        if partition := self._find_partition(claim):
-            partition.frontier.end_publication(attempt_id, succeeded)
+    def end_publication(self, claim: Claim, batch_id: int, unavailable_digests: list[bytes]) -> None:
+        if reactor := self.partitions.find_reactor(claim):
+            reactor.end_publication(batch_id, unavailable_digests)
 
     def abandon_partition(self, claim: Claim) -> None:
         """Stop a partition that cannot commit. It restarts in a new epoch, unless another scheduler has taken it."""
-        if self._find_partition(claim):
-            self._drop_partition(claim)
-            self._abandoned[claim.key] = claim
-
-    def _find_partition(self, claim: Claim) -> Partition | None:
-        partition = self.partitions.get(claim.key)
-        return partition if partition is not None and partition.claim is claim else None
-
-    def _drop_partition(self, claim: Claim) -> None:
-        self._effects.unload_partition(claim)
-        self.load_errors.pop(claim.key, None)
-        partition = self.partitions.pop(claim.key, None)
-        if partition is None:
-            return
-        self.context.backlog.drop_partition(claim.key)
-        self.dispatcher.drop_partition(claim.key)
-        self.pool.forget_partition(claim.key)
-        for worker, running in self.pool.withdraw_executions(partition.list_unfinished_attempts()).items():
-            self.pool.queue_message(worker, Cancel(list(running)))
-        if all(assignment.job.key != claim.job.key for assignment in self.assignments.jobs):
-            partition.outputs.release_pins(list(partition.outputs.pins))
-
-    def _update_subscriptions(self) -> None:
-        owners = {assignment.job.key: assignment.owners for assignment in self.assignments.jobs}
-        for (job_key, _), partition in self.partitions.items():
-            partition.imports.update_owners(owners[job_key])
-            partition.imports.send_subscriptions(self._reachable)
+        self.partitions.abandon_partition(claim)
 
     # Decisions
 
     def run_step(self) -> None:
         """Dispatch, commit and send whatever the events since the previous step made possible."""
-        now = self._effects.get_time()
-        self._flush_peer_outboxes()
-        if self.pool.membership_changed:
-            self._shares.update_shares()
-        self.dispatcher.dispatch_executions(now)
-        self.pool.flush_outboxes()
-        self._append_due_entries(now)
-
-    def _append_due_entries(self, now: float) -> None:
-        partitions = self.partitions.values()
-        free_count = MAX_APPENDS_IN_FLIGHT - sum([each.commits.in_flight is not None for each in partitions])
-        if free_count and (due := [each.commits for each in partitions if each.is_commit_due(now)]):
-            for commits in sorted(due, key=lambda commits: commits.appended_at)[:free_count]:
-                commits.append_entry(now)
-
-    def _flush_peer_outboxes(self) -> None:
-        outboxes = self.context.peer_outboxes
-        while outboxes:
-            local_messages = outboxes.pop(self.name, [])
-            for scheduler, messages in outboxes.items():
-                if scheduler in self._reachable:
-                    self._effects.send_to_peer(scheduler, messages)
-            outboxes.clear()
+        now = self.effects.get_time()
+        self.complete_takeovers()
+        while local_messages := self._peers.flush_messages():
             self.receive_from_peer(self.name, local_messages)
+        self._shares.refresh_membership()
+        self._dispatcher.dispatch_executions(now, looks_beyond_share=self._has_ticked)
+        self._has_ticked = False
+        self.tables.outbox.flush_messages()
+        self._write_to_sink(now)
+
+    def complete_takeovers(self) -> None:
+        if takeover_count := len(self.partitions.takeovers):
+            self.stale_result_count += self.partitions.complete_takeovers(self.effects.get_time())
+            if len(self.partitions.takeovers) < takeover_count:
+                self._update_demand(force=False)
+
+    def _write_to_sink(self, now: float) -> None:
+        free_count, due = MAX_APPENDS_IN_FLIGHT, []
+        for reactor, _ in self._active.values():
+            reactor.start_publications()
+            if reactor.is_appending:
+                free_count -= 1
+            elif reactor.is_entry_due(now):
+                due.append(reactor)
+        for reactor in sorted(due, key=lambda each: each.appended_at)[:free_count]:
+            reactor.append_entry(now)
 
     def run_tick(self) -> None:
-        now = self._effects.get_time()
-        is_check_due = now >= self._next_check_at
-        if is_check_due:
+        now = self.effects.get_time()
+        self._has_ticked = True
+        if is_check_due := now >= self._next_check_at:
             self._next_check_at = now + LIVENESS_INTERVAL_S
-            for worker in self.pool.check_liveness():
-                self.context.backlog.reissue_unreported(worker)
-            self.pool.report_verdicts()
-            self._rebalancer.fail_unfit_tasks(now)
-            for name in self._preemptor.queue_starved_executions(now):
-                self._preemptor.preempt_execution(name)
-                self._broadcast_to_peers(Preempt(name))
-        for partition in self.partitions.values():
-            partition.imports.send_subscriptions(self._reachable)
-            partition.imports.send_consumed()
-            partition.queue.recheck_held(now)
-        self._update_quarantines(now)
+            self._check_workers(now)
+            self._offer_partition(now)
+        for reactor, _ in self._active.values():
+            reactor.run_tick(now, self._peers.reachable)
+            mounts = self.tables.registry.mounts.get(reactor.key.job_key)
+            if mounts and (fingerprints := mounts.take_proposal(now)):
+                self.effects.pin_mounts(reactor.claim, fingerprints)
+        if is_check_due or self.tables.registry.health.has_new_evidence:
+            self._update_quarantines()
         self._update_demand(force=is_check_due)
+        self._rebalancer.duplicate_absent()
         self._rebalancer.recall_queued(now)
 
-    def _update_quarantines(self, now: float) -> None:
-        health = self.pool.health
-        previous = health.quarantined.copy()
-        for name in health.update(now, self.pool.usable_names):
-            logger.warning("quarantined worker %s", name)
-            self._broadcast_to_peers(Quarantine(name))
-        self.pool.membership_changed |= health.quarantined != previous
+    def _check_workers(self, now: float) -> None:
+        tables = self.tables
+        tables.registry.check_liveness(tables.executions.is_busy)
+        for worker in tables.registry.expire_workers():
+            tables.executions.remove_worker(worker.name)
+            tables.loads.remove_worker(worker.name)
+            self._replicator.reset_worker(worker.name)
+        for takeover in self.partitions.takeovers.values():
+            takeover.count_check()
+        self._replicator.copy_outputs(now)
+        for name in self._preemptor.queue_starved_executions(now):
+            self._preemptor.preempt_execution(name)
+            self._peers.broadcast_message(Preempt(name))
+
+    def _offer_partition(self, now: float) -> None:
+        remaining_counts = {key: partition.reactor.count_remaining() for key, partition in self._active.items()}
+        self._handover.record_progress(remaining_counts, self.effects.get_busy_time(), now)
+        if move := self._handover.plan_move(self._shares.demands, now):
+            self._peers.queue_message(move[0], Offer(move[1]))
+
+    def _update_quarantines(self) -> None:
+        for worker, record in self.tables.registry.update_quarantines(
+            self.partitions.assignments.worker_records
+        ).items():
+            self.effects.put_worker_record(worker, record)
 
     def _update_demand(self, force: bool) -> None:
-        slot_count = self.context.backlog.execution_count + self.dispatcher.count_deferred_cpus()
-        slot_count += sum([worker.load for worker in self.pool.workers.values() if worker.running])
+        slot_count = self.tables.executions.waiting.execution_count
+        slot_count += sum([load.cpus for load in self.tables.loads.by_name.values()])
         remaining_counts: Counter[int] = Counter()
-        for (job_key, _), partition in self.partitions.items():
-            slot_count += 2 * partition.count_launchable()
-            remaining_counts[job_key] += partition.count_remaining() + 1  # Even a finished one may have to recompute.
-        demand = Demand(min(slot_count, self._shares.slot_count), dict(remaining_counts))
+        for key, (reactor, _) in self._active.items():
+            slot_count += 2 * reactor.count_launchable()
+            remaining_counts[key.job_key] += reactor.count_remaining() + 1  # Even a finished one may have to recompute.
+        demand = Demand(min(slot_count, self._shares.slot_count), dict(remaining_counts), *self._handover.load)
         if force or is_significant_change(self._shares.demands.get(self.name), demand):
-            self._shares.demands[self.name] = demand
-            self._broadcast_to_peers(demand)
-            self.dispatcher.update_weights(sum_remaining_counts(self._shares.demands))
+            self._shares.set_demand(self.name, demand)
+            self._peers.broadcast_message(demand)
+            self._dispatcher.update_weights(sum_remaining_counts(self._shares.demands))
         self._shares.update_shares()
+
+
+def _find_ended_jobs(assignments: Assignments, job_keys: list[int]) -> EndedJobs:
+    running_keys, resumable_keys = {each.job.key for each in assignments.jobs}, set(assignments.resumable_keys)
+    ended = [key for key in job_keys if key <= assignments.revision and key not in running_keys]
+    return EndedJobs(
+        [key for key in ended if key not in resumable_keys], [key for key in ended if key in resumable_keys]
+    )

@@ -1,34 +1,11 @@
-"""Everything that the scheduler's state machines ask of the outside world."""
+"""Everything that the scheduler's state machine asks of the outside world."""
 
 from collections.abc import Sequence
 from typing import Protocol
 
-from msgspec import Struct
-
 from forerun.net.messages import ToWorker
 from forerun.net.peer_messages import PeerMessage
-from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
-
-
-class Claim(Struct, frozen=True):
-    """One partition of a job under one ownership."""
-
-    job: JobRecord
-    partition: int
-    ownership: Ownership
-
-    @property
-    def key(self) -> tuple[int, int]:
-        return self.job.key, self.partition
-
-
-class Append(Struct):
-    """One entry for a partition's log."""
-
-    log_index: int
-    batch: CommitBatch
-    summary: PartitionSummary
-    published: dict[bytes, list[str]]  # Blob digest -> worker blob addresses.
+from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 
 
 class SchedulerEffects(Protocol):
@@ -38,7 +15,10 @@ class SchedulerEffects(Protocol):
         """Return monotonic seconds."""
 
     def get_wall_time(self) -> float:
-        """Return Unix time. It is used for records and measurements only."""
+        """Return Unix time. It is used for records, measurements and the length of quarantines only."""
+
+    def get_busy_time(self) -> float:
+        """Return the seconds that the process has spent on events, or waiting for a CPU to handle them."""
 
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
         """Write one frame at once and return its size."""
@@ -49,7 +29,7 @@ class SchedulerEffects(Protocol):
         """Replace expected.ownership. Success shows in Scheduler.apply_assignments; then Scheduler.end_claim."""
 
     def load_partition(self, claim: Claim) -> None:
-        """Read the graph and the log, retrying as needed; then Scheduler.add_partition."""
+        """Read the graph and the log, retrying as needed; then Scheduler.build_partition and add_partition."""
 
     def unload_partition(self, claim: Claim) -> None:
         """Stop the operations in progress for claim."""
@@ -57,5 +37,11 @@ class SchedulerEffects(Protocol):
     def append_batch(self, claim: Claim, append: Append) -> None:
         """Commit; then Scheduler.confirm_commit, or Scheduler.abandon_partition if it can never succeed."""
 
-    def publish_blobs(self, claim: Claim, attempt_id: int, digests: list[bytes], sources: list[str]) -> None:
+    def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         """Copy verified blobs to a majority of stores; then Scheduler.end_publication."""
+
+    def pin_mounts(self, claim: Claim, fingerprints: dict[str, bytes]) -> None:
+        """Propose the job's mount fingerprints. The winning proposal shows in Scheduler.apply_assignments."""
+
+    def put_worker_record(self, worker: str, record: bytes | None) -> None:
+        """Write or delete a record, which every scheduler then sees in Scheduler.apply_assignments."""

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import get_args
 
 from forerun.metrics import Sample
+from forerun.net.messages import PartitionKey
 from forerun.net.status import GetStatus, WorkerState
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status
@@ -17,7 +18,7 @@ def collect_samples(scheduler: Scheduler) -> Iterator[Sample]:
     for state in get_args(WorkerState):
         yield Sample("workers", "Connected workers.", worker_counts[state], {"state": state})
     for partition in status.partitions:
-        job = scheduler.partitions[partition.job_key, partition.partition].claim.job
+        job = scheduler.partitions.claims[PartitionKey(partition.job_key, partition.partition)].job
         labels = {"job_id": job.id, "partition": str(partition.partition)}
         for state, count in (
             ("ready", partition.ready_count),

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from forerun.scheduler.effects import Claim
+from forerun.partition.interfaces import Claim
 from forerun.sink.records import Assignments, Heartbeat, Ownership
 
 HEARTBEAT_INTERVAL_S = 0.25
@@ -27,6 +27,7 @@ class _PeerLiveness:
     connected: bool = False
     expired: bool = False
     backoff: float = 1
+    departed_incarnation: int = 0
 
     def get_timeout_beats(self) -> float:
         if not self.connected:
@@ -50,6 +51,10 @@ class OwnershipTracker:
         self._peers[peer].connected = connected
         self._peers[peer].silent_beats = self._peers[peer].unreachable_beats = 0
 
+    def record_departure(self, name: str) -> None:
+        peer = self._peers[name]
+        peer.expired, peer.departed_incarnation = True, peer.heartbeat.incarnation if peer.heartbeat else 0
+
     def build_heartbeat(self, worker_count: int) -> Heartbeat:
         self._heartbeat = Heartbeat(self._heartbeat.incarnation, self._heartbeat.sequence + 1, worker_count)
         return self._heartbeat
@@ -61,7 +66,12 @@ class OwnershipTracker:
             previous, current = peer.heartbeat, heartbeats.get(name)
             peer.heartbeat = current
             peer.silent_beats += 1
-            if current is None or current == previous or (has_workers and current.worker_count < MIN_WORKER_COUNT):
+            if (
+                current is None
+                or current == previous
+                or current.incarnation == peer.departed_incarnation
+                or (has_workers and current.worker_count < MIN_WORKER_COUNT)
+            ):
                 peer.missed_beats += 1
                 peer.expired = peer.expired or peer.missed_beats >= peer.get_timeout_beats()
                 continue

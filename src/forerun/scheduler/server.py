@@ -8,12 +8,13 @@ import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from pathlib import Path
 from typing import ParamSpec
 
 from msgspec import msgpack
 
 from forerun.config import ClusterConfig, NodeConfig
-from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
+from forerun.errors import ForerunError, InvalidInputError
 from forerun.job.codec import decode_graph, decode_manifest
 from forerun.job.graph import PartitionGraph
 from forerun.job.manifest import JobManifest
@@ -22,18 +23,18 @@ from forerun.metrics import serve_metrics
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
 from forerun.net.listener import Listener
-from forerun.net.messages import FromWorker, Hello, ToWorker
+from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.net.peer_messages import PeerHello, PeerMessage
 from forerun.net.rpc import RpcServer
 from forerun.net.status import ExplainTasks, GetStatus
 from forerun.net.tls import Role
+from forerun.partition.components import StoredPartition
+from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
-from forerun.scheduler.effects import Append, Claim
 from forerun.scheduler.introspection import build_status, explain_tasks
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
-from forerun.scheduler.partition import Partition
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, Counters
 
@@ -73,7 +74,7 @@ class SchedulerServer:
             on_close=lambda name: self._deliver_event(core.remove_peer, name),
             allowed_names={each.name for each in config.schedulers} - {node.name},
         )
-        self._operations: dict[tuple[int, int], set[asyncio.Task[None]]] = {}
+        self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
         self._is_step_scheduled = False
         self._stopped: asyncio.Future[None] = self._loop.create_future()
@@ -98,7 +99,11 @@ class SchedulerServer:
             for routine in self._watch_assignments(), self._exchange_heartbeats(), self._run_ticks():
                 self._tasks.create_task(routine)
             async with serve_metrics(node.metrics_address, config.credentials, lambda: collect_samples(core)):
-                await self._stopped
+                try:
+                    await self._stopped
+                except asyncio.CancelledError:
+                    core.announce_departure()
+                    raise
 
     def _greet_peer(self, connection: Connection) -> None:
         self._peers.accept_connection(connection)
@@ -123,7 +128,7 @@ class SchedulerServer:
     async def _watch_assignments(self) -> None:
         while not self._stopped.done():
             try:
-                assignments = await self._sink.watch_assignments(self._core.assignments.revision)
+                assignments = await self._sink.watch_assignments(self._core.partitions.assignments.revision)
             except ForerunError as error:
                 logger.warning("cannot read the assignments: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
@@ -155,6 +160,10 @@ class SchedulerServer:
     get_time = staticmethod(time.monotonic)
     get_wall_time = staticmethod(time.time)
 
+    def get_busy_time(self) -> float:
+        running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
+        return (int(running_ns) + int(waiting_ns)) / 1e9
+
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
         return self._workers.by_name[worker].send(messages)
 
@@ -170,8 +179,16 @@ class SchedulerServer:
     def append_batch(self, claim: Claim, append: Append) -> None:
         self._start_operation(claim, self._append_batch(claim, append))
 
-    def publish_blobs(self, claim: Claim, attempt_id: int, digests: list[bytes], sources: list[str]) -> None:
-        self._start_operation(claim, self._publish_blobs(claim, attempt_id, digests, sources))
+    def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
+        self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs))
+
+    def pin_mounts(self, claim: Claim, fingerprints: dict[str, bytes]) -> None:
+        self._tasks.create_task(_log_failure(self._sink.pin_mounts(claim.job, fingerprints), "pin a job's mounts"))
+
+    def put_worker_record(self, worker: str, record: bytes | None) -> None:
+        self._tasks.create_task(
+            _log_failure(self._sink.put_worker_record(worker, record), f"record the health of {worker}")
+        )
 
     def unload_partition(self, claim: Claim) -> None:
         for task in self._operations.pop(claim.key, ()):
@@ -199,14 +216,13 @@ class SchedulerServer:
                 )
                 break
             except ForerunError as error:
-                if self._core.load_errors.get(claim.key) != str(error):
-                    logger.warning("cannot load partition %d of job %s: %s", claim.partition, claim.job.id, error)
-                self._core.load_errors[claim.key] = str(error)
+                self._core.partitions.record_load_error(claim, str(error))
                 if isinstance(error, InvalidInputError):
                     return  # Reading the same bytes again cannot help.
                 await asyncio.sleep(RETRY_INTERVAL_S)
-        arguments = claim, manifest, graph, batches, counters, self._core.context
-        self._deliver_event(self._core.add_partition, await self._loop.run_in_executor(_LOADER, Partition, *arguments))
+        stored = StoredPartition(manifest, graph, batches, counters)
+        partition = await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
+        self._deliver_event(self._core.add_partition, partition)
 
     async def _read_graph(self, claim: Claim) -> tuple[JobManifest, PartitionGraph]:
         manifest = decode_manifest(await self._sink.read_blob(claim.job.manifest_digest))
@@ -229,7 +245,7 @@ class SchedulerServer:
                 append.log_index,
                 append.batch,
                 append.summary,
-                append.published,
+                {digest: sources for digest, (_, sources) in append.published.items()},
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)
@@ -237,17 +253,16 @@ class SchedulerServer:
         else:
             self._deliver_event(self._core.confirm_commit, claim)
 
-    async def _publish_blobs(self, claim: Claim, attempt_id: int, digests: list[bytes], sources: list[str]) -> None:
-        while True:
-            try:
-                await self._sink.publish_blobs(claim.job, digests, sources)
-            except BlobUnavailableError:
-                return self._deliver_event(self._core.end_publication, claim, attempt_id, False)
-            except ForerunError as error:
-                logger.warning("cannot publish blobs of job %s: %s", claim.job.id, error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
-            else:
-                return self._deliver_event(self._core.end_publication, claim, attempt_id, True)
+    async def _publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
+        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs)
+        self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests)
+
+
+async def _log_failure(write: Coroutine[None, None, None], action: str) -> None:
+    try:
+        await write
+    except ForerunError as error:
+        logger.warning("cannot %s: %s", action, error)
 
 
 async def run_scheduler(config: ClusterConfig, node: NodeConfig) -> None:

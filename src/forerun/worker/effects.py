@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
-from forerun.net.messages import EndedJobs, FromWorker, Release
+from forerun.net.messages import CacheMessage, FromWorker, PartitionKey
 from forerun.worker.execution import AcceptedExecution
 from forerun.worker.request import ExecutionRequest
 
@@ -24,4 +24,8 @@ class WorkerEffects(Protocol):
     def abort_execution(self, execution: AcceptedExecution) -> None:
         """Stop the burn_cpu or run_request of execution, if one is in progress."""
 
-    def release_blobs(self, message: Release | EndedJobs) -> None: ...
+    def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
+        """Return Inventory.replicas."""
+
+    def handle_cache_message(self, scheduler: str, message: CacheMessage) -> None:
+        """Apply a message that concerns files. An answer goes through WorkerSlots.send_message."""

@@ -1,4 +1,4 @@
-"""The executions that a worker has accepted, and the connections that they belong to."""
+"""The executions that a worker has accepted."""
 
 from collections.abc import Callable
 from hashlib import sha256
@@ -7,42 +7,25 @@ from typing import Any
 from msgspec import Struct
 
 from forerun.job.spec import SyntheticSpec, TaskSpec
-from forerun.lineage.attempt import AUDIT
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
-from forerun.net.messages import Dispatch, Execution, Failure, FromWorker, Report, Result
-from forerun.outputs import Output, combine_input_digests
-from forerun.worker.request import ExecutionRequest
-from forerun.worker.synthetic import FaultInjector, compute_output, corrupt_output, wrap_as_file
+from forerun.net.messages import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
+from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.worker.partitions import WorkerPartition
+from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.synthetic import compute_output, corrupt_output, wrap_as_file
 
-
-class Link:
-    """The worker's state for one connection to a scheduler."""
-
-    def __init__(self, scheduler: str) -> None:
-        self.scheduler = scheduler
-        # Partition key -> its epoch, the injector for its settings, and its shared inputs.
-        self.definitions: dict[tuple[int, int], tuple[int, FaultInjector, dict[int, bytes]]] = {}
-        self.reports: dict[tuple[int, int], Report] = {}
-        self.messages: list[FromWorker] = []  # Sent after the reports.
-        self.foreign_slots = 0  # As last reported.
-
-    def get_report(self, partition_key: tuple[int, int]) -> Report:
-        return self.reports.get(partition_key) or self.reports.setdefault(partition_key, Report(partition_key))
-
-
-# Selects executions by (link, execution id, job key, hubs).
-Selector = Callable[[Link, int, int, bytes], bool]
+# Selects executions by (partition, execution id, hubs).
+Selector = Callable[[WorkerPartition, int, bytes], bool]
 
 
 class AcceptedExecution(Struct, gc=False, eq=False):
-    link: Link
+    partition: WorkerPartition
     dispatch: Dispatch
-    injector: FaultInjector
     id: int
-    message: Execution
+    entry: DispatchEntry
     spec: TaskSpec
     inputs: list[Output]
-    is_inline: bool  # Its output is a small hash, which the Reporter computes. Otherwise the executor runs it.
+    is_inline: bool  # Its output is a small hash, which the ResultTable computes. Otherwise the executor runs it.
     sleep_s: float
     cpu_s: float
     started_at: float = 0
@@ -51,17 +34,21 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     outcome: Result | Failure | None = None
 
     def matches(self, is_selected: Selector) -> bool:
-        return is_selected(self.link, self.id, self.dispatch.partition_key[0], self.message.hubs)
+        return is_selected(self.partition, self.id, self.entry.hubs)
 
     def draw_corruption(self) -> bytes | None:
-        return self.injector.draw_corruption(
-            self.spec, self.message.attempt_id >> TASK_BITS, self.dispatch.role == AUDIT
-        )
+        attempt_number = self.entry.attempt_id >> TASK_BITS
+        return self.partition.injector.draw_corruption(self.spec, attempt_number, self.dispatch.role == AUDIT)
 
     def build_result(self, output: Output, input_digest: bytes) -> Result:
         if isinstance(self.spec, SyntheticSpec) and self.spec.as_file and isinstance(output, bytes):
             output = wrap_as_file(self.spec.id, output)
-        return Result(self.id, self.message.attempt_id, self.message.hubs, input_digest, output)
+        return Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output)
+
+    def build_failure(self, error: ExecutionError) -> Failure:
+        unavailable = ((index, self.inputs[index]) for index in error.input_indices)
+        sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
+        return Failure(self.id, self.entry.attempt_id, error.kind, str(error), sources, error.unreachable_sources)
 
     def compute_inline_result(self) -> Result:
         assert isinstance(self.spec, SyntheticSpec)
@@ -74,12 +61,31 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     def build_request(self) -> ExecutionRequest:
         return ExecutionRequest(
             *self.dispatch.partition_key,
-            task=self.message.attempt_id & TASK_MASK,
+            task=self.entry.attempt_id & TASK_MASK,
             spec=self.spec,
-            settings=self.injector.settings,
+            settings=self.partition.injector.settings,
             inputs=self.inputs,
-            input_tasks=self.message.input_tasks or [],
+            input_tasks=self.entry.input_tasks or [],
             cpus=self.dispatch.cpus,
             memory_mb=self.dispatch.memory_mb,
             corruption=self.draw_corruption(),
+            mount_fingerprints=self.partition.definition.mount_fingerprints,
+        )
+
+    def list_input_replicas(self) -> list[tuple[int, bytes]]:
+        """Return the (task index, output digest) that the execution pins when it starts."""
+        inputs = zip(self.entry.input_tasks or (), self.inputs, strict=False)
+        return [(task, compute_output_digest(value)) for task, value in inputs if isinstance(value, FileSet)]
+
+    def build_inventory_entry(self, now: float) -> InventoryEntry:
+        return InventoryEntry(
+            execution=self.id,
+            attempt_id=self.entry.attempt_id,
+            hubs=self.entry.hubs,
+            role=self.dispatch.role,
+            remote_attempts=self.entry.remote_attempts,
+            input_digest=combine_input_digests(map(compute_output_digest, self.inputs)),
+            age_s=now - self.started_at if self.started_at else 0,
+            cpus=self.dispatch.cpus,
+            memory_mb=self.dispatch.memory_mb,
         )

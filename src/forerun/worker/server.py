@@ -12,24 +12,26 @@ from random import Random
 from msgspec import msgpack
 
 from forerun.config import ClusterConfig, NodeConfig
-from forerun.lineage.attempt import COMPARE
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
 from forerun.net.messages import (
+    COMPARE,
     MAX_FRAME_BYTES,
+    CacheMessage,
+    Drained,
     Draining,
-    EndedJobs,
     ErrorKind,
     FromWorker,
-    HeldJobs,
     Hello,
-    Release,
+    PartitionKey,
+    RetainedJobs,
     ToWorker,
 )
 from forerun.net.tls import Role
 from forerun.worker.burner import CpuBurner
 from forerun.worker.execution import AcceptedExecution
 from forerun.worker.executor import Executor
+from forerun.worker.file_requests import FileRequests
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.slots import WorkerSlots
 from forerun.worker.timer import PreciseTimer
@@ -38,6 +40,7 @@ logger = logging.getLogger(__name__)
 
 JOB_QUERY_INTERVAL_S = 5.0
 DRAIN_POLL_INTERVAL_S = 0.05
+HANDOVER_TIMEOUT_S = 60.0  # After its last execution, for the schedulers to copy what only this worker holds.
 
 _DECODER = msgpack.Decoder(list[ToWorker])
 
@@ -47,7 +50,11 @@ class WorkerServer:
 
     def __init__(self, node: NodeConfig, executor: Executor, blob_address: str) -> None:
         self._executor = executor
-        self._greeting: list[FromWorker] = [Hello(node.name, node.host, node.slots, node.memory_mb, blob_address)]
+        self._greeting: list[FromWorker] = [
+            Hello(node.name, node.host, node.slots, node.memory_mb, blob_address, node.kernel_id)
+        ]
+        self._file_requests = FileRequests(executor, node.data_dir, self._send_reply)
+        self._drained_by: set[str] = set()
         self._slots = WorkerSlots(self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown)
         self._loop = asyncio.get_running_loop()
         self._timer = PreciseTimer(self._run_step)
@@ -91,12 +98,18 @@ class WorkerServer:
         if execution in self._requests:
             self._requests[execution].cancel()
 
-    def release_blobs(self, message: Release | EndedJobs) -> None:
-        if isinstance(message, Release):
-            self._executor.release(*message.partition_key, message.tasks)
+    def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
+        return self._executor.list_replicas(*key)
+
+    def handle_cache_message(self, scheduler: str, message: CacheMessage) -> None:
+        if isinstance(message, Drained):
+            self._drained_by.add(scheduler)
         else:
-            for job_key in message.job_keys:
-                self._executor.release_job(job_key)
+            self._file_requests.handle_message(scheduler, message)
+
+    def _send_reply(self, scheduler: str, message: FromWorker) -> None:
+        self._slots.send_message(scheduler, message)
+        self._run_step()
 
     def add_connection(self, scheduler: str, connection: Connection) -> None:
         self._connections[scheduler] = connection
@@ -118,12 +131,12 @@ class WorkerServer:
         self._timer.set_deadline(self._slots.run_step())
 
     async def query_jobs(self) -> None:
-        """Free the blobs of ended jobs whose releases were lost."""
+        """Free what ended jobs have left because a message was lost."""
         for index in itertools.count():
             await asyncio.sleep(JOB_QUERY_INTERVAL_S)
-            job_keys = list(self._executor.list_job_keys())
+            job_keys = list(self._slots.list_job_keys().union(self._executor.list_job_keys()))
             if job_keys and self._connections:
-                list(self._connections.values())[index % len(self._connections)].send([HeldJobs(job_keys)])
+                list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
 
     async def drain_executions(self) -> None:
         logger.info("draining")
@@ -132,11 +145,19 @@ class WorkerServer:
             connection.send([Draining()])
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+        deadline = time.monotonic() + HANDOVER_TIMEOUT_S
+        while (
+            self._executor.list_job_keys()
+            and self._slots.list_owners() - self._drained_by
+            and time.monotonic() < deadline
+        ):
+            await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     async def close(self) -> None:
         for execution in self._requests:
             self.abort_execution(execution)
         await asyncio.gather(*self._requests.values(), return_exceptions=True)
+        await self._file_requests.close()
         self._timer.close()
 
 

@@ -6,44 +6,48 @@ The caller delivers any number of events, then calls run_step, and calls it agai
 from collections import deque
 from collections.abc import Sequence
 from heapq import heappop, heappush
-from itertools import count, takewhile
+from itertools import chain, count, takewhile
 from math import inf
 from random import Random
 from typing import Any
 
 from msgspec import msgpack
 
-from forerun.job.spec import JobSettings, SyntheticSpec, TaskSpec
-from forerun.lineage.attempt import COMPARE
-from forerun.lineage.tags import contains_hub, encode_hub, split_hubs
+from forerun.job.spec import SyntheticSpec, TaskSpec
+from forerun.lineage.tags import contains_hub, encode_hub
 from forerun.net.messages import (
+    COMPARE,
     Cancel,
     Contained,
     DefinePartition,
+    Discard,
     Dispatch,
     EndedJobs,
-    Failure,
     ForgetPartition,
+    FromWorker,
+    Inventory,
     Occupancy,
+    PartitionKey,
     Ping,
     Pong,
     Recall,
     Release,
+    Replicate,
     Revoke,
     ToWorker,
+    list_replicas,
 )
-from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output
+from forerun.outputs import MAX_INLINE_BYTES, Output
 from forerun.worker.effects import WorkerEffects
-from forerun.worker.execution import AcceptedExecution, Link, Selector
-from forerun.worker.reporter import Reporter
+from forerun.worker.execution import AcceptedExecution, Selector
+from forerun.worker.partitions import PartitionTable, WorkerPartition
 from forerun.worker.request import ExecutionError
-from forerun.worker.synthetic import FaultInjector
+from forerun.worker.results import ResultTable
 
 LONG_RUNNING_S = 0.2
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 MAX_STARTS_PER_STEP = 256  # Bounds the time for which messages wait behind instant tasks.
 MAX_INLINE_INPUT_BYTES = 64 << 10  # Larger joins are hashed off the event loop.
-RETAINED_REVOCATION_COUNT = 256  # Forgetting one only lets a superseded execution run.
 
 _decode_spec = msgpack.Decoder(TaskSpec).decode
 
@@ -60,148 +64,208 @@ class WorkerSlots:
         corrupt_rate: float = 0,
         slowdown: float = 1,
     ) -> None:
-        self.links: dict[str, Link] = {}
         self._effects = effects
-        self._rng = rng
+        self._partitions = PartitionTable(corrupt_rate, rng)
+        self._foreign_slots: dict[str, int] = {}  # As last reported to each connected scheduler.
         self._free_slots = slots
         self._free_memory_mb = memory_mb
-        self._corrupt_rate = corrupt_rate
         self._slowdown = slowdown
         self._queue: deque[AcceptedExecution] = deque()
         self._running: dict[AcceptedExecution, None] = {}  # In order of start.
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
-        self._reporter = Reporter(effects, self.links)
+        self._results = ResultTable(effects)
         self._sequence = count()
-        self._revoked: dict[tuple[int, bytes], None] = {}  # (job key, hub)
         self._occupancy_at = inf
 
     @property
     def is_idle(self) -> bool:
-        return not (self._queue or self._running) and self._reporter.flush_at == inf
+        return not (self._queue or self._running) and self._results.flush_at == inf
+
+    def list_job_keys(self) -> set[int]:
+        return {key.job_key for key in self._partitions.by_key}
+
+    def list_owners(self) -> set[str]:
+        """Return the connected schedulers that own a partition here."""
+        return {partition.owner for partition in self._partitions.by_key.values() if partition.owner is not None}
 
     def add_link(self, scheduler: str) -> None:
-        self.links[scheduler] = Link(scheduler)
+        self._foreign_slots[scheduler] = 0
         self._occupancy_at = -inf
 
     def remove_link(self, scheduler: str) -> None:
-        closed = self.links.pop(scheduler)
-        self._drop_executions(lambda link, *_: link is closed, include_held=False)
-        closed.definitions.clear()
-        self._reporter.drop_forgotten()
+        """The scheduler's executions continue, for its next connection or its successor."""
+        del self._foreign_slots[scheduler]
+        self._partitions.detach_owner(scheduler)
+        self._results.drop_messages(scheduler)
+
+    def send_message(self, scheduler: str, message: FromWorker) -> None:
+        if scheduler in self._foreign_slots:
+            self._results.add_message(scheduler, message)
 
     def receive_messages(self, scheduler: str, messages: Sequence[ToWorker]) -> None:
-        link = self.links[scheduler]
+        find_owned = self._partitions.find_owned
         for message in messages:
             match message:
                 case Dispatch():
-                    self._accept_dispatch(link, message)
+                    if partition := find_owned(message.partition_key, scheduler):
+                        self._accept_dispatch(partition, message)
+                case Discard(executions):
+                    self._results.discard_results(executions)
+                case DefinePartition() | Revoke() if self._partitions.is_fenced(message.partition_key, message.epoch):
+                    pass
                 case DefinePartition():
-                    self._define_partition(link, message)
-                case ForgetPartition(partition_key):
-                    del link.definitions[partition_key]
-                    self._reporter.drop_forgotten()
+                    self._define_partition(scheduler, message)
                 case Revoke():
-                    self._revoke_hub(link, message)
+                    self._revoke_hub(scheduler, message)
                 case Cancel():
-                    self._cancel_executions(link, message)
+                    self._cancel_executions(scheduler, message)
                 case Recall(executions):
-                    self._return_queued(link, set(executions))
+                    self._return_queued(scheduler, set(executions))
                 case Ping(sent_at):
-                    self._reporter.add_message(link, Pong(sent_at, self._effects.get_time()))
-                case Release() | EndedJobs():
-                    self._effects.release_blobs(message)
+                    self._answer_ping(scheduler, sent_at)
+                case Release(key) if key not in self._partitions.by_key:  # Its run has ended.
+                    self._effects.handle_cache_message(scheduler, message)
+                case ForgetPartition() | Release() | Replicate() if not find_owned(message.partition_key, scheduler):
+                    pass
+                case ForgetPartition(key, has_ended):
+                    self._remove_partitions([key] if has_ended else [])
+                    self._partitions.detach_owner(scheduler, key)
+                case EndedJobs(job_keys, resumable_keys):
+                    # An owned partition may belong to a retry that the sender has not seen.
+                    orphans = [key for key, each in self._partitions.by_key.items() if each.owner is None]
+                    self._remove_partitions([key for key in orphans if key.job_key in job_keys + resumable_keys])
+                    self._effects.handle_cache_message(scheduler, message)
+                case _:
+                    self._effects.handle_cache_message(scheduler, message)
 
-    def _define_partition(self, sender: Link, definition: DefinePartition) -> None:
-        key, settings = definition.partition_key, msgpack.decode(definition.settings, type=JobSettings)
-        injector = FaultInjector(settings, self._corrupt_rate, self._rng)
-        sender.definitions[key] = definition.epoch, injector, definition.shared_inputs
-        owners = [link for link in self.links.values() if key in link.definitions]
-        if replaced := [link for link in owners if link.definitions[key][0] < definition.epoch]:
-            accepted = (each for each in (*self._queue, *self._running) if each.dispatch.partition_key == key)
-            obsolete = {(each.link, each.id) for each in accepted if each.link in replaced}
-            self._drop_executions(lambda link, execution_id, *_: (link, execution_id) in obsolete, include_held=False)
+    def _answer_ping(self, scheduler: str, sent_at: float) -> None:
+        has_executions = any(each.partition.owner == scheduler for each in chain(self._running, self._queue))
+        is_idle = not (has_executions or self._results.has_unreported(scheduler))
+        self._results.add_message(scheduler, Pong(sent_at, self._effects.get_time(), is_idle))
 
-    def _accept_dispatch(self, link: Link, dispatch: Dispatch) -> None:
-        _, injector, shared_inputs = link.definitions[dispatch.partition_key]
+    def _define_partition(self, scheduler: str, definition: DefinePartition) -> None:
+        key, partitions = definition.partition_key, self._partitions
+        if key in partitions.by_key and partitions.by_key[key].definition.run != definition.run:
+            self._remove_partitions([key])
+        self._results.flush_reports()  # An ended execution must be in the inventory, or else be reported after it.
+        revoked = partitions.list_revoked(key.job_key)
+        if partitions.define_partition(scheduler, definition):
+            partition, now = partitions.by_key[key], self._effects.get_time()
+            entries, started_count = self._results.take_inventory(partition, now)
+            accepted = [each for each in chain(self._running, self._queue) if each.partition is partition]
+            entries += [execution.build_inventory_entry(now) for execution in accepted]
+            replicas = [(*replica, False) for execution in accepted for replica in execution.list_input_replicas()]
+            replicas += self._effects.list_replicas(key)
+            inventory = Inventory(key, definition.epoch, entries, replicas, revoked, started_count)
+            self._results.add_message(scheduler, inventory)
+            self._occupancy_at = -inf
+            self._return_unrevoked()
+
+    def _return_unrevoked(self) -> None:
+        for partition, execution_id in self._partitions.take_returned():
+            if partition.owner is not None:
+                self._results.add_returned(partition, execution_id)
+
+    def _remove_partitions(self, keys: list[PartitionKey]) -> None:
+        if keys:
+            self._drop_executions(lambda partition, _id, _hubs: partition.key in keys)
+        for key in keys:
+            if replicas := list_replicas(self._results.drop_partition(self._partitions.by_key[key])):
+                self._effects.handle_cache_message("", Release(key, replicas))
+            self._partitions.remove_partition(key)
+
+    def _accept_dispatch(self, partition: WorkerPartition, dispatch: Dispatch) -> None:
+        shared_inputs, partitions = partition.definition.shared_inputs, self._partitions
+        hub_lists = {entry.hubs for entry in dispatch.entries} if partitions.has_revocations else ()
+        revoked = {hubs: hub for hubs in hub_lists if (hub := partitions.find_revoked_hub(partition.key.job_key, hubs))}
         accepted = []
-        for execution_id, message in enumerate(dispatch.executions, dispatch.first_execution):
-            inputs: list[Any] = message.inputs
+        for execution_id, entry in enumerate(dispatch.entries, dispatch.first_execution):
+            if entry.hubs in revoked:
+                partitions.record_revoked_execution(partition, execution_id, revoked[entry.hubs])
+                continue
+            inputs: list[Any] = entry.inputs
             for index, value in enumerate(inputs):
                 if type(value) is int:
                     inputs[index] = shared_inputs[value]
-            spec = _decode_spec(message.spec)
+            spec = _decode_spec(entry.spec)
             is_inline, sleep_s, cpu_s = False, 0.0, 0.0
             if isinstance(spec, SyntheticSpec) and dispatch.role != COMPARE:
-                has_small_inputs = message.input_tasks is None and sum(map(len, inputs)) <= MAX_INLINE_INPUT_BYTES
+                has_small_inputs = entry.input_tasks is None and sum(map(len, inputs)) <= MAX_INLINE_INPUT_BYTES
                 is_inline = has_small_inputs and spec.output_bytes <= MAX_INLINE_BYTES
                 sleep_s, cpu_s = spec.sleep_ms * self._slowdown / 1000, spec.cpu_ms * self._slowdown / 1000
             accepted.append(
-                AcceptedExecution(
-                    link, dispatch, injector, execution_id, message, spec, inputs, is_inline, sleep_s, cpu_s
-                )
+                AcceptedExecution(partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s)
             )
-        if self._revoked:
-            job_key, hub_lists = dispatch.partition_key[0], {message.hubs for message in dispatch.executions}
-            if tainted := {hubs for hubs in hub_lists for hub in split_hubs(hubs) if (job_key, hub) in self._revoked}:
-                accepted = [execution for execution in accepted if execution.message.hubs not in tainted]
         if dispatch.urgent:
             self._queue.extendleft(accepted)
         else:
             self._queue.extend(accepted)
 
-    def _revoke_hub(self, link: Link, revoke: Revoke) -> None:
-        revoked_job, hub = revoke.partition_key[0], encode_hub(revoke.cause.root)
-        self._revoked[revoked_job, hub] = None
-        if len(self._revoked) > RETAINED_REVOCATION_COUNT:
-            del self._revoked[next(iter(self._revoked))]
-        self._contain(
-            link, revoke, lambda _link, _id, job_key, hubs: job_key == revoked_job and contains_hub(hubs, hub)
-        )
+    def _revoke_hub(self, scheduler: str, revoke: Revoke) -> None:
+        job_key, hub = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
 
-    def _cancel_executions(self, sender: Link, cancel: Cancel) -> None:
+        def is_selected(partition: WorkerPartition, _id: int, hubs: bytes) -> bool:
+            return partition.key.job_key == job_key and contains_hub(hubs, hub)
+
+        self._partitions.add_revocation(revoke)
+        dropped = [(each.partition, each.id) for each in self._drop_executions(is_selected)]
+        for partition, execution_id in dropped + self._results.drop_delayed(is_selected):
+            self._partitions.record_revoked_execution(partition, execution_id, hub)
+        self._confirm_containment(scheduler, revoke, is_selected)
+        self._return_unrevoked()
+
+    def _cancel_executions(self, scheduler: str, cancel: Cancel) -> None:
+        """A delayed result that this misses occupies no slot and is refused later, which is cheaper than a search."""
         ids = set(cancel.executions)
-        self._contain(sender, cancel, lambda link, execution_id, _job, _hubs: execution_id in ids and link is sender)
 
-    def _contain(self, link: Link, message: Revoke | Cancel, is_selected: Selector) -> None:
-        # A held result that a Cancel misses occupies no slot and is refused later, which is cheaper than a search.
-        self._drop_executions(is_selected, include_held=isinstance(message, Revoke))
-        if cause := message.cause:
+        def is_selected(partition: WorkerPartition, execution_id: int, _hubs: bytes) -> bool:
+            return execution_id in ids and partition.owner == scheduler
+
+        for execution in self._drop_executions(is_selected):
+            if cancel.cause is None:  # An inventory that lists it may have crossed the Cancel.
+                self._results.add_returned(execution.partition, execution.id)
+        self._confirm_containment(scheduler, cancel, is_selected)
+
+    def _confirm_containment(self, scheduler: str, message: Revoke | Cancel, is_selected: Selector) -> None:
+        if (cause := message.cause) and message.partition_key:
             delay_s = self._effects.get_time() - cause.verdict_at
-            start_count = self._reporter.count_starts(is_selected, cause.verdict_at)
-            self._reporter.add_message(link, Contained(message.partition_key, cause.root, delay_s, start_count))
+            start_count = self._results.count_starts(is_selected, cause.verdict_at)
+            self._results.add_message(scheduler, Contained(message.partition_key, cause.root, delay_s, start_count))
 
-    def _drop_executions(self, is_selected: Selector, include_held: bool = True) -> None:
-        self._queue = deque([execution for execution in self._queue if not execution.matches(is_selected)])
-        for execution in [each for each in self._running if each.matches(is_selected)]:
+    def _drop_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
+        running = [execution for execution in self._running if execution.matches(is_selected)]
+        for execution in running:
             execution.is_dropped = True
             self._end_execution(execution, self._effects.get_time())
             self._effects.abort_execution(execution)
-        if len(self._sleeping) > 2 * len(self._running):
-            self._sleeping = sorted(entry for entry in self._sleeping if not entry[2].is_dropped)
-        if include_held:
-            self._reporter.drop_held(is_selected)
+        return running + self._dequeue_executions(is_selected)
 
-    def _return_queued(self, link: Link, ids: set[int]) -> None:
+    def _dequeue_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
         queue, self._queue = self._queue, deque()
+        selected: list[AcceptedExecution] = []
         for execution in queue:
-            if execution.link is link and execution.id in ids:
-                self._reporter.add_returned(execution)
-            else:
-                self._queue.append(execution)
+            (selected if execution.matches(is_selected) else self._queue).append(execution)
+        return selected
+
+    def _return_queued(self, scheduler: str, ids: set[int]) -> None:
+        for execution in self._dequeue_executions(
+            lambda partition, each, _: each in ids and partition.owner == scheduler
+        ):
+            self._results.add_returned(execution.partition, execution.id)
 
     def run_step(self) -> float:
         """Do everything that is due, and return the time of the next step."""
         now = self._effects.get_time()
-        sleeping, reporter = self._sleeping, self._reporter
+        sleeping, results = self._sleeping, self._results
         while sleeping and sleeping[0][0] <= now:
             self._advance_execution(heappop(sleeping)[2], now)
         has_startable = self._start_queued(now)
         if self._occupancy_at <= now:
             self._report_occupancy(now)
         # Reporting when half of the prefetched work is done lets the refill arrive before the queue is empty.
-        if has_startable or reporter.flush_at <= now or len(reporter.ended) > len(self._queue):
-            reporter.flush_reports()
-        return now if has_startable else min(self._occupancy_at, reporter.flush_at, sleeping[0][0] if sleeping else inf)
+        if has_startable or results.flush_at <= now or len(results.ended) > len(self._queue):
+            results.flush_reports()
+        return now if has_startable else min(self._occupancy_at, results.flush_at, sleeping[0][0] if sleeping else inf)
 
     def _start_queued(self, now: float) -> bool:
         """Returns whether more executions could start."""
@@ -246,9 +310,7 @@ class WorkerSlots:
 
     def fail_execution(self, execution: AcceptedExecution, error: ExecutionError) -> None:
         if not execution.is_dropped:
-            unavailable = ((index, execution.inputs[index]) for index in error.input_indices)
-            sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
-            execution.outcome = Failure(execution.id, execution.message.attempt_id, error.kind, str(error), sources)
+            execution.outcome = execution.build_failure(error)
             self._end_execution(execution, self._effects.get_time())
 
     def _end_execution(self, execution: AcceptedExecution, now: float) -> None:
@@ -256,16 +318,16 @@ class WorkerSlots:
         self._free_slots += execution.dispatch.cpus
         self._free_memory_mb += execution.dispatch.memory_mb
         execution.ended_at = now
-        self._reporter.add_ended(execution)
+        self._results.add_ended(execution)
         if now - execution.started_at >= LONG_RUNNING_S:
             self._occupancy_at = min(self._occupancy_at, now + OCCUPANCY_DELAY_PER_EXECUTION_S * len(self._running))
 
     def _report_occupancy(self, now: float) -> None:
         self._occupancy_at = now + LONG_RUNNING_S if self._running else inf
         long_running = list(takewhile(lambda execution: now - execution.started_at >= LONG_RUNNING_S, self._running))
-        for link in self.links.values():
-            elapsed_s = {each.id: now - each.started_at for each in long_running if each.link is link}
-            foreign_slots = sum([each.dispatch.cpus for each in long_running if each.link is not link])
-            if elapsed_s or foreign_slots != link.foreign_slots:
-                link.foreign_slots = foreign_slots
-                self._reporter.add_message(link, Occupancy(foreign_slots, elapsed_s))
+        for scheduler, reported_slots in self._foreign_slots.items():
+            elapsed_s = {each.id: now - each.started_at for each in long_running if each.partition.owner == scheduler}
+            foreign_slots = sum([each.dispatch.cpus for each in long_running if each.partition.owner != scheduler])
+            if elapsed_s or foreign_slots != reported_slots:
+                self._foreign_slots[scheduler] = foreign_slots
+                self._results.add_message(scheduler, Occupancy(foreign_slots, elapsed_s))

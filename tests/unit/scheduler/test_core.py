@@ -5,13 +5,24 @@ from unittest.mock import create_autospec
 import pytest
 from msgspec.structs import replace
 
-from forerun.net.messages import Dispatch, EndedJobs, ErrorKind, Failure, HeldJobs, Hello, Report, Result
+from forerun.net.messages import (
+    Dispatch,
+    EndedJobs,
+    ErrorKind,
+    Failure,
+    Hello,
+    PartitionKey,
+    Pong,
+    Report,
+    Result,
+    RetainedJobs,
+)
 from forerun.net.status import ExplainTasks, GetStatus
 from forerun.outputs import combine_input_digests
+from forerun.partition.components import StoredPartition
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.introspection import build_status, explain_tasks
-from forerun.scheduler.partition import Partition
 from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
 from tests.simulation.jobs import Job, make_synthetic
 
@@ -34,7 +45,9 @@ class SchedulerHarness:
         core.apply_assignments(Assignments(REVISION, [Assignment(JOB, [Ownership("s", 1, 1)])]))
         (claim,) = effects.load_partition.call_args.args
         job = Job([make_synthetic("a"), make_synthetic("b", ["a"])], partitions=[0, 0])
-        core.add_partition(Partition(claim, job.manifest, job.graphs[0], [], Counters(), core.context))
+        core.add_partition(
+            core.partitions.build_partition(claim, StoredPartition(job.manifest, job.graphs[0], [], Counters()))
+        )
         core.run_step()
 
     def send_message(self, worker_name, message):
@@ -44,10 +57,16 @@ class SchedulerHarness:
     def report_result(self, worker_name, sender=None, **changes):
         """Report the first execution that worker_name received, with changes to its Result."""
         dispatch = next(message for message in self.sent[worker_name] if isinstance(message, Dispatch))
-        result = Result(
-            dispatch.first_execution, dispatch.executions[0].attempt_id, b"", combine_input_digests([]), b"x"
-        )
-        self.send_message(sender or worker_name, Report((JOB.key, 0), results=[replace(result, **changes)]))
+        result = Result(dispatch.first_execution, dispatch.entries[0].attempt_id, b"", combine_input_digests([]), b"x")
+        self.send_message(sender or worker_name, Report(PartitionKey(JOB.key, 0), results=[replace(result, **changes)]))
+
+    def confirm_supersession(self):
+        self.effects.get_time.return_value += 1
+        self.core.run_step()
+        claim, append = self.effects.append_batch.call_args.args
+        assert append.batch.superseded and not append.batch.tasks
+        self.core.confirm_commit(claim)
+        self.core.run_step()
 
     def get_counters(self):
         return build_status(self.core, GetStatus()).partitions[0].counters
@@ -72,9 +91,10 @@ def test_matching_results_are_appended_to_the_log(harness):
 def test_matching_results_from_other_inputs_are_rolled_back(harness, misreading_count, counter):
     for index, name in enumerate(WORKER_NAMES):
         harness.report_result(name, **({"input_digest": bytes(32)} if index < misreading_count else {}))
+    harness.confirm_supersession()
     assert harness.list_task_states()[0] == ("running", 2)
     assert getattr(harness.get_counters(), counter) == 1
-    harness.effects.append_batch.assert_not_called()
+    harness.effects.append_batch.assert_called_once()
 
 
 @pytest.mark.parametrize("changes", [{"execution": 99}, {"attempt_id": 99}, {"sender": "w1"}])
@@ -94,13 +114,24 @@ def test_first_accepted_digest_never_changes(harness, names):
     assert harness.get_counters().stale_result_count == 1
 
 
-@pytest.mark.parametrize(("kind", "expected_count"), [(ErrorKind.TASK_FAILED, 3), (ErrorKind.OUT_OF_SPACE, 16)])
-def test_task_fails_after_the_documented_number_of_errors(harness, kind, expected_count):
+def test_execution_whose_report_was_damaged_is_reissued_when_its_worker_is_idle(harness):
+    harness.report_result("w0", execution=99)
+    harness.send_message("w0", Pong(sent_at=101, worker_time=0, is_idle=True))
+    assert len([message for message in harness.sent["w0"] if isinstance(message, Dispatch)]) == 2
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_count"),
+    [(ErrorKind.TASK_FAILED, 3), (ErrorKind.OUT_OF_MEMORY, 4), (ErrorKind.OUT_OF_SPACE, 8), (ErrorKind.TERMINATED, 16)],
+)
+def test_task_fails_after_the_documented_number_of_attempts_with_errors_in_two_domains(harness, kind, expected_count):
     for _ in range(expected_count):
-        assert harness.list_task_states()[0][0] == "running"
-        dispatch = [message for message in harness.sent["w0"] if isinstance(message, Dispatch)][-1]
-        failure = Failure(dispatch.first_execution, dispatch.executions[0].attempt_id, kind, "error", {})
-        harness.send_message("w0", Report((JOB.key, 0), failures=[failure]))
+        for name in WORKER_NAMES:
+            assert harness.list_task_states()[0][0] == "running"
+            dispatch = [message for message in harness.sent[name] if isinstance(message, Dispatch)][-1]
+            failure = Failure(dispatch.first_execution, dispatch.entries[0].attempt_id, kind, "error", {})
+            harness.send_message(name, Report(PartitionKey(JOB.key, 0), failures=[failure]))
+        harness.confirm_supersession()
     assert harness.list_task_states()[0] == ("failed", expected_count)
 
 
@@ -111,12 +142,12 @@ def test_older_assignments_are_ignored(harness):
 
 def test_job_newer_than_the_assignments_does_not_count_as_ended(harness):
     harness.core.apply_heartbeats({})
-    harness.send_message("w0", HeldJobs([JOB.key - 1, JOB.key, REVISION + 1]))
+    harness.send_message("w0", RetainedJobs([JOB.key - 1, JOB.key, REVISION + 1]))
     assert harness.sent["w0"][-1] == EndedJobs([JOB.key - 1])
 
 
 def test_scheduler_without_the_stores_reports_no_ended_job_because_it_may_have_been_retried(harness):
     harness.core.apply_heartbeats({})
     harness.effects.get_time.return_value += 60
-    harness.send_message("w0", HeldJobs([JOB.key - 1]))
+    harness.send_message("w0", RetainedJobs([JOB.key - 1]))
     assert EndedJobs([JOB.key - 1]) not in harness.sent["w0"]

@@ -5,16 +5,20 @@ import pytest
 from msgspec import msgpack
 
 from forerun.job.spec import JobSettings, SyntheticSpec
-from forerun.lineage.attempt import AUDIT, PRIMARY
 from forerun.lineage.tags import encode_hub, make_attempt_id
 from forerun.net.messages import (
+    AUDIT,
+    PRIMARY,
     Cancel,
     Cause,
     Contained,
     DefinePartition,
+    Discard,
     Dispatch,
-    Execution,
+    DispatchEntry,
     ForgetPartition,
+    Inventory,
+    PartitionKey,
     Recall,
     Report,
     Revoke,
@@ -23,9 +27,9 @@ from forerun.worker.effects import WorkerEffects
 from forerun.worker.slots import WorkerSlots
 from forerun.worker.synthetic import compute_output
 
-PARTITION_KEY = (1, 0)
+PARTITION_KEY = PartitionKey(1, 0)
 HUB_ID = make_attempt_id(7, 1)
-REVOKE = Revoke(PARTITION_KEY, Cause(HUB_ID, verdict_at=0, broadcast=True))
+REVOKE = Revoke(PARTITION_KEY, 1, Cause(HUB_ID, verdict_at=0, broadcast=True))
 
 
 class WorkerHarness:
@@ -37,6 +41,7 @@ class WorkerHarness:
         effects = create_autospec(WorkerEffects, instance=True)
         effects.get_time.side_effect = lambda: self.now
         effects.send_to_scheduler.side_effect = lambda _, messages: self.sent.extend(messages)
+        effects.list_replicas.return_value = []
         self.slots = WorkerSlots(effects, Random(0), slots, memory_mb=1000)
         for scheduler in "ab":
             self.slots.add_link(scheduler)
@@ -45,21 +50,30 @@ class WorkerHarness:
         self.slots.receive_messages(scheduler, [message])
         self.slots.run_step()
 
+    def define_partition(self, scheduler, key=PARTITION_KEY, epoch=1, run=1):
+        """Returns the execution ids of the latest inventory."""
+        self.send_message(
+            DefinePartition(key, epoch, run, msgpack.encode(JobSettings()), {1: b"shared"}, {}), scheduler
+        )
+        inventory = [message for message in self.sent if isinstance(message, Inventory)][-1]
+        return sorted(entry.execution for entry in inventory.entries)
+
     def dispatch_execution(
         self,
         execution_id,
         scheduler="a",
-        partition_key=PARTITION_KEY,
+        job_key=1,
         role=PRIMARY,
         hubs=b"",
         inputs=(),
         spec=None,
         **options,
     ):
-        execution = Execution(
+        execution = DispatchEntry(
             make_attempt_id(0, 1), hubs, msgpack.encode(spec or SyntheticSpec("task", sleep_ms=1000)), list(inputs)
         )
-        self.send_message(DefinePartition(partition_key, 1, msgpack.encode(JobSettings()), {1: b"shared"}), scheduler)
+        partition_key = PartitionKey(job_key, "ab".index(scheduler))
+        self.define_partition(scheduler, partition_key)
         self.send_message(Dispatch(partition_key, role, execution_id, [execution], **options), scheduler)
 
     def run_until(self, deadline):
@@ -102,25 +116,25 @@ def test_audit_delay_occupies_no_slot():
     worker.dispatch_execution(1, role=AUDIT, spec=SyntheticSpec("task", audit_delay_ms=5000))
     worker.dispatch_execution(2)
     assert worker.run_until(4.9) == [2]
-    assert worker.list_reported("held") == [1]
+    assert worker.list_reported("delayed") == [1]
     assert worker.run_until(5.1) == [2, 1]
 
 
-def test_forgotten_partition_leaves_no_held_result_that_delays_a_drain():
+def test_forgotten_partition_leaves_no_delayed_result_that_delays_a_drain():
     worker = WorkerHarness()
     for execution_id, scheduler in enumerate("ab", start=1):
         worker.dispatch_execution(execution_id, scheduler, role=AUDIT, spec=SyntheticSpec("task", audit_delay_ms=5000))
-    worker.send_message(ForgetPartition(PARTITION_KEY), "a")
+    worker.send_message(ForgetPartition(PARTITION_KEY, has_ended=True), "a")
     assert worker.run_until(6) == [2]
 
 
-def test_revocation_drops_held_running_queued_and_future_executions_of_every_scheduler():
+def test_revocation_drops_delayed_running_queued_and_future_executions_of_every_scheduler():
     worker, hubs = WorkerHarness(), encode_hub(HUB_ID)
     worker.dispatch_execution(1, hubs=hubs, role=AUDIT, spec=SyntheticSpec("task", audit_delay_ms=1000))
     worker.dispatch_execution(2, "b", hubs=hubs)
     worker.dispatch_execution(3, hubs=hubs)
     worker.dispatch_execution(4, hubs=encode_hub(HUB_ID + 1))
-    worker.dispatch_execution(5, hubs=hubs, partition_key=(2, 0))
+    worker.dispatch_execution(5, hubs=hubs, job_key=2)
     worker.send_message(REVOKE)
     worker.dispatch_execution(6, "b", hubs=hubs)
     assert worker.run_until(2.1) == worker.run_until(10) == [4, 5]
@@ -152,9 +166,39 @@ def test_recall_returns_only_executions_that_have_not_started():
     assert worker.run_until(3) == [1]
 
 
-def test_closed_connection_frees_its_slots():
+def test_executions_and_results_outlive_their_connection_until_they_are_discarded():
     worker = WorkerHarness()
-    worker.dispatch_execution(1, "a")
-    worker.dispatch_execution(2, "b")
+    for execution_id in range(1, 6):
+        worker.dispatch_execution(execution_id)
+    worker.run_until(2.5)
+    worker.send_message(Discard([1]))
     worker.slots.remove_link("a")
-    assert worker.run_until(1.1) == [2]
+    worker.run_until(3.5)
+    assert worker.define_partition("b", epoch=2) == [2, 3, 4, 5]
+    assert worker.run_until(6) == [1, 2, 4, 5]
+
+
+def test_new_epoch_fences_the_dispatches_cancellations_and_revocations_of_the_old_one():
+    worker = WorkerHarness()
+    worker.dispatch_execution(1, hubs=encode_hub(HUB_ID))
+    worker.define_partition("b", epoch=2)
+    worker.dispatch_execution(2)
+    worker.send_message(Cancel([1]))
+    worker.send_message(REVOKE)
+    assert worker.run_until(5) == [1]
+
+
+def test_new_epoch_returns_what_an_old_revocation_took_from_other_partitions():
+    worker = WorkerHarness()
+    worker.dispatch_execution(1, "b", hubs=encode_hub(HUB_ID))
+    worker.send_message(REVOKE)
+    worker.define_partition("a", epoch=2)
+    assert worker.list_reported("returned") == [1]
+
+
+def test_new_run_starts_with_an_empty_inventory():
+    worker = WorkerHarness()
+    for execution_id in 1, 2:
+        worker.dispatch_execution(execution_id)
+    worker.run_until(1.5)
+    assert worker.define_partition("a", epoch=2, run=2) == []

@@ -1,0 +1,254 @@
+"""The task states and exact records of one partition, and the two decisions made from them: release and rollback.
+
+A *vertex* is an index within the partition. Those below task_count are its own tasks, and the rest are its inputs
+from other partitions.
+
+A task has at most one live attempt, and an attempt is superseded as soon as one of its inputs is. The unverified
+direct inputs of a live attempt are therefore exactly the live attempts of its task's inputs, so the graph's edges
+serve as the lineage edges. An attempt's record is the closure over them. It is empty, apart from the attempt
+itself, when unverified_counts is 0.
+
+| From                       | To         | Method            | When                                         |
+| WAITING                    | RUNNING    | open_attempt      | An attempt is launched                       |
+| WAITING                    | RUNNING    | adopt_attempt     | An earlier epoch or another partition has one|
+| RUNNING                    | PRODUCED   | mark_produced     | Its primary output exists                    |
+| PRODUCED                   | AUDITED    | mark_audited      | Its audit agrees                             |
+| AUDITED                    | VERIFIED   | advance_frontier  | Its record is empty                          |
+| VERIFIED                   | COMMITTED  | mark_committed    | The log has it                               |
+| PRODUCED (remote)          | COMMITTED  | advance_frontier  | Its own partition's log has it               |
+| RUNNING, PRODUCED, AUDITED | SUPERSEDED | roll_back         | Its record names a failed attempt            |
+| The same (remote)          | WAITING    | roll_back         | Its own partition has superseded it          |
+| SUPERSEDED                 | WAITING    | reopen_tasks      | The log has the supersession                 |
+| WAITING, SUPERSEDED        | FAILED     | mark_failed       | Its retries are exhausted                    |
+| WAITING, SUPERSEDED        | BLOCKED    | block_descendants | A log has the failure of an ancestor         |
+"""
+
+from array import array
+from bisect import bisect_left
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forerun.job.graph import HUB_FLAG, PartitionGraph
+from forerun.lineage.tags import HUB_BYTES, MAX_HUBS, TASK_BITS, HubTable, encode_hub, make_attempt_id
+
+# Plain integers, because an enum lookup costs more than the rest of a transition.
+WAITING = 0
+RUNNING = 1  # RUNNING to AUDITED have a live attempt.
+PRODUCED = 2  # PRODUCED to COMMITTED have an output.
+AUDITED = 3
+VERIFIED = 4
+COMMITTED = 5
+SUPERSEDED = 6
+FAILED = 7
+BLOCKED = 8
+
+
+def copy_to_array(values: NDArray[Any]) -> "array[int]":
+    """Copy values into an array.array, whose scalar reads and slices are several times faster than numpy's."""
+    return array(values.dtype.char, values.tobytes())
+
+
+class TaskTable:
+    """Flat arrays by vertex. Transitions collect the tasks whose inputs all exist, for take_runnable."""
+
+    def __init__(self, graph: PartitionGraph, committed: NDArray[np.bool_], attempt_numbers: NDArray[np.int64]) -> None:
+        self.task_count = graph.task_count
+        self.first_task = graph.first_task
+        self.remote_tasks = copy_to_array(graph.remote_tasks)
+        self.input_offsets = copy_to_array(graph.input_offsets)
+        self.inputs = copy_to_array(graph.inputs)
+        self.consumer_offsets = copy_to_array(graph.consumer_offsets)
+        self.consumers = copy_to_array(graph.consumers)
+        self.flags = graph.flags.tobytes()
+        self.states = bytearray((committed * np.uint8(COMMITTED)).tobytes())
+        self.attempt_numbers = copy_to_array(attempt_numbers)  # Of the latest attempt.
+        self.hubs = [b""] * len(committed)  # Of the live attempt's tag.
+        self.running_count = 0  # This and live_count count own tasks only.
+        self.live_count = 0
+        self._hub_table = HubTable()
+
+        uncommitted_edges = np.concatenate(([0], np.cumsum(~committed[graph.inputs])))
+        counts = np.diff(uncommitted_edges[graph.input_offsets]).astype(np.int32)
+        self.missing_counts = copy_to_array(counts)  # Inputs without an output.
+        self.unverified_counts = copy_to_array(counts)
+        self._runnable: list[int] = np.flatnonzero((counts == 0) & ~committed[: self.task_count]).tolist()
+
+    def get_inputs(self, vertex: int) -> "array[int]":
+        return self.inputs[self.input_offsets[vertex] : self.input_offsets[vertex + 1]]
+
+    def count_consumers(self, vertex: int) -> int:
+        return self.consumer_offsets[vertex + 1] - self.consumer_offsets[vertex]
+
+    def get_task(self, vertex: int) -> int:
+        return self.first_task + vertex if vertex < self.task_count else self.remote_tasks[vertex - self.task_count]
+
+    def get_vertex(self, task: int) -> int:
+        """Return the vertex of a task for which has_task holds."""
+        vertex = task - self.first_task
+        return vertex if 0 <= vertex < self.task_count else self.task_count + bisect_left(self.remote_tasks, task)
+
+    def has_task(self, task: int) -> bool:
+        vertex = self.get_vertex(task)
+        return vertex < len(self.states) and self.get_task(vertex) == task
+
+    def get_attempt_id(self, vertex: int) -> int:
+        return make_attempt_id(self.get_task(vertex), self.attempt_numbers[vertex])
+
+    def is_live(self, vertex: int) -> bool:
+        return RUNNING <= self.states[vertex] <= AUDITED
+
+    def has_output(self, vertex: int) -> bool:
+        return PRODUCED <= self.states[vertex] <= COMMITTED
+
+    def take_runnable(self) -> list[int]:
+        """Return the tasks that have gained their last input, or a verified one, since the previous call."""
+        runnable, self._runnable = self._runnable, []
+        return runnable
+
+    def open_attempt(self, vertex: int) -> None:
+        """Number and tag the next attempt of a WAITING task whose inputs all have an output."""
+        self.attempt_numbers[vertex] += 1
+        hubs_by_vertex = self.hubs
+        hubs = b""
+        if self.unverified_counts[vertex]:
+            for input_vertex in self.get_inputs(vertex):
+                input_hubs = hubs_by_vertex[input_vertex]
+                if input_hubs and input_hubs != hubs:
+                    hubs = self._hub_table.rebuild_list(hubs + input_hubs)
+        if self.flags[vertex] & HUB_FLAG and len(hubs) < MAX_HUBS * HUB_BYTES:
+            hubs += encode_hub(self.get_attempt_id(vertex))
+        hubs_by_vertex[vertex] = hubs
+        self.states[vertex] = RUNNING
+        self.running_count += 1
+        self.live_count += 1
+
+    def adopt_attempt(self, vertex: int, attempt_id: int, hubs: bytes) -> None:
+        """Make an attempt of an earlier epoch, or of another partition, the live attempt of a vertex."""
+        self.attempt_numbers[vertex] = attempt_id >> TASK_BITS
+        self.hubs[vertex] = hubs
+        self.states[vertex] = RUNNING
+        if vertex < self.task_count:
+            self.running_count += 1
+            self.live_count += 1
+
+    def mark_produced(self, vertices: list[int]) -> None:
+        """Record the primary outputs of RUNNING vertices, which are all own or all remote."""
+        if vertices[0] < self.task_count:
+            self.running_count -= len(vertices)
+        states, missing_counts, runnable = self.states, self.missing_counts, self._runnable
+        offsets, consumers = self.consumer_offsets, self.consumers
+        for vertex in vertices:
+            states[vertex] = PRODUCED
+            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
+                count = missing_counts[consumer] = missing_counts[consumer] - 1
+                if not count:
+                    runnable.append(consumer)
+
+    def mark_audited(self, vertices: list[int]) -> None:
+        for vertex in vertices:
+            self.states[vertex] = AUDITED
+
+    def advance_frontier(self, candidates: list[int], may_release: Callable[[int], bool]) -> list[int]:
+        """Verify the candidates whose record is empty, and every attempt whose record that empties.
+
+        A candidate is an AUDITED task or a remote input that is committed. may_release has the last word on each own
+        task. Returns those, inputs before consumers.
+        """
+        states, hubs_by_vertex, task_count = self.states, self.hubs, self.task_count
+        unverified_counts, missing_counts = self.unverified_counts, self.missing_counts
+        offsets, consumers = self.consumer_offsets, self.consumers
+        frontier = [vertex for vertex in candidates if vertex >= task_count or not unverified_counts[vertex]]
+        verified = []
+        verified_hubs = b""
+        for vertex in frontier:
+            if vertex >= task_count:
+                states[vertex] = COMMITTED
+            elif may_release(vertex):
+                states[vertex] = VERIFIED
+                verified.append(vertex)
+            else:
+                continue
+            if hubs := hubs_by_vertex[vertex]:
+                hubs_by_vertex[vertex] = b""
+                if hubs is not verified_hubs:
+                    verified_hubs = hubs
+                    self._hub_table.mark_verified(verified_hubs)
+            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
+                count = unverified_counts[consumer] = unverified_counts[consumer] - 1
+                state = states[consumer]
+                if state == WAITING:
+                    if not missing_counts[consumer]:
+                        self._runnable.append(consumer)
+                elif not count and state == AUDITED:
+                    frontier.append(consumer)
+        self.live_count -= len(verified)
+        return verified
+
+    def mark_committed(self, vertices: list[int]) -> None:
+        for vertex in vertices:
+            self.states[vertex] = COMMITTED
+
+    def roll_back(self, roots: list[int]) -> list[int]:
+        """Supersede the live attempts of roots and every attempt whose record names one. Returns them, roots first.
+
+        The roots are all own or all remote.
+        """
+        states, missing_counts, hubs_by_vertex = self.states, self.missing_counts, self.hubs
+        offsets, consumers = self.consumer_offsets, self.consumers
+        superseded, had_outputs = roots.copy(), [states[root] != RUNNING for root in roots]
+        for root in roots:
+            states[root] = SUPERSEDED if root < self.task_count else WAITING
+        # Even a RUNNING attempt can have live consumers: adopted ones, which read an output that is no longer known.
+        for vertex, had_output in zip(superseded, had_outputs, strict=True):
+            hubs_by_vertex[vertex] = b""
+            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
+                missing_counts[consumer] += had_output
+                state = states[consumer]
+                if RUNNING <= state <= AUDITED:
+                    states[consumer] = SUPERSEDED
+                    superseded.append(consumer)
+                    had_outputs.append(state != RUNNING)
+        remote_count = len(roots) if roots[0] >= self.task_count else 0
+        self.running_count -= had_outputs[remote_count:].count(False)
+        self.live_count -= len(superseded) - remote_count
+        return superseded
+
+    def reopen_tasks(self, vertices: list[int], min_attempt_number: int) -> None:
+        """Let tasks run again, now that no later owner can adopt their superseded attempts."""
+        states, numbers = self.states, self.attempt_numbers
+        for vertex in vertices:
+            if states[vertex] == SUPERSEDED:
+                states[vertex] = WAITING
+                if numbers[vertex] < min_attempt_number:
+                    numbers[vertex] = min_attempt_number
+                if not self.missing_counts[vertex]:
+                    self._runnable.append(vertex)
+
+    def mark_failed(self, vertices: list[int]) -> None:
+        for vertex in vertices:
+            self.states[vertex] = FAILED
+
+    def block_descendants(self, vertices: list[int]) -> list[int]:
+        """Mark the descendants of vertices that will never have an output as BLOCKED, and return them."""
+        visited = vertices.copy()
+        for vertex in visited:
+            for consumer in self.consumers[self.consumer_offsets[vertex] : self.consumer_offsets[vertex + 1]]:
+                if self.states[consumer] in (WAITING, SUPERSEDED):
+                    self.states[consumer] = BLOCKED
+                    visited.append(consumer)
+        return visited[len(vertices) :]
+
+    def walk_record(self, vertex: int) -> Iterator[int]:
+        """Yield the unverified ancestors of a task, nearest first. The record continues behind remote inputs."""
+        visited = {vertex}
+        queue = [vertex]
+        for current in queue:
+            for input_vertex in self.get_inputs(current):
+                if RUNNING <= self.states[input_vertex] <= AUDITED and input_vertex not in visited:
+                    visited.add(input_vertex)
+                    if input_vertex < self.task_count:
+                        queue.append(input_vertex)
+                    yield input_vertex

@@ -1,0 +1,153 @@
+"""Attempts, from their launch until they are verified or superseded.
+
+| From                 | To             | Method                       |
+| (new)                | AWAITS_BOTH    | open_attempts                |
+| (new)                | AWAITS_PRIMARY | open_auxiliary               |
+| AWAITS_BOTH          | AWAITS_AUDIT   | record_result of the primary |
+| AWAITS_BOTH          | AWAITS_PRIMARY | record_result of the audit   |
+| AWAITS_AUDIT/PRIMARY | REPORTED       | record_result of the other   |
+| Any                  | CLOSED         | close_attempts               |
+"""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from forerun.job.graph import HUB_FLAG, PartitionGraph
+from forerun.lineage.tags import TASK_BITS
+from forerun.lineage.tasks import TaskTable, copy_to_array
+from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Result
+from forerun.outputs import FileSet, compute_output_digest
+from forerun.partition.retries import Site, TaskHistory
+
+# Phases. The low bits say which results are outstanding.
+REPORTED = 0
+AWAITS_PRIMARY = 1
+AWAITS_AUDIT = 2
+AWAITS_BOTH = 3
+CLOSED = 4
+PHASE_BITS = (AWAITS_PRIMARY, AWAITS_AUDIT, AWAITS_PRIMARY, AWAITS_PRIMARY)  # By role.
+
+
+class Requirements(Struct, frozen=True, eq=False, gc=False):
+    """What placement must know of an attempt. Attempts that share one object can share a Dispatch."""
+
+    cpus: int = 1
+    memory_mb: int = 0
+    preferred_memory_mb: int = 0  # Granted as far as two failure domains have it.
+    urgent: bool = False
+    avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
+
+
+DEFAULT_REQUIREMENTS = Requirements()
+
+
+class Attempt(Struct, gc=False, eq=False):
+    vertex: int
+    id: int
+    partition_key: PartitionKey
+    hubs: bytes = b""
+    launched_at: float = 0
+    requirements: Requirements = DEFAULT_REQUIREMENTS
+    phase: int = AWAITS_BOTH
+    role: int = PRIMARY  # An *auxiliary* attempt has the role RECOMPUTE or COMPARE, no audit and no lineage.
+    # The rest describes the accepted results.
+    worker: Site | None = None
+    auditor: Site | None = None
+    primary_execution: int = 0
+    audit_execution: int = 0
+    reported_at: float = 0
+    digest: bytes = b""
+    audit_digest: bytes = b""
+    input_digest: bytes = b""  # Empty if the two executions read different inputs.
+    audit_files: FileSet | None = None
+
+    def awaits_result(self, role: int) -> bool:
+        return bool(self.phase & PHASE_BITS[role])
+
+
+class AttemptTable:
+    """Holds the live attempts by vertex, and the history of each task that has had a failure."""
+
+    def __init__(self, key: PartitionKey, graph: PartitionGraph, tasks: TaskTable) -> None:
+        self.live: dict[int, Attempt] = {}
+        self.auxiliary: dict[int, Attempt] = {}
+        self.histories: dict[int, TaskHistory] = {}
+        self._key = key
+        self._tasks = tasks
+        self._cpus = copy_to_array(graph.cpus)
+        self._memory_mb = copy_to_array(graph.memory_mb)
+        self._has_requirements = ((graph.flags & HUB_FLAG > 0) | (graph.cpus > 1) | (graph.memory_mb > 0)).tobytes()
+
+    def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
+        """Create the attempts that the TaskTable has just opened or adopted."""
+        tasks, key, live = self._tasks, self._key, self.live
+        first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
+        has_requirements, histories = self._has_requirements, self.histories
+        opened = []
+        for vertex in vertices:
+            attempt_id = numbers[vertex] << TASK_BITS | first_task + vertex
+            attempt = live[vertex] = Attempt(vertex, attempt_id, key, hubs[vertex], now)
+            if has_requirements[vertex] or vertex in histories:
+                self.update_requirements(attempt)
+            opened.append(attempt)
+        return opened
+
+    def open_auxiliary(self, vertex: int, role: int) -> Attempt:
+        attempt = Attempt(vertex, self._tasks.get_attempt_id(vertex), self._key, phase=AWAITS_PRIMARY, role=role)
+        self.update_requirements(attempt)
+        self.auxiliary[vertex] = attempt
+        return attempt
+
+    def update_requirements(self, attempt: Attempt) -> None:
+        """Apply the task's history to the attempt's later executions."""
+        vertex = attempt.vertex
+        cpus, memory_mb = self._cpus[vertex], self._memory_mb[vertex]
+        if history := self.histories.get(vertex):
+            preferred_memory_mb = memory_mb << history.memory_doubling_count
+            attempt.requirements = Requirements(cpus, memory_mb, preferred_memory_mb, True, history.list_avoided())
+        else:
+            attempt.requirements = Requirements(cpus, memory_mb, urgent=bool(self._tasks.flags[vertex] & HUB_FLAG))
+
+    def record_result(self, attempt: Attempt, role: int, site: Site, result: Result, now: float) -> bool:
+        """Record an awaited result. Returns False, having changed nothing, if its domain has supplied the other."""
+        partner = attempt.worker if role == AUDIT else attempt.auditor
+        if partner is None:
+            attempt.input_digest = result.input_digest
+            attempt.reported_at = now
+        elif partner.domain == site.domain or partner.worker == site.worker:
+            return False
+        elif attempt.input_digest != result.input_digest:
+            attempt.input_digest = b""
+        output = result.output
+        digest = compute_output_digest(output)
+        if role == AUDIT:
+            attempt.phase -= AWAITS_AUDIT
+            attempt.auditor, attempt.audit_execution = site, result.execution
+            attempt.audit_digest = attempt.digest if digest == attempt.digest else digest  # Equal ones share memory.
+            if isinstance(output, FileSet):
+                attempt.audit_files = output
+        else:
+            attempt.phase -= AWAITS_PRIMARY
+            attempt.worker, attempt.primary_execution = site, result.execution
+            attempt.digest = attempt.audit_digest if digest == attempt.audit_digest else digest
+        return True
+
+    def close_attempts(self, vertices: list[int]) -> list[Attempt]:
+        """Remove and return the live attempts of vertices that are verified or superseded."""
+        closed = list(map(self.live.pop, vertices))
+        for attempt in closed:
+            attempt.phase = CLOSED
+        return closed
+
+    def close_auxiliary(self, vertex: int) -> Attempt:
+        attempt = self.auxiliary.pop(vertex)
+        attempt.phase = CLOSED
+        return attempt
+
+    def get_history(self, vertex: int) -> TaskHistory:
+        """Return the task's history, which begins with this call if it has none."""
+        return self.histories.get(vertex) or self.histories.setdefault(vertex, TaskHistory())
+
+    def pop_history(self, vertex: int) -> TaskHistory | None:
+        return self.histories.pop(vertex, None)

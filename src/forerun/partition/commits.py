@@ -1,0 +1,219 @@
+"""Groups a partition's verified attempts, supersessions and failures into log entries, one in flight at a time."""
+
+from typing import Any
+
+from forerun.job.graph import PUBLISH_FLAG
+from forerun.lineage.tags import TASK_BITS
+from forerun.lineage.tasks import TaskTable
+from forerun.outputs import FileSet, Output
+from forerun.partition.attempts import Attempt
+from forerun.partition.exports import Exports
+from forerun.partition.interfaces import Append, Claim, Instructions, PublishedBlobs
+from forerun.partition.outputs import OutputTable
+from forerun.partition.replay import ReplayedLog
+from forerun.partition.statistics import Statistics
+from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
+
+MAX_BATCH_TASKS = 8192
+MAX_BATCH_FILES = 32_768
+MAX_UNCOMMITTED_TASKS = 200_000  # Launches pause above this, which bounds memory while the stores are unavailable.
+
+# Between two entries a partition waits for a fraction of the audit turnaround, which the release has already taken.
+LINGER_FRACTION = 0.01
+MIN_LINGER_S = 0.2  # Applies unless something may be idle until the entry is logged.
+MAX_LINGER_S = 1.0
+
+
+class CommitPipeline:
+    def __init__(
+        self,
+        claim: Claim,
+        log: ReplayedLog,
+        tasks: TaskTable,
+        outputs: OutputTable,
+        exports: Exports,
+        statistics: Statistics,
+        instructions: Instructions,
+    ) -> None:
+        self.committed_count = int(log.committed[: tasks.task_count].sum())
+        self.failed_count = 0
+        self.blocked_count = 0
+        self.uncommitted_count = 0  # Verified tasks, queued or in flight.
+        self.in_flight: CommitBatch | None = None
+        self.appended_at = -MAX_LINGER_S
+        self._claim = claim
+        self._tasks = tasks
+        self._outputs = outputs
+        self._exports = exports
+        self._statistics = statistics
+        self._instructions = instructions
+        self._log_length = log.length
+        self._min_attempt_number = log.min_attempt_number
+        self._committed_at = log.committed_at
+        self._mount_fingerprints: dict[str, bytes] = {}
+        # What the next entry holds.
+        self._verified: list[Attempt] = []
+        self._superseded: list[Attempt] = []
+        self._adopted_ids: list[int] | None = None
+        self._failures: list[TaskFailure] = []
+        self._has_exports = False
+        self._is_urgent = False
+        # What follows the entry in flight.
+        self._logged_attempts: list[Attempt] = []
+        self._unreferenced_vertices: list[int] = []
+        self._uncommitted_executions: set[int] | None = None  # Computed on demand.
+        self._is_adoption_logged = claim.ownership.epoch == 1
+        self._is_settlement_recorded = False
+        self._record_failures(log.failed_vertices)
+
+    @property
+    def allows_launches(self) -> bool:
+        return self._is_adoption_logged and self.uncommitted_count < MAX_UNCOMMITTED_TASKS
+
+    def set_mount_fingerprints(self, fingerprints: dict[str, bytes]) -> None:
+        self._mount_fingerprints = fingerprints
+
+    def add_verified(self, attempts: list[Attempt]) -> None:
+        is_exported = self._exports.is_exported
+        self._verified += attempts
+        self._uncommitted_executions = None
+        self.uncommitted_count += len(attempts)
+        self._has_exports = self._has_exports or any([is_exported[attempt.vertex] for attempt in attempts])  # noqa: C419
+
+    def add_superseded(self, attempts: list[Attempt], is_urgent: bool) -> None:
+        """A rollback goes into one entry, so that no input is replaced before its consumers' supersession is logged."""
+        self._superseded += attempts
+        self._is_urgent |= is_urgent and bool(attempts)
+
+    def add_adopted(self, attempt_ids: list[int]) -> None:
+        self._adopted_ids, self._is_urgent = attempt_ids, True
+
+    def add_failure(self, failure: TaskFailure) -> None:
+        self._failures.append(failure)
+
+    def has_result(self, execution: int) -> bool:
+        """Return whether an execution of a verified, uncommitted attempt supplied one of its two results."""
+        if self._uncommitted_executions is None:
+            attempts = self._verified + self._logged_attempts
+            self._uncommitted_executions = {
+                id for each in attempts for id in (each.primary_execution, each.audit_execution)
+            }
+        return execution in self._uncommitted_executions
+
+    def count_unsettled(self) -> int:
+        return self._tasks.task_count - self.committed_count - self.failed_count - self.blocked_count
+
+    def is_entry_due(self, now: float, turnaround_s: float, has_ready_tasks: bool) -> bool:
+        if self.in_flight is not None or self._is_settlement_recorded:
+            return False
+        if self._is_urgent:
+            return True
+        if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
+            return False
+        is_awaited = not has_ready_tasks and (self._has_exports or self._superseded or not self._tasks.live_count)
+        linger_s = min(max(LINGER_FRACTION * turnaround_s, 0 if is_awaited else MIN_LINGER_S), MAX_LINGER_S)
+        is_full = len(self._verified) >= min(MAX_BATCH_TASKS, self.count_unsettled())
+        return is_full or now >= self.appended_at + linger_s
+
+    def append_entry(self, now: float) -> None:
+        self.appended_at = now
+        attempts, domains = _select_batch(self._verified[:MAX_BATCH_TASKS])
+        del self._verified[: len(attempts)]
+        vertices = [attempt.vertex for attempt in attempts]
+        self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
+        values, published = self._select_logged_values(vertices)
+        if attempts or self._failures:
+            self._committed_at = self._instructions.get_wall_time()
+        first_task = self._tasks.first_task
+        batch = self.in_flight = CommitBatch(
+            run=self._claim.job.run,
+            committed_at=self._committed_at,
+            tasks=[first_task + vertex for vertex in vertices],
+            attempts=[attempt.id >> TASK_BITS for attempt in attempts],
+            digests=b"".join([attempt.digest for attempt in attempts]),
+            input_digests=b"".join([attempt.input_digest for attempt in attempts]),
+            workers=[attempt.worker.worker for attempt in attempts],
+            auditors=[attempt.auditor.worker for attempt in attempts],
+            outputs=values,
+            failures=self._failures,
+            domains=domains,
+            mount_fingerprints=self._mount_fingerprints,
+            superseded=[attempt.id for attempt in self._superseded],
+            adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
+            adopted=self._adopted_ids or [],
+        )
+        self._logged_attempts = attempts + self._superseded
+        self._failures, self._superseded, self._adopted_ids, self._is_urgent = [], [], None, False
+        self._has_exports = self._has_exports and bool(self._verified)
+        self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(batch.failures)
+        summary = PartitionSummary(
+            committed_count=self.committed_count + len(attempts),
+            failed_count=self.failed_count + len(batch.failures),
+            blocked_count=self.blocked_count,
+            settled=self._is_settlement_recorded,
+            committed_at=self._committed_at,
+            counters=self._statistics.copy_counters(),
+        )
+        self._instructions.append_batch(Append(self._log_length, batch, summary, published))
+
+    def _select_logged_values(self, vertices: list[int]) -> tuple[list[Output | None], PublishedBlobs]:
+        """Return the values that the sink or a new owner needs, and the blobs of the published ones."""
+        outputs, flags = self._outputs, self._tasks.flags
+        values, reference_counts = [outputs.values[each] for each in vertices], outputs.reference_counts[vertices]
+        published: PublishedBlobs = {}
+        for row, reference_count in enumerate(reference_counts.tolist()):
+            if flags[vertices[row]] & PUBLISH_FLAG:
+                if vertices[row] in outputs.blob_outputs:
+                    published |= outputs.locate_blobs(vertices[row])
+            elif not (reference_count or isinstance(values[row], FileSet)):
+                values[row] = None
+        return values, published
+
+    def confirm_entry(self) -> None:
+        """Apply the entry in flight, which the sink now holds."""
+        assert self.in_flight is not None
+        batch, self.in_flight = self.in_flight, None
+        attempts, self._logged_attempts = self._logged_attempts, []
+        vertices = [attempt.vertex for attempt in attempts]
+        committed, superseded = vertices[: len(batch.tasks)], vertices[len(batch.tasks) :]
+        self._tasks.mark_committed(committed)
+        self._outputs.mark_committed(committed)
+        self._tasks.reopen_tasks(superseded, self._min_attempt_number)
+        self._is_adoption_logged |= bool(batch.adoption_epoch)
+        self._log_length += 1
+        self.committed_count += len(committed)
+        self.uncommitted_count -= len(committed)
+        self._instructions.discard_results(attempts)
+        self._exports.announce_outputs(committed)
+        self._outputs.release_unreferenced(self._unreferenced_vertices)
+        self._record_failures([failure.task - self._tasks.first_task for failure in batch.failures])
+
+    def _record_failures(self, vertices: list[int]) -> None:
+        """Only logged failures block, so that no failover can unblock a task."""
+        self._tasks.mark_failed(vertices)
+        self.failed_count += len(vertices)
+        self._exports.announce_blocked(vertices)
+        self.block_consumers(vertices)
+
+    def block_consumers(self, vertices: list[int]) -> None:
+        blocked = self._tasks.block_descendants(vertices)
+        self.blocked_count += len(blocked)
+        self._exports.announce_blocked(blocked)
+
+
+def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:
+    """Return the prefix of attempts that fits an entry, in which each worker has one domain, and those domains."""
+    domains: dict[str, str] = {}
+    checked_worker = checked_auditor = None
+    file_count = 0
+    for index, attempt in enumerate(attempts):
+        if attempt.audit_files is not None:
+            if file_count >= MAX_BATCH_FILES:
+                return attempts[:index], domains
+            file_count += len(attempt.audit_files.files)
+        if attempt.worker is not checked_worker or attempt.auditor is not checked_auditor:
+            checked_worker, checked_auditor = attempt.worker, attempt.auditor
+            for site in checked_worker, checked_auditor:
+                if domains.setdefault(site.worker, site.domain) != site.domain:
+                    return attempts[:index], domains
+    return attempts, domains

@@ -1,0 +1,67 @@
+"""Builds and connects the tables and handlers of one partition. Each calls only those that precede it."""
+
+from typing import NamedTuple
+
+from forerun.job.graph import PartitionGraph
+from forerun.job.manifest import JobManifest
+from forerun.lineage.tasks import TaskTable
+from forerun.net.messages import DefinePartition
+from forerun.partition.adoption import Adoption
+from forerun.partition.attempts import AttemptTable
+from forerun.partition.builder import DispatchBuilder
+from forerun.partition.commits import CommitPipeline
+from forerun.partition.exports import Exports
+from forerun.partition.failures import FailureHandler
+from forerun.partition.frontier import Frontier
+from forerun.partition.imports import Imports
+from forerun.partition.interfaces import Claim, Instructions, Replicas
+from forerun.partition.outputs import OutputTable
+from forerun.partition.policy import ReadyQueue
+from forerun.partition.publication import Publisher
+from forerun.partition.recovery import Recovery
+from forerun.partition.replay import replay_log
+from forerun.partition.rollbacks import Rollbacks
+from forerun.partition.specs import SpecTable
+from forerun.partition.statistics import Statistics
+from forerun.partition.throttle import ExposureEstimator
+from forerun.sink.records import CommitBatch, Counters
+
+
+class StoredPartition(NamedTuple):
+    """What the sink holds of a partition."""
+
+    manifest: JobManifest
+    graph: PartitionGraph
+    batches: list[CommitBatch]
+    counters: Counters
+
+
+class Components:
+    def __init__(self, claim: Claim, stored: StoredPartition, replicas: Replicas, instructions: Instructions) -> None:
+        manifest, graph, batches, counters = stored
+        log = replay_log(claim, graph, batches)
+        self.replicas = replicas
+        self.level_count = manifest.level_count
+        self.levels = graph.levels.copy()
+        self.statistics = statistics = Statistics(counters)
+        self.specs = specs = SpecTable(graph)
+        self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
+        self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
+        self.outputs = outputs = OutputTable(graph, tasks, log, replicas)
+        self.exposures = exposures = ExposureEstimator(tasks)
+        self.queue = queue = ReadyQueue(graph, tasks, exposures, claim.job.speculation)
+        self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
+        self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
+        self.commits = commits = CommitPipeline(claim, log, tasks, outputs, exports, statistics, instructions)
+        self.rollbacks = rollbacks = Rollbacks(tasks, attempts, outputs, exports, commits, statistics, instructions)
+        self.adoption = Adoption(batches, tasks, attempts, outputs, rollbacks)
+        self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, replicas, instructions)
+        self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
+        self.failures = failures = FailureHandler(
+            specs, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, replicas, instructions
+        )
+        self.frontier = Frontier(
+            claim.job.id, tasks, attempts, outputs, commits, publisher, rollbacks, failures, statistics
+        )
+        definition = DefinePartition(claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, {})
+        self.builder = DispatchBuilder(graph, definition, specs, tasks, outputs, self.recovery, failures, replicas)

@@ -1,0 +1,118 @@
+"""The producer's side of the edges that leave a partition."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from forerun.job.graph import PartitionGraph
+from forerun.lineage.tasks import COMMITTED, TaskTable, copy_to_array
+from forerun.net.messages import Cause, Message
+from forerun.net.peer_messages import Blocked, EdgeMessage, Outputs, RemoteOutput, Snapshot, Superseded, Unrecoverable
+from forerun.partition.attempts import Attempt
+from forerun.partition.interfaces import Instructions, Replicas
+from forerun.partition.outputs import OutputTable
+from forerun.partition.throttle import ExposureEstimator
+from forerun.sink.records import Ownership
+
+
+class Exports:
+    """Sends each subscribed partition a snapshot of the tasks that it consumes, and then every change in order."""
+
+    def __init__(
+        self,
+        graph: PartitionGraph,
+        tasks: TaskTable,
+        outputs: OutputTable,
+        exposures: ExposureEstimator,
+        replicas: Replicas,
+        instructions: Instructions,
+    ) -> None:
+        export_counts = np.diff(graph.export_offsets)
+        self.is_exported = (export_counts > 0).tobytes()
+        self._tasks = tasks
+        self._outputs = outputs
+        self._exposures = exposures
+        self._replicas = replicas
+        self._instructions = instructions
+        self._offsets = copy_to_array(graph.export_offsets)
+        self._partitions = copy_to_array(graph.export_partitions)
+        self._subscribers: dict[int, Ownership] = {}
+        self._blocked_vertices: set[int] = set()
+        # For each consuming partition: the vertices that it consumes, ascending, and whether it still needs each.
+        producers = np.repeat(np.arange(graph.task_count, dtype=np.int32), export_counts)
+        partitions = np.unique(graph.export_partitions).tolist()
+        self._vertices = {partition: producers[graph.export_partitions == partition] for partition in partitions}
+        self._needed = {partition: np.ones(len(vertices), np.bool_) for partition, vertices in self._vertices.items()}
+
+    def is_subscriber(self, partition: int, epoch: int) -> bool:
+        return partition in self._subscribers and self._subscribers[partition].epoch == epoch
+
+    def add_subscriber(self, partition: int, owner: Ownership, tasks: list[int]) -> None:
+        if owner.epoch < self._subscribers.get(partition, owner).epoch:
+            return
+        self._subscribers[partition] = owner
+        self.set_needed(partition, tasks, True)
+        first_task = self._tasks.first_task
+        vertices = [task - first_task for task in tasks]
+        outputs = [self._describe_output(vertex) for vertex in vertices if self._tasks.has_output(vertex)]
+        blocked_tasks = [first_task + vertex for vertex in vertices if vertex in self._blocked_vertices]
+        self._send(partition, Snapshot(outputs, blocked_tasks))
+
+    def remove_subscribers(self, scheduler: str) -> None:
+        self._subscribers = {index: owner for index, owner in self._subscribers.items() if owner.scheduler != scheduler}
+
+    def set_needed(self, partition: int, tasks: list[int], needed: bool) -> None:
+        """Add or remove partition's reference to each of tasks. Repeating a call changes nothing."""
+        vertices = np.unique(np.array(tasks, np.int32)) - np.int32(self._tasks.first_task)
+        edges = np.searchsorted(self._vertices[partition], vertices)
+        changed = vertices[self._needed[partition][edges] != needed]
+        self._needed[partition][edges] = needed
+        self._outputs.change_references(changed, 1 if needed else -1)
+
+    def announce_outputs(self, vertices: Iterable[int]) -> None:
+        for partition, exported in self._group_by_subscriber(vertices).items():
+            self._send(partition, Outputs([self._describe_output(vertex) for vertex in exported]))
+
+    def announce_superseded(self, attempts: list[Attempt], cause: Cause) -> list[Message]:
+        attempt_ids = {attempt.vertex: attempt.id for attempt in attempts if self.is_exported[attempt.vertex]}
+        return [
+            self._send(partition, Superseded(cause, [attempt_ids[vertex] for vertex in vertices]))
+            for partition, vertices in self._group_by_subscriber(attempt_ids).items()
+        ]
+
+    def announce_blocked(self, vertices: list[int]) -> None:
+        self._blocked_vertices.update(vertex for vertex in vertices if self.is_exported[vertex])
+        for partition, exported in self._group_by_subscriber(vertices).items():
+            self._send(partition, Blocked([self._tasks.first_task + vertex for vertex in exported]))
+
+    def announce_unrecoverable(self, vertex: int, reason: str) -> None:
+        for partition in self._group_by_subscriber([vertex]):
+            self._send(partition, Unrecoverable(self._tasks.first_task + vertex, reason))
+
+    def _group_by_subscriber(self, vertices: Iterable[int]) -> dict[int, list[int]]:
+        groups: dict[int, list[int]] = {}
+        is_exported = self.is_exported
+        for vertex in vertices:
+            if is_exported[vertex]:
+                for partition in self._partitions[self._offsets[vertex] : self._offsets[vertex + 1]]:
+                    if partition in self._subscribers:
+                        groups.setdefault(partition, []).append(vertex)
+        return groups
+
+    def _describe_output(self, vertex: int) -> RemoteOutput:
+        tasks, outputs = self._tasks, self._outputs
+        blob = outputs.blob_outputs.get(vertex)
+        return RemoteOutput(
+            attempt_id=tasks.get_attempt_id(vertex),
+            hubs=tasks.hubs[vertex],
+            exposure=self._exposures.get_exposure(vertex),
+            output=outputs.values[vertex],
+            # A verified attempt stays unverified for other partitions until it is committed, so that the union of
+            # the logs is closed under ancestry.
+            committed_digest=outputs.get_digest(vertex) if tasks.states[vertex] == COMMITTED else b"",
+            holders=self._replicas.list_holders(blob.task, blob.digest) if blob else [],
+            is_published=outputs.is_published(vertex),
+        )
+
+    def _send(self, partition: int, body: EdgeMessage) -> Message:
+        return self._instructions.send_to_partition(partition, self._subscribers[partition], body)

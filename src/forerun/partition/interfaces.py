@@ -1,0 +1,101 @@
+"""What a partition is, and everything that it asks of the rest of the scheduler."""
+
+from collections.abc import Iterable
+from typing import Protocol
+
+from msgspec import Struct
+
+from forerun.net.messages import Cause, Message, PartitionKey
+from forerun.net.peer_messages import EdgeMessage
+from forerun.partition.attempts import Attempt
+from forerun.partition.retries import Site
+from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
+
+PublishedBlobs = dict[bytes, tuple[int, list[str]]]  # Blob digest -> (size, workers' blob addresses).
+
+
+class Claim(Struct, frozen=True):
+    """One partition of a job under one ownership."""
+
+    job: JobRecord
+    partition: int
+    ownership: Ownership
+
+    @property
+    def key(self) -> PartitionKey:
+        return PartitionKey(self.job.key, self.partition)
+
+
+class Append(Struct):
+    """One entry for a partition's log."""
+
+    log_index: int
+    batch: CommitBatch
+    summary: PartitionSummary
+    published: PublishedBlobs
+
+
+class EndedExecution(Protocol):
+    """A current execution whose result has arrived."""
+
+    attempt: Attempt
+    role: int
+
+
+class Instructions(Protocol):
+    """No method blocks or calls back into the partition. Outcomes arrive later as events."""
+
+    def get_time(self) -> float: ...
+
+    def get_wall_time(self) -> float: ...
+
+    def request_executions(self, attempts: list[Attempt], role: int) -> None:
+        """Run role for each of attempts, unless it is running already."""
+
+    def withdraw_executions(self, attempts: list[Attempt], cause: Cause | None) -> list[Message]:
+        """Stop the executions of closed attempts, and refuse their results. Returns the messages that this takes."""
+
+    def revoke_hub(self, cause: Cause) -> list[int]:
+        """Send every worker a Revoke at once. Returns the size of each frame."""
+
+    def discard_results(self, attempts: list[Attempt]) -> None:
+        """Let the workers forget the accepted results of attempts."""
+
+    def record_verdicts(self, attempts: list[Attempt]) -> None:
+        """Count the compared attempts toward their workers' health."""
+
+    def record_mismatch(self, worker: Site, auditor: Site) -> None: ...
+
+    def record_blame(self, blamed: Site, partner: Site) -> None: ...
+
+    def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None: ...
+
+    def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage) -> Message: ...
+
+    def append_batch(self, append: Append) -> None:
+        """Commit; then PartitionReactor.confirm_entry."""
+
+    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
+        """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication."""
+
+
+class Replicas(Protocol):
+    """The workers' copies of the partition's outputs and inputs. placement.replicas.ReplicaIndex documents it."""
+
+    def add_pin(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None: ...
+
+    def add_holders(self, task: int, digest: bytes, workers: list[str]) -> None: ...
+
+    def list_holders(self, task: int, digest: bytes) -> list[str]: ...
+
+    def list_sources(self, task: int, digest: bytes) -> list[str]: ...
+
+    def may_return(self, task: int, digest: bytes) -> bool: ...
+
+    def record_failed_fetch(self, task: int, digest: bytes, address: str, reader: str | None) -> None: ...
+
+    def remove_holders(self, task: int, digest: bytes, workers: list[str]) -> None: ...
+
+    def take_failed_holders(self, task: int) -> list[str]: ...
+
+    def release_pins(self, tasks: Iterable[int]) -> None: ...

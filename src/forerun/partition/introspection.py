@@ -1,0 +1,117 @@
+"""Answers read-only questions about one partition."""
+
+from collections.abc import Iterator
+from itertools import islice
+
+import numpy as np
+
+from forerun.lineage import tasks as states
+from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
+from forerun.net.status import LevelCounts, PartitionStatus, TaskExplanation, TaskState
+from forerun.partition.attempts import Attempt
+from forerun.partition.components import Components
+from forerun.partition.imports import SubscriptionState
+from forerun.partition.reactor import PartitionReactor
+
+SLOW_COMMIT_S = 1.0
+MAX_LEVEL_BINS = 32  # Keeps the cost of a reply independent of the graph's depth.
+MAX_LISTED_STALLS = 3
+STATE_NAMES: dict[int, TaskState] = {
+    states.RUNNING: "running",
+    states.PRODUCED: "unaudited",
+    states.AUDITED: "audited",
+    states.VERIFIED: "verified",
+    states.COMMITTED: "committed",
+    states.SUPERSEDED: "waiting",
+    states.FAILED: "failed",
+    states.BLOCKED: "blocked",
+}
+
+
+def build_partition_status(
+    reactor: PartitionReactor, placement_reasons: list[str], include_levels: bool, now: float
+) -> PartitionStatus:
+    parts = reactor.parts
+    return PartitionStatus(
+        job_key=reactor.key.job_key,
+        partition=reactor.key.partition,
+        epoch=reactor.claim.ownership.epoch,
+        ready_count=parts.queue.ready_count,
+        throttled_count=parts.queue.count_throttled(),
+        running_count=parts.tasks.running_count,
+        unverified_count=parts.tasks.live_count - parts.tasks.running_count + parts.commits.uncommitted_count,
+        committed_count=parts.commits.committed_count,
+        counters=parts.statistics.copy_counters(),
+        wait_reasons=[*placement_reasons, *_list_wait_reasons(parts, now)],
+        levels=_count_levels(parts) if include_levels else None,
+    )
+
+
+def _count_levels(parts: Components) -> LevelCounts:
+    task_states = np.frombuffer(parts.tasks.states, np.uint8, parts.tasks.task_count)
+    state_count = states.BLOCKED + 1
+    levels_per_bin = -(-parts.level_count // MAX_LEVEL_BINS)
+    bin_count = -(-parts.level_count // levels_per_bin)
+    counts = np.bincount(parts.levels // levels_per_bin * state_count + task_states, minlength=bin_count * state_count)
+    by_state = counts.reshape(-1, state_count).T
+    return LevelCounts(
+        level_count=parts.level_count,
+        levels_per_bin=levels_per_bin,
+        total=by_state.sum(axis=0).tolist(),
+        running=by_state[states.RUNNING].tolist(),
+        unverified=by_state[states.PRODUCED : states.COMMITTED].sum(axis=0).tolist(),
+        committed=by_state[states.COMMITTED].tolist(),
+    )
+
+
+def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
+    """The sentences hold no counts of the partition, so that a client can merge equal ones."""
+    yield from islice(parts.failures.describe_stalls(), MAX_LISTED_STALLS)
+    if parts.commits.in_flight and now - parts.commits.appended_at > SLOW_COMMIT_S:
+        yield "A commit waits for a majority of stores."
+    for subscription in parts.imports.subscriptions.values():
+        if subscription.state is not SubscriptionState.SYNCHRONIZED:
+            yield f"Tasks wait for a snapshot from partition {subscription.partition}."
+    if parts.recovery.missing:
+        yield "Tasks wait for lost outputs to return or be recomputed."
+    if parts.publisher.list_attempts():
+        yield "Verified outputs are being copied to the stores."
+    if parts.tasks.live_count and not parts.tasks.running_count:
+        yield "Results wait for audits."
+
+
+def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> TaskExplanation | None:
+    """Return None if the task belongs to another partition."""
+    parts, tasks = reactor.parts, reactor.parts.tasks
+    vertex = task - tasks.first_task
+    if not 0 <= vertex < tasks.task_count:
+        return None
+    attempt, history = parts.attempts.live.get(vertex), parts.attempts.histories.get(vertex)
+    record = [*([vertex] if attempt else []), *islice(tasks.walk_record(vertex), attempt_budget)]
+    attempt_number = tasks.attempt_numbers[vertex]
+    return TaskExplanation(
+        task=task,
+        state=_get_task_state(parts, vertex),
+        attempt=attempt_number if attempt_number % ATTEMPTS_PER_EPOCH else 0,
+        worker=None,
+        auditor=None,
+        history=history.notes if history else [],
+        record=[
+            (tasks.get_task(each), tasks.attempt_numbers[each], tasks.states[each] == states.AUDITED)
+            for each in record
+            if each < tasks.task_count
+        ],
+        remote_inputs=[tasks.get_task(each) for each in record if each >= tasks.task_count],
+    )
+
+
+def find_live_attempt(reactor: PartitionReactor, task: int) -> Attempt | None:
+    return reactor.parts.attempts.live.get(task - reactor.parts.tasks.first_task)
+
+
+def _get_task_state(parts: Components, vertex: int) -> TaskState:
+    if parts.tasks.states[vertex] in STATE_NAMES:
+        return STATE_NAMES[parts.tasks.states[vertex]]
+    if parts.tasks.missing_counts[vertex]:
+        return "waiting"
+    return "throttled" if parts.queue.is_throttled(vertex) else "ready"

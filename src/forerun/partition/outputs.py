@@ -1,0 +1,137 @@
+"""The outputs that a partition's tasks can still need, and their reference counts."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forerun.job.graph import PartitionGraph
+from forerun.lineage.tasks import TaskTable
+from forerun.outputs import DIGEST_BYTES, FileSet, Output, compute_output_digest
+from forerun.partition.interfaces import PublishedBlobs, Replicas
+from forerun.partition.replay import ReplayedLog, find_published_inputs
+
+MIN_SHARED_BYTES = 256
+MIN_SHARED_CONSUMERS = 128
+MAX_SHARED_INPUTS = 16
+
+
+class BlobOutput(NamedTuple):
+    """An output whose content is on workers."""
+
+    task: int
+    digest: bytes
+    size: int
+
+
+class OutputTable:
+    """Holds each output, unchanged and without its location, until its reference count is 0.
+
+    A vertex is referenced by its own pending commit, by each uncommitted consumer, by each other partition that needs
+    it, and by each recomputation that reads it. A published output outlives its references, but not its replicas.
+    """
+
+    def __init__(self, graph: PartitionGraph, tasks: TaskTable, log: ReplayedLog, replicas: Replicas) -> None:
+        self.values: list[Output | None] = [None] * len(log.committed)
+        self.digests = log.digests  # Of verified and committed vertices.
+        self.blob_outputs: dict[int, BlobOutput] = {}
+        self.shared: dict[int, bytes] = {}  # Widely used values. Replaced, never changed.
+        self.reference_counts = log.consumer_counts
+        self.reference_counts[: graph.task_count] += np.diff(graph.export_offsets) + ~log.committed[: graph.task_count]
+        self._tasks = tasks
+        self._replicas = replicas
+        self._is_published_input = find_published_inputs(graph)
+        self._published: set[int] = set()  # The vertices whose consumers can read them from the sink.
+        self._released_remote_vertices: list[int] = []
+        for vertex, output in log.outputs.items():
+            if output is not None:
+                self.store_output(vertex, output)
+        self.mark_committed(list(log.outputs))
+
+    def get_digest(self, vertex: int) -> bytes:
+        return self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES]
+
+    def set_digest(self, vertex: int, digest: bytes) -> None:
+        self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES] = digest
+
+    def store_output(self, vertex: int, output: Output) -> None:
+        self.values[vertex] = output
+        if isinstance(output, FileSet):
+            if sizes := [file.size for file in output.files if file.data is None]:
+                task = self._tasks.get_task(vertex)
+                self.blob_outputs[vertex] = BlobOutput(task, compute_output_digest(output), sum(sizes))
+        elif (
+            len(output) >= MIN_SHARED_BYTES
+            and self._tasks.count_consumers(vertex) >= MIN_SHARED_CONSUMERS
+            and len(self.shared) < MAX_SHARED_INPUTS
+        ):
+            self.shared = self.shared | {vertex: output}
+
+    def mark_committed(self, vertices: list[int]) -> None:
+        own = np.array(vertices, np.int32)
+        self._published.update(own[self._is_published_input[own]].tolist())
+
+    def mark_published(self, remote_vertex: int) -> None:
+        self._published.add(remote_vertex)
+
+    def is_published(self, vertex: int) -> bool:
+        return vertex in self._published
+
+    def is_available(self, vertex: int) -> bool:
+        """Return whether a worker could read the vertex's output now."""
+        blob = self.blob_outputs.get(vertex)
+        if blob is None or vertex in self._published:
+            return self.values[vertex] is not None
+        return bool(self._replicas.list_holders(blob.task, blob.digest))
+
+    def list_blob_inputs(self, vertex: int) -> list[BlobOutput]:
+        return list(filter(None, map(self.blob_outputs.get, self._tasks.get_inputs(vertex))))
+
+    def locate_blobs(self, vertex: int) -> PublishedBlobs:
+        blob, files = self.blob_outputs[vertex], self.values[vertex]
+        assert isinstance(files, FileSet)
+        sources = self._replicas.list_sources(blob.task, blob.digest)
+        return {file.digest: (file.size, sources) for file in files.files if file.data is None}
+
+    def change_references(self, vertices: NDArray[np.int32] | list[int], change: int) -> None:
+        """Add change to the count of each distinct vertex, and release those that reach 0."""
+        self.reference_counts[vertices] += change
+        self.release_unreferenced(vertices)
+
+    def drop_commit_references(self, vertices: list[int]) -> list[int]:
+        """Remove the references that tasks hold until their commit. Returns the vertices left without any."""
+        own = np.array(vertices, np.int32)
+        offsets = np.frombuffer(self._tasks.input_offsets, np.int32)
+        starts = offsets[own]
+        lengths = offsets[own + 1] - starts
+        edges = np.repeat(starts - np.cumsum(lengths) + lengths, lengths) + np.arange(lengths.sum())
+        referenced = np.concatenate((own, np.frombuffer(self._tasks.inputs, np.int32)[edges]))
+        distinct, counts = np.unique(referenced, return_counts=True)
+        self.reference_counts[distinct] -= counts
+        unreferenced: list[int] = distinct[self.reference_counts[distinct] == 0].tolist()
+        return unreferenced
+
+    def release_unreferenced(self, vertices: NDArray[np.int32] | list[int]) -> None:
+        candidates = np.array(vertices, np.int32)
+        released = candidates[self.reference_counts[candidates] == 0]
+        self.discard_outputs(released.tolist())
+        self._released_remote_vertices += released[released >= self._tasks.task_count].tolist()
+
+    def take_released_remote_vertices(self) -> list[int]:
+        """Return the remote inputs that have lost their last reference since the previous call."""
+        vertices, self._released_remote_vertices = self._released_remote_vertices, []
+        return [vertex for vertex in vertices if not self.reference_counts[vertex]]
+
+    def discard_outputs(self, vertices: list[int], kept_replicas: Iterable[int] = ()) -> None:
+        """Forget the outputs of vertices, and release their replicas, apart from those of kept_replicas."""
+        values, kept = self.values, set(kept_replicas)
+        forgotten = [vertex for vertex in vertices if vertex not in self._published] if self._published else vertices
+        for vertex in forgotten:
+            values[vertex] = None
+        if self.blob_outputs:
+            for vertex in forgotten:
+                self.blob_outputs.pop(vertex, None)
+        if any(values[vertex] is None for vertex in self.shared):
+            self.shared = {vertex: value for vertex, value in self.shared.items() if values[vertex] is not None}
+        self._replicas.release_pins(self._tasks.get_task(vertex) for vertex in vertices if vertex not in kept)

@@ -1,0 +1,149 @@
+"""A partition's ready queue: which task launches next, and which tasks are throttled."""
+
+from collections import deque
+from heapq import heappop, heappush
+from math import inf
+
+import numpy as np
+
+from forerun.job.graph import PartitionGraph
+from forerun.lineage.tasks import WAITING, TaskTable
+from forerun.partition.ranking import MAX_WAVE_COUNT, Ranking
+from forerun.partition.throttle import AuditEstimates, ExposureEstimator
+
+RECHECKS_PER_TURNAROUND = 32
+MIN_RECHECK_INTERVAL_PER_TASK_S = 0.001  # Keeps rechecks to a few percent of a core, however many tasks are throttled.
+MAX_RECHECK_COUNT = 256
+WAVE_WIDTH_MARGIN = 4  # Levels differ in width, and a join moves the ancestors of later sinks into an earlier wave.
+
+
+class ReadyQueue:
+    """Orders runnable tasks by rank and throttles those that are likely to be rolled back.
+
+    Entries are validated when they are taken, so a rollback does not have to find them.
+    """
+
+    def __init__(
+        self, graph: PartitionGraph, tasks: TaskTable, estimator: ExposureEstimator, speculation: bool
+    ) -> None:
+        self.estimates = AuditEstimates()
+        self.ready_count = 0  # An upper bound, because it includes entries that a rollback made obsolete.
+        self._tasks = tasks
+        self._speculation = speculation
+        self._estimator = estimator
+        self._suspect_inputs: dict[int, list[int]] = {}  # The attempt numbers of the inputs on which a task failed.
+        self._throttled: dict[int, None] = {}  # Ordered set, least recently checked first.
+        self._next_recheck_at = 0.0
+
+        self._ranking = Ranking(graph)
+        self._wave_count = MAX_WAVE_COUNT
+        self._level_count = int((graph.levels + graph.heights).max()) + 1
+        self._launch_count = 0
+        self._first_launch_at = inf
+        self._task_ranks = self._ranking.compute_ranks(self._wave_count)
+        self._queued = bytearray(graph.task_count)
+        self._buckets: dict[int, deque[int]] = {}
+        self._bucket_ranks: list[int] = []  # A heap of the keys of _buckets.
+
+    def require_verified_inputs(self, vertex: int) -> None:
+        """Stop speculating on a task that failed on unverified inputs, unless one of them is superseded."""
+        self._suspect_inputs[vertex] = self._list_input_attempts(vertex)
+
+    def _list_input_attempts(self, vertex: int) -> list[int]:
+        return list(map(self._tasks.attempt_numbers.__getitem__, self._tasks.get_inputs(vertex)))
+
+    def is_throttled(self, vertex: int) -> bool:
+        """Return whether a WAITING task whose inputs all exist is throttled."""
+        return not self._queued[vertex]
+
+    def count_throttled(self) -> int:
+        tasks = self._tasks
+        is_waiting = np.frombuffer(tasks.states, np.uint8, tasks.task_count) == WAITING
+        is_runnable = is_waiting & (np.frombuffer(tasks.missing_counts, np.int32) == 0)
+        return int(np.count_nonzero(is_runnable & ~np.frombuffer(self._queued, np.bool_)))
+
+    def offer_tasks(self, vertices: list[int]) -> None:
+        """Queue tasks whose inputs all exist. A waiting task is offered again whenever an input is verified."""
+        if not self._speculation:
+            unverified_counts = self._tasks.unverified_counts
+            vertices = [vertex for vertex in vertices if not unverified_counts[vertex]]
+        elif throttled := self._throttled:
+            limit, infer_exposure = self.estimates.exposure_limit, self._estimator.infer_exposure
+            for vertex in throttled.keys() & vertices:
+                if infer_exposure(vertex) <= limit:
+                    del throttled[vertex]
+            vertices = [vertex for vertex in vertices if vertex not in throttled]
+        self._enqueue_tasks(vertices)
+
+    def recheck_throttled(self, now: float) -> None:
+        """Queue the throttled tasks whose exposure has fallen. Distant audits lower it without any offer."""
+        if not self._throttled or now < self._next_recheck_at:
+            return
+        throttled, limit = self._throttled, self.estimates.exposure_limit
+        vertices = list(throttled)[:MAX_RECHECK_COUNT]
+        self._next_recheck_at = now + max(
+            self.estimates.turnaround_s / RECHECKS_PER_TURNAROUND, len(vertices) * MIN_RECHECK_INTERVAL_PER_TASK_S
+        )
+        for vertex in vertices:
+            del throttled[vertex]
+            if self._tasks.missing_counts[vertex] or self._tasks.states[vertex] != WAITING:
+                continue
+            if self._estimator.estimate_exposure(vertex, limit) <= limit:
+                self._enqueue_tasks([vertex])
+            else:
+                throttled[vertex] = None
+
+    def launch_tasks(self, count: int, now: float) -> list[int]:
+        """Open attempts for up to count of the best tasks. Fewer are returned only if the queue is empty."""
+        tasks, queued, buckets, bucket_ranks = self._tasks, self._queued, self._buckets, self._bucket_ranks
+        limit = self.estimates.exposure_limit
+        launched: list[int] = []
+        while bucket_ranks and len(launched) < count:
+            bucket = buckets[bucket_ranks[0]]
+            vertex = bucket.popleft()
+            if not bucket:
+                del buckets[heappop(bucket_ranks)]
+            queued[vertex] = 0
+            self.ready_count -= 1
+            if tasks.missing_counts[vertex] or tasks.states[vertex] != WAITING:
+                continue
+            if vertex in self._suspect_inputs:
+                if tasks.unverified_counts[vertex] and self._suspect_inputs[vertex] == self._list_input_attempts(
+                    vertex
+                ):
+                    continue
+                del self._suspect_inputs[vertex]
+            if self._estimator.estimate_exposure(vertex, limit) > limit:
+                self._throttled[vertex] = None
+                continue
+            tasks.open_attempt(vertex)
+            launched.append(vertex)
+        if launched and self._wave_count > 1:
+            self._merge_short_waves(len(launched), now)
+        return launched
+
+    def _enqueue_tasks(self, vertices: list[int]) -> None:
+        queued, buckets, task_ranks = self._queued, self._buckets, self._task_ranks
+        for vertex in vertices:
+            if not queued[vertex]:
+                queued[vertex] = 1
+                self.ready_count += 1
+                rank = task_ranks[vertex]
+                if rank not in buckets:
+                    buckets[rank] = deque()
+                    heappush(self._bucket_ranks, rank)
+                buckets[rank].append(vertex)
+
+    def _merge_short_waves(self, launch_count: int, now: float) -> None:
+        """Halve the wave count unless an average level of a wave keeps the slots busy until its audits return."""
+        self._launch_count += launch_count
+        self._first_launch_at = min(self._first_launch_at, now)
+        launch_rate = self._launch_count / (now - self._first_launch_at or inf)
+        min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)
+        if self._tasks.task_count < self._wave_count * self._level_count * min_width:
+            self._wave_count //= 2
+            self._task_ranks = self._ranking.compute_ranks(self._wave_count)
+            vertices = [vertex for rank in sorted(self._buckets) for vertex in self._buckets[rank]]
+            self._queued, self._buckets, self._bucket_ranks = bytearray(len(self._queued)), {}, []
+            self.ready_count = 0
+            self._enqueue_tasks(vertices)

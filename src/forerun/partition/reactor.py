@@ -1,0 +1,286 @@
+"""Every event of one partition under one epoch. Events come in batches, and actions leave as Instructions."""
+
+from collections.abc import Container, Sequence
+
+from forerun.job.graph import COMMAND_FLAG
+from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
+from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED
+from forerun.net.messages import (
+    AUDIT,
+    PRIMARY,
+    Contained,
+    DefinePartition,
+    DispatchEntry,
+    Failure,
+    Inventory,
+    InventoryEntry,
+    Result,
+)
+from forerun.net.peer_messages import Envelope
+from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.partition.attempts import CLOSED, REPORTED, Attempt
+from forerun.partition.components import Components, StoredPartition
+from forerun.partition.edges import apply_envelope
+from forerun.partition.interfaces import Claim, EndedExecution, Instructions, Replicas
+from forerun.partition.outputs import BlobOutput
+from forerun.partition.retries import Site
+from forerun.sink.records import Assignment
+
+
+class PartitionReactor:
+    """The constructor issues no instruction, so it may run on another thread."""
+
+    def __init__(self, claim: Claim, stored: StoredPartition, replicas: Replicas, instructions: Instructions) -> None:
+        self.claim = claim
+        self.key = claim.key
+        self.parts = Components(claim, stored, replicas, instructions)
+        self._instructions = instructions
+
+    # Launches
+
+    @property
+    def running_count(self) -> int:
+        return self.parts.tasks.running_count
+
+    @property
+    def has_blobs(self) -> bool:
+        return bool(self.parts.outputs.blob_outputs)
+
+    def count_remaining(self) -> int:
+        """Count the tasks that may still run and have no output."""
+        tasks, commits = self.parts.tasks, self.parts.commits
+        return commits.count_unsettled() - commits.uncommitted_count - tasks.live_count + tasks.running_count
+
+    def count_launchable(self) -> int:
+        """Return an upper bound on the attempts that launch_attempts can open now."""
+        parts = self.parts
+        if runnable := parts.tasks.take_runnable():
+            parts.queue.offer_tasks(runnable)
+        return parts.queue.ready_count if parts.commits.allows_launches else 0
+
+    def launch_attempts(self, count: int, now: float) -> list[Attempt]:
+        """Open up to count attempts, and return those whose primary execution is due."""
+        parts = self.parts
+        vertices = parts.queue.launch_tasks(count, now)
+        attempts = parts.attempts.open_attempts(vertices, now)
+        parts.statistics.add_counts(attempt_count=len(attempts))
+        if parts.attempts.histories.keys().isdisjoint(vertices):
+            return attempts
+        return [attempt for attempt in attempts if not parts.failures.defer_if_stalled(attempt, PRIMARY)]
+
+    def get_definition(self) -> DefinePartition:
+        return self.parts.builder.get_definition()
+
+    def build_entries(self, attempts: list[Attempt], role: int, worker: str) -> list[DispatchEntry | None]:
+        return self.parts.builder.build_entries(attempts, role, worker)
+
+    def list_blob_inputs(self, attempt: Attempt) -> list[BlobOutput]:
+        return self.parts.outputs.list_blob_inputs(attempt.vertex)
+
+    def find_unique_output(self, task: int) -> tuple[BlobOutput, FileSet] | None:
+        """Return the output of an own task if it is needed and only workers hold it."""
+        outputs, vertex = self.parts.outputs, self.parts.tasks.get_vertex(task)
+        blob, files = outputs.blob_outputs.get(vertex), outputs.values[vertex]
+        if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_published(vertex):
+            return None
+        assert isinstance(files, FileSet)
+        return blob, files
+
+    def is_adopted(self, attempt: Attempt) -> bool:
+        return get_attempt_epoch(attempt.id) < self.claim.ownership.epoch
+
+    def is_speculative(self, attempt: Attempt) -> bool:
+        return attempt.role == PRIMARY and self.parts.tasks.unverified_counts[attempt.vertex] > 0
+
+    # Reports
+
+    def accept_results(
+        self, site: Site, executions: Sequence[EndedExecution | None], results: list[Result], now: float
+    ) -> list[int]:
+        """Apply a worker's results, given the current execution of each. Returns the refused execution ids."""
+        parts = self.parts
+        outputs, record_result = parts.outputs, parts.attempts.record_result
+        produced, compared, refused = [], [], []
+        for execution, result in zip(executions, results, strict=True):
+            output = result.output
+            if isinstance(output, FileSet) and output.list_blob_digests():
+                self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), site.worker, True)
+            if execution is None:
+                refused.append(result.execution)
+                continue
+            attempt, role = execution.attempt, execution.role
+            if outputs.blob_outputs:
+                for blob in outputs.list_blob_inputs(attempt.vertex):
+                    parts.replicas.add_pin(blob.task, blob.digest, site.worker, is_complete=True)
+            if role > AUDIT:
+                self._accept_recomputation(attempt, site, output)
+            elif record_result(attempt, role, site, result, now):
+                if role == PRIMARY:
+                    outputs.store_output(
+                        attempt.vertex, output if type(output) is bytes else self._name_output(attempt, output)
+                    )
+                    produced.append(attempt)
+                if attempt.phase == REPORTED:
+                    compared.append(attempt)
+            else:
+                refused.append(result.execution)
+                self._instructions.request_executions([attempt], role)
+        if produced:
+            self._announce_produced(produced)
+        if compared:
+            self._apply_verdicts(compared, now)
+        return refused
+
+    def _name_output(self, attempt: Attempt, output: Output) -> Output:
+        """Return output with every field that the audit does not compare taken from the job."""
+        if isinstance(output, bytes):
+            return output
+        is_synthetic = not self.parts.tasks.flags[attempt.vertex] & COMMAND_FLAG
+        return FileSet(output.files, self.parts.specs.read_task_id(attempt.vertex), is_synthetic)
+
+    def _announce_produced(self, attempts: list[Attempt]) -> None:
+        parts, vertices = self.parts, [attempt.vertex for attempt in attempts]
+        parts.statistics.count_tags(attempts)
+        parts.tasks.mark_produced(vertices)
+        parts.exports.announce_outputs(vertices)
+        if parts.adoption.unchecked:
+            parts.adoption.check_consumers(vertices)
+
+    def _apply_verdicts(self, attempts: list[Attempt], now: float) -> None:
+        parts = self.parts
+        values, passed, failed = parts.outputs.values, [], []
+        for attempt in attempts:
+            value, audit_files = values[attempt.vertex], attempt.audit_files
+            if audit_files is None:
+                has_equal_files = type(value) is bytes
+            else:
+                has_equal_files = isinstance(value, FileSet) and value.files == audit_files.files
+            if attempt.digest == attempt.audit_digest and attempt.input_digest and has_equal_files:
+                passed.append(attempt)
+            elif attempt.phase != CLOSED:
+                failed.append(attempt)
+        self._instructions.record_verdicts(attempts)
+        if passed or failed:
+            parts.queue.estimates.record_verdicts(passed, failed, now)
+        if failed:
+            parts.statistics.add_counts(audit_failure_count=len(failed))
+            for attempt, value in [(attempt, values[attempt.vertex]) for attempt in failed]:
+                parts.failures.handle_mismatch(attempt, value)
+        audited = [attempt.vertex for attempt in passed if attempt.phase != CLOSED]
+        parts.tasks.mark_audited(audited)
+        parts.frontier.release_attempts(audited)
+
+    def _accept_recomputation(self, attempt: Attempt, site: Site, output: Output) -> None:
+        parts, digest = self.parts, compute_output_digest(output)
+        if digest == parts.outputs.get_digest(attempt.vertex):
+            parts.statistics.add_counts(recomputed_count=1)
+            if parts.outputs.values[attempt.vertex] is None:
+                parts.outputs.store_output(attempt.vertex, self._name_output(attempt, output))
+            parts.recovery.resume_if_available(attempt.vertex)
+        else:
+            parts.failures.handle_wrong_recomputation(attempt, site, digest)
+
+    def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
+        self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
+
+    def count_executions(self, started_count: int, stale_count: int) -> None:
+        self.parts.statistics.add_counts(execution_count=started_count, stale_result_count=stale_count)
+
+    def record_containment(self, contained: Contained) -> None:
+        self.parts.statistics.record_containment(contained)
+
+    def record_slow_execution(self, attempt: Attempt, site: Site, elapsed_s: float) -> None:
+        history = self.parts.attempts.get_history(attempt.vertex)
+        history.add_note(attempt.id, [site], f"was duplicated after {elapsed_s:.1f} s")
+        self.parts.attempts.update_requirements(attempt)
+
+    def preempt_attempt(self, attempt: Attempt, site: Site) -> None:
+        self.parts.failures.stop_speculation(attempt, site, "was preempted by an audit")
+
+    # Inventories
+
+    def adopt_attempts(self, inventories: list[Inventory], now: float) -> list[Attempt]:
+        """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
+        parts = self.parts
+        adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
+        parts.commits.add_adopted([attempt.id for attempt in adopted])
+        parts.statistics.add_counts(adopted_count=len(adopted))
+        parts.adoption.check_inputs([attempt.vertex for attempt in adopted])
+        return adopted
+
+    def find_awaiting_attempt(self, entry: InventoryEntry) -> Attempt | None:
+        """Return the attempt that still needs the result of a worker's execution."""
+        attempts = self.parts.attempts.live if entry.role <= AUDIT else self.parts.attempts.auxiliary
+        attempt = attempts.get((entry.attempt_id & TASK_MASK) - self.parts.tasks.first_task)
+        return attempt if attempt and attempt.id == entry.attempt_id and attempt.awaits_result(entry.role) else None
+
+    def get_result_state(self, entry: InventoryEntry) -> int:
+        """Return VERIFIED if a result that is not awaited may yet be logged, COMMITTED if it was, or SUPERSEDED."""
+        tasks = self.parts.tasks
+        vertex = (entry.attempt_id & TASK_MASK) - tasks.first_task
+        if not (0 <= vertex < tasks.task_count and tasks.get_attempt_id(vertex) == entry.attempt_id):
+            return SUPERSEDED
+        if attempt := self.parts.attempts.live.get(vertex):
+            return VERIFIED if entry.execution in (attempt.primary_execution, attempt.audit_execution) else SUPERSEDED
+        if tasks.states[vertex] == VERIFIED and self.parts.commits.has_result(entry.execution):
+            return VERIFIED
+        return COMMITTED if tasks.states[vertex] == COMMITTED else SUPERSEDED
+
+    def add_replica(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
+        """Record a pin, even that of a refused result, and release it at once if nothing can need it."""
+        tasks = self.parts.tasks
+        if tasks.has_task(task):
+            self.parts.replicas.add_pin(task, digest, worker, is_complete)
+            if not self.parts.outputs.reference_counts[tasks.get_vertex(task)]:
+                self.parts.replicas.release_pins([task])
+
+    # Other partitions and the sink
+
+    def apply_envelope(self, scheduler: str, envelope: Envelope) -> bool:
+        return apply_envelope(self.parts, scheduler, envelope)
+
+    def apply_assignment(self, assignment: Assignment, reachable_schedulers: Container[str | None]) -> None:
+        self.parts.builder.set_mount_fingerprints(assignment.mount_fingerprints)
+        self.parts.commits.set_mount_fingerprints(assignment.mount_fingerprints)
+        self.parts.imports.update_owners(assignment.owners)
+        self.parts.imports.send_subscriptions(reachable_schedulers)
+
+    def remove_peer(self, scheduler: str) -> None:
+        self.parts.exports.remove_subscribers(scheduler)
+        self.parts.imports.reset_subscriptions(scheduler)
+
+    @property
+    def is_appending(self) -> bool:
+        return self.parts.commits.in_flight is not None
+
+    @property
+    def appended_at(self) -> float:
+        return self.parts.commits.appended_at
+
+    def is_entry_due(self, now: float) -> bool:
+        queue = self.parts.queue
+        return self.parts.commits.is_entry_due(now, queue.estimates.turnaround_s, queue.ready_count > 0)
+
+    def append_entry(self, now: float) -> None:
+        self.parts.commits.append_entry(now)
+
+    def confirm_entry(self) -> None:
+        self.parts.commits.confirm_entry()
+
+    def start_publications(self) -> None:
+        self.parts.publisher.start_batches()
+
+    def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
+        self.parts.frontier.release_attempts(self.parts.publisher.end_batch(batch_id, unavailable_digests))
+
+    def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
+        parts = self.parts
+        parts.imports.send_subscriptions(reachable_schedulers)
+        parts.imports.send_consumed()
+        parts.queue.recheck_throttled(now)
+        parts.recovery.check_missing(now)
+        parts.publisher.retry_stalled()
+        parts.failures.request_due_retries(now)
+
+    def is_verified(self, task: int) -> bool:
+        return self.parts.tasks.states[self.parts.tasks.get_vertex(task)] in (VERIFIED, COMMITTED)

@@ -1,0 +1,127 @@
+"""One task's failures, and what follows from them: where it runs next, how soon, and when it has failed for good.
+
+Nothing that only one failure domain reported can fail a task. An attempt counts as failed once it has errors from two
+domains, and a task counts as nondeterministic only if its outputs still differ without those of any one domain.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from forerun.lineage.tags import TASK_BITS
+from forerun.net.messages import ErrorKind
+
+# The failed attempts on verified inputs that fail a task. The other kinds are never the task's fault.
+ATTEMPT_LIMITS = {
+    ErrorKind.PERMANENT: 1,
+    ErrorKind.TASK_FAILED: 3,
+    ErrorKind.BAD_IN_PLACE_FILE: 3,
+    ErrorKind.OUT_OF_MEMORY: 4,
+    ErrorKind.OUT_OF_SPACE: 8,  # Other executions on the same disk may have caused some.
+    ErrorKind.TERMINATED: 16,  # Usually a batch system's signal, but a script can signal itself.
+}
+# These count against a worker whose task succeeds elsewhere. The others depend on its load or on its batch system.
+BLAMABLE_ERRORS = (ErrorKind.PERMANENT, ErrorKind.TASK_FAILED, ErrorKind.BAD_IN_PLACE_FILE)
+DISPUTED_LIMIT_FACTOR = 4  # Applies once some execution of the task has succeeded.
+MAX_SYNTHETIC_MISMATCHES = 64
+MAX_COMMAND_MISMATCHES = 12
+MAX_HISTORY_LENGTH = 2 * MAX_SYNTHETIC_MISMATCHES
+FIRST_RETRY_DELAY_S = 0.25
+MAX_RETRY_DELAY_S = 16.0
+
+
+class Site(Struct, frozen=True, gc=False):
+    """Where an execution runs."""
+
+    worker: str
+    domain: str
+
+
+class Observation(NamedTuple):
+    """What one execution of a failed audit computed."""
+
+    site: Site
+    input_digest: bytes
+    signature: bytes  # Covers everything that the audit compares.
+
+
+class TaskHistory:
+    def __init__(self) -> None:
+        self.notes: list[str] = []
+        self.observations: list[Observation] = []  # Two for each failed audit.
+        self.blamable_sites: dict[Site, None] = {}  # Ordered set.
+        self.mismatch_count = 0  # On verified inputs.
+        self.stall_count = 0  # Failures that moving the task did not cure, and that use no retry.
+        self.stall_reason = ""
+        self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
+        self._failed_attempt_counts: Counter[ErrorKind] = Counter()
+        self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
+        self._errors_attempt_id = 0
+        self._has_succeeded = False
+
+    @property
+    def memory_doubling_count(self) -> int:
+        return self._failed_attempt_counts[ErrorKind.OUT_OF_MEMORY]
+
+    @property
+    def retry_delay_s(self) -> float:
+        return min(FIRST_RETRY_DELAY_S * (1 << min(self.stall_count, 32) >> 1), MAX_RETRY_DELAY_S)
+
+    def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
+        """Record a failure or a reissue. The task's next executions avoid sites."""
+        names = " and ".join(site.worker for site in sites)
+        self.notes.append(f"Attempt {attempt_id >> TASK_BITS} on {names} {description}.")
+        del self.notes[:-MAX_HISTORY_LENGTH]
+        for site in sites:
+            self._failed_sites[site] = self._failed_sites.pop(site, None)
+
+    def record_stall(self, reason: str) -> None:
+        self.stall_count += 1
+        self.stall_reason = reason
+
+    def list_avoided(self) -> tuple[Site, ...]:
+        """Return the sites of failures, apart from those whose output another domain has reproduced."""
+        domain_counts = Counter(signature for _, signature in {(site.domain, s) for site, _, s in self.observations})
+        confirmed = {each.site: domain_counts[each.signature] > 1 for each in self.observations}
+        return tuple(site for site in self._failed_sites if not confirmed.get(site))[-MAX_HISTORY_LENGTH:]
+
+    def record_error(self, attempt_id: int, site: Site, kind: ErrorKind) -> bool:
+        """Returns whether the attempt already had an error in site's domain."""
+        if attempt_id != self._errors_attempt_id:
+            self._errors_attempt_id, self._errors = attempt_id, {}
+        if kind in BLAMABLE_ERRORS:
+            self.blamable_sites[site] = None
+        is_repeated = site.domain in self._errors
+        if kind in ATTEMPT_LIMITS or not is_repeated:
+            self._errors[site.domain] = kind
+        return is_repeated
+
+    def find_confirmed_error(self) -> ErrorKind | None:
+        """If two domains have reported errors of the task in the latest attempt, return the more lenient kind."""
+        kinds = [kind for kind in self._errors.values() if kind in ATTEMPT_LIMITS]
+        return max(kinds, key=ATTEMPT_LIMITS.__getitem__) if len(kinds) > 1 else None
+
+    def count_failed_attempt(self, kind: ErrorKind, has_result: bool) -> bool:
+        """Count an attempt on verified inputs whose error is confirmed. Returns whether to retry."""
+        self._errors = {}
+        self.stall_count, self.stall_reason = 0, ""
+        self._has_succeeded |= has_result
+        self._failed_attempt_counts[kind] += 1
+        factor = DISPUTED_LIMIT_FACTOR if self._has_succeeded else 1
+        return self._failed_attempt_counts[kind] < factor * ATTEMPT_LIMITS[kind]
+
+    def record_mismatch(self, observations: list[Observation], inputs_verified: bool) -> None:
+        self.mismatch_count += inputs_verified
+        self.observations += observations
+        del self.observations[:-MAX_HISTORY_LENGTH]
+
+    def is_explained_by_one_domain(self, *trusted: Observation) -> bool:
+        """Return whether the outputs for the latest inputs agree, with each other and trusted, without some domain."""
+        latest = (*self.observations, *trusted)[-1]
+        relevant = [each for each in self.observations if each.input_digest == latest.input_digest]
+        expected = {each.signature for each in trusted}
+        return not relevant or any(
+            len(expected.union(each.signature for each in relevant if each.site.domain != domain)) <= 1
+            for domain in {each.site.domain for each in relevant}
+        )

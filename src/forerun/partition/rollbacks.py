@@ -1,0 +1,55 @@
+"""Supersedes attempts, and carries that to the workers, the other partitions and the log."""
+
+from forerun.lineage.tags import contains_hub, encode_hub
+from forerun.lineage.tasks import TaskTable
+from forerun.net.messages import Cause
+from forerun.partition.attempts import Attempt, AttemptTable
+from forerun.partition.commits import CommitPipeline
+from forerun.partition.exports import Exports
+from forerun.partition.interfaces import Instructions
+from forerun.partition.outputs import OutputTable
+from forerun.partition.statistics import Statistics
+
+
+class Rollbacks:
+    """Safety needs only the walk over the records. The messages merely stop workers from wasting slots."""
+
+    def __init__(
+        self,
+        tasks: TaskTable,
+        attempts: AttemptTable,
+        outputs: OutputTable,
+        exports: Exports,
+        commits: CommitPipeline,
+        statistics: Statistics,
+        instructions: Instructions,
+    ) -> None:
+        self._tasks = tasks
+        self._attempts = attempts
+        self._outputs = outputs
+        self._exports = exports
+        self._commits = commits
+        self._statistics = statistics
+        self._instructions = instructions
+
+    def supersede_attempt(self, attempt: Attempt) -> None:
+        """Roll back a live attempt of this partition and everything that descends from it."""
+        is_hub = self._tasks.has_output(attempt.vertex) and contains_hub(attempt.hubs, encode_hub(attempt.id))
+        cause = Cause(attempt.id, self._instructions.get_wall_time(), broadcast=is_hub)
+        # Sent before the walk, which takes longer than the broadcast does.
+        self._roll_back([attempt.vertex], cause, self._instructions.revoke_hub(cause) if is_hub else [])
+
+    def supersede_remote_attempts(self, vertices: list[int], cause: Cause | None = None) -> None:
+        """Roll back the descendants of the live attempts of remote inputs."""
+        if vertices:
+            root = self._tasks.get_attempt_id(vertices[0])
+            self._roll_back(vertices, cause or Cause(root, self._instructions.get_wall_time(), broadcast=False), [])
+
+    def _roll_back(self, roots: list[int], cause: Cause, broadcast_sizes: list[int]) -> None:
+        superseded = self._tasks.roll_back(roots)
+        own_vertices = superseded if roots[0] < self._tasks.task_count else superseded[len(roots) :]
+        own = self._attempts.close_attempts(own_vertices)
+        messages = self._instructions.withdraw_executions(own, cause) + self._exports.announce_superseded(own, cause)
+        self._commits.add_superseded(own, is_urgent=cause.broadcast)
+        self._outputs.discard_outputs(superseded, kept_replicas=self._attempts.auxiliary)
+        self._statistics.record_rollback(cause.root, len(superseded) - len(roots), broadcast_sizes, messages)

@@ -1,0 +1,25 @@
+"""The encoded specs of a partition's tasks. A scheduler reads nothing of them but the task's id."""
+
+from msgspec import Struct, msgpack
+
+from forerun.job.graph import PartitionGraph
+from forerun.lineage.tasks import copy_to_array
+
+
+class _SpecPrefix(Struct, array_like=True):
+    """The fields that every encoded TaskSpec starts with."""
+
+    tag: int
+    id: str
+
+
+_decode_prefix = msgpack.Decoder(_SpecPrefix).decode
+
+
+class SpecTable:
+    def __init__(self, graph: PartitionGraph) -> None:
+        self.offsets = copy_to_array(graph.spec_offsets)
+        self.data = graph.specs
+
+    def read_task_id(self, vertex: int) -> str:
+        return _decode_prefix(memoryview(self.data)[self.offsets[vertex] : self.offsets[vertex + 1]]).id

@@ -1,0 +1,69 @@
+"""A partition's counters, and the measurements of its rollbacks."""
+
+from collections.abc import Iterable
+from copy import deepcopy
+
+from msgspec import msgpack
+
+from forerun.lineage.tags import BASE_TAG_BYTES, MAX_TAG_BYTES
+from forerun.net.messages import Contained, Message
+from forerun.partition.attempts import Attempt
+from forerun.sink.records import Counters, RollbackStats
+
+RETAINED_ROLLBACK_COUNT = 8
+
+
+class Statistics:
+    def __init__(self, counters: Counters) -> None:
+        self._counters = counters
+        self._tag_size_counts = [counters.tag_size_counts.get(size, 0) for size in range(MAX_TAG_BYTES + 1)]
+        self._broadcast_roots: set[int] = set()
+
+    @property
+    def execution_count(self) -> int:
+        return self._counters.execution_count
+
+    def add_counts(self, **counts: int) -> None:
+        """Add to the named fields of Counters."""
+        for name, count in counts.items():
+            setattr(self._counters, name, getattr(self._counters, name) + count)
+
+    def count_tags(self, attempts: list[Attempt]) -> None:
+        counts = self._tag_size_counts
+        for attempt in attempts:
+            counts[BASE_TAG_BYTES[attempt.id.bit_length()] + len(attempt.hubs)] += 1
+
+    def record_rollback(
+        self, root: int, invalidated_count: int, broadcast_sizes: list[int], messages: Iterable[Message]
+    ) -> None:
+        stats = self._find_stats(root)
+        _count_messages(stats, [*broadcast_sizes, *(len(msgpack.encode(message)) for message in messages)])
+        stats.invalidated_count += invalidated_count
+        self._counters.invalidated_count += invalidated_count
+        if broadcast_sizes:
+            self._broadcast_roots.add(root)
+        others = [each for each in self._counters.rollbacks if each is not stats]
+        # Broadcasts rank first, because most of a hub's descendants may be in other partitions.
+        ranked = sorted(
+            [*others, stats], key=lambda each: (each.root not in self._broadcast_roots, -each.invalidated_count)
+        )
+        self._counters.rollbacks = ranked[:RETAINED_ROLLBACK_COUNT]
+        self._broadcast_roots.intersection_update(each.root for each in self._counters.rollbacks)
+
+    def record_containment(self, contained: Contained) -> None:
+        stats = self._find_stats(contained.root)
+        stats.tainted_start_count += contained.tainted_start_count
+        stats.containment_ms = max(stats.containment_ms, 1000 * contained.delay_s)
+        _count_messages(stats, [len(msgpack.encode(contained))])
+
+    def copy_counters(self) -> Counters:
+        self._counters.tag_size_counts = {size: count for size, count in enumerate(self._tag_size_counts) if count}
+        return deepcopy(self._counters)
+
+    def _find_stats(self, root: int) -> RollbackStats:
+        return next((stats for stats in self._counters.rollbacks if stats.root == root), None) or RollbackStats(root)
+
+
+def _count_messages(stats: RollbackStats, sizes: list[int]) -> None:
+    stats.message_count += len(sizes)
+    stats.byte_count += sum(sizes)

@@ -1,0 +1,1 @@
+"""Which worker runs which execution, and which holds which output."""

@@ -1,0 +1,186 @@
+"""Assigns waiting executions to workers, and launches attempts while workers have room."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
+
+from forerun.net.messages import AUDIT, PRIMARY, Dispatch, PartitionKey
+from forerun.partition.attempts import Attempt
+from forerun.partition.reactor import PartitionReactor
+from forerun.placement.loads import WorkerLoad
+from forerun.placement.selection import Candidates
+from forerun.placement.tables import Partition, PlacementTables
+from forerun.placement.waiting import NEW, GroupKey
+
+# A job that is this small, and this much smaller than the largest, overtakes the executions that are prefetched.
+SMALL_JOB_TASK_COUNT = 10_000
+SMALL_JOB_FRACTION = 0.1
+# How many attempts that wait for a larger worker a partition launches, in search of one that fits a free worker.
+MAX_LOOKAHEAD_COUNT = 1024
+MAX_AUDIT_BACKLOG_WINDOWS = 2
+
+_NO_LOCAL_BYTES: Counter[str] = Counter()
+
+
+class Dispatcher:
+    """Every execution passes through the waiting queue, which is served before anything is launched.
+
+    Idle slots are filled first and prefetch queues second.
+    """
+
+    def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._outbox = tables.outbox
+        self._loads = tables.loads
+        self._executions = tables.executions
+        self._waiting = tables.executions.waiting
+        self._selector = tables.selector
+        self._partitions = partitions
+        self._weights: dict[PartitionKey, float] = {}
+        self._small_jobs: set[int] = set()
+        # The rest is valid within one call of dispatch_executions.
+        self._now = 0.0
+        self._even_count = 1  # The batch size that spreads the present demand over the workers with room.
+        self._lookahead_counts: dict[GroupKey, int] = {}  # Of the new attempts that wait for room.
+        self._audit_backlogs: dict[str, dict[GroupKey, int]] = {}  # By the domain of their primaries.
+        self._congested_domains: set[str] = set()  # Their primaries have outrun every worker that could audit them.
+
+    def update_weights(self, job_remaining_counts: Counter[int]) -> None:
+        """Weigh each partition by its part of its job's remaining tasks, so that every job weighs the same."""
+        self._weights = {
+            key: (partition.reactor.count_remaining() + 1) / (job_remaining_counts[key.job_key] + 1)
+            for key, partition in self._partitions.items()
+        }
+        limit = min(SMALL_JOB_TASK_COUNT, SMALL_JOB_FRACTION * max(job_remaining_counts.values(), default=0))
+        self._small_jobs = {job_key for job_key, count in job_remaining_counts.items() if count < limit}
+
+    def dispatch_executions(self, now: float, looks_beyond_share: bool) -> None:
+        """Unless looks_beyond_share is set, this stops as soon as this scheduler's own share is full."""
+        loads = self._loads
+        if not (loads.spare or looks_beyond_share):
+            return
+        self._now = now
+        self._selector.refresh_tiers()
+        self._lookahead_counts, self._audit_backlogs, self._congested_domains = {}, {}, set()
+        launchable = {
+            reactor: count
+            for reactor, _ in self._partitions.values()
+            if (count := reactor.count_launchable()) and self._selector.count_domains(reactor.key.job_key, None) > 1
+        }
+        self._even_count = (self._waiting.execution_count + 2 * sum(launchable.values())) // (len(loads.spare) or 1) + 1
+        for key in self._waiting.list_keys():
+            self._serve_group(key)
+            if not (loads.spare or looks_beyond_share):
+                return
+        reactors = list(launchable)
+        while reactors and (self._launch_for(loads.idle, reactors) or self._launch_for(loads.spare, reactors)):
+            pass
+
+    def force_placement(self, is_selected: Callable[[Attempt, int], bool], now: float) -> None:
+        """Put each selected (attempt, role) that has no worker at the head of a worker's queue, however busy."""
+        self._now = now
+        self._selector.refresh_tiers()
+        for key in self._waiting.list_keys():
+            if key.priority != NEW and (candidates := self._find_candidates(key)):
+                for attempt in self._waiting.take_group(key):
+                    if is_selected(attempt, key.role):
+                        load = max(candidates.list_loads(), key=lambda each: each.free_slots)
+                        self._assign_executions(load, key, [attempt], is_urgent=True)
+                    else:
+                        self._executions.request_executions([attempt], key.role)
+
+    def _launch_for(self, loads: Iterable[WorkerLoad], reactors: list[PartitionReactor]) -> bool:
+        """Launch one batch for each of loads, and remove the exhausted reactors. Returns whether any was asked."""
+        has_progress = False
+        for load in list(loads):
+            if load not in self._loads.spare or load.worker.site.domain in self._congested_domains:
+                continue
+            usable = [each for each in reactors if self._may_launch(each.key, load)]
+            if not usable:
+                continue
+            reactor = usable[0] if len(usable) == 1 else min(usable, key=self._compute_usage)
+            count = self._get_batch_size(load)
+            attempts = reactor.launch_attempts(count, self._now)
+            has_progress = True
+            if attempts:
+                for key in self._waiting.add_executions(attempts, PRIMARY, ""):
+                    self._serve_group(key)
+            if len(attempts) < count and not reactor.count_launchable():
+                reactors.remove(reactor)
+                if not reactors:
+                    break
+        return has_progress
+
+    def _may_launch(self, key: PartitionKey, load: WorkerLoad) -> bool:
+        shared, _, eligible = self._selector.get_tiers(key.job_key, None)
+        if load not in eligible.loads and shared.loads:
+            return False
+        counts = self._lookahead_counts
+        return not counts or sum([counts[each] for each in counts if each.partition_key == key]) < MAX_LOOKAHEAD_COUNT
+
+    def _compute_usage(self, reactor: PartitionReactor) -> float:
+        # Counts the next attempt, so that the weights also decide between partitions that run nothing.
+        return (reactor.running_count + 1) / self._weights.get(reactor.key, 1)
+
+    def _get_batch_size(self, load: WorkerLoad) -> int:
+        room = load.window - load.cpus
+        count = self._even_count
+        if count < room and load in self._loads.idle:
+            count = min(load.share - load.cpus, load.free_slots)
+        return max(min(room, max(count, load.min_batch_count)), 1)
+
+    def _find_candidates(self, key: GroupKey) -> Candidates | None:
+        job_key = key.partition_key.job_key
+        if key.role <= AUDIT and not key.excluded_domain and self._selector.count_domains(job_key, key.size) < 2:
+            return None
+        return self._selector.find_candidates(job_key, key.size, key.excluded_domain, key.avoided)
+
+    def _serve_group(self, key: GroupKey) -> None:
+        """Assign the group's executions until none of its candidates has room."""
+        waiting = self._waiting
+        first = waiting.find_first(key)
+        if first is None or (candidates := self._find_candidates(key)) is None:
+            return
+        reactor, replicas = self._partitions[key.partition_key]
+        while first is not None:
+            requirements, local_bytes = first.requirements, _NO_LOCAL_BYTES
+            if reactor.has_blobs:
+                local_bytes = replicas.count_local_bytes(reactor.list_blob_inputs(first))
+            if key.priority == NEW and self._congested_domains:
+                candidates = candidates._replace(blocked_domains=self._congested_domains)
+            load = self._selector.choose_worker(candidates, requirements.cpus, requirements.memory_mb, local_bytes)
+            if load is None:
+                return self._record_backlog(key, candidates)
+            attempts = waiting.take_attempts(key, 1 if local_bytes else self._get_batch_size(load))
+            self._assign_executions(load, key, attempts, requirements.urgent)
+            first = waiting.find_first(key)
+
+    def _record_backlog(self, key: GroupKey, candidates: Candidates) -> None:
+        if key.priority == NEW:
+            self._lookahead_counts[key] = self._waiting.count_group(key)
+        elif key.role == AUDIT and (domain := key.excluded_domain) and self._loads.spare:
+            backlog = self._audit_backlogs.setdefault(domain, {})
+            backlog[key] = self._waiting.count_group(key)
+            window = next(iter(self._loads.spare)).window * max(candidates.tier.domain_sizes[domain], 1)
+            if sum(backlog.values()) > MAX_AUDIT_BACKLOG_WINDOWS * window:
+                self._congested_domains.add(domain)
+
+    def _assign_executions(self, load: WorkerLoad, key: GroupKey, attempts: list[Attempt], is_urgent: bool) -> None:
+        """Send attempts with equal requirements to a worker, and then place the audits of primaries."""
+        reactor, site, role = self._partitions[key.partition_key].reactor, load.worker.site, key.role
+        attempts = self._executions.select_current(key, attempts)
+        built = reactor.build_entries(attempts, role, site.worker)
+        entries = list(filter(None, built))
+        if len(entries) < len(built):
+            attempts = [attempt for attempt, entry in zip(attempts, built, strict=True) if entry]
+        if not attempts:
+            return
+        requirements = attempts[0].requirements
+        cpus, memory_mb = requirements.cpus, self._waiting.size_classes.grant_memory(requirements)
+        first_id = self._executions.assign_executions(load, attempts, role, cpus, memory_mb, self._now)
+        is_urgent = is_urgent or reactor.key.job_key in self._small_jobs
+        self._outbox.define_partition(site.worker, reactor.get_definition())
+        self._outbox.queue_message(
+            site.worker, Dispatch(reactor.key, role, first_id, entries, is_urgent, cpus, memory_mb)
+        )
+        if role == PRIMARY:
+            for audit_key in self._waiting.add_executions(attempts, AUDIT, site.domain):
+                self._serve_group(audit_key)

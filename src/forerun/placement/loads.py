@@ -1,0 +1,126 @@
+"""How much this scheduler has assigned to each worker, and how much more each should get."""
+
+from collections.abc import Mapping
+from math import inf
+
+from forerun.net.messages import Occupancy
+from forerun.placement.registry import Worker
+
+PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and lets reports and dispatches batch.
+# Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
+# prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
+MAX_PREFETCH_COUNT = 2048
+MAX_TOTAL_PREFETCH_COUNT = 8192
+MAX_PREFETCH_PER_SLOT = 24
+MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
+
+
+class WorkerLoad:
+    def __init__(self, worker: Worker) -> None:
+        self.worker = worker
+        self.cpus = 0  # This and memory_mb sum over the running and queued executions.
+        self.memory_mb = 0
+        self.foreign_slots = 0
+        self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s, in order of start.
+        self.execution_count = 0
+        self.share = 0  # Slots that this scheduler should keep busy.
+        self.prefetch_limit = 0
+        self.window = 0  # share plus prefetch.
+        self.mean_duration_s = inf
+        self.progress_at = 0.0  # When it last ended an execution, or was given one while it had none.
+
+    @property
+    def free_slots(self) -> int:
+        return self.worker.size.slots - self.foreign_slots - self.cpus
+
+    @property
+    def is_overcommitted(self) -> bool:
+        return not self.can_start(0, 0)
+
+    @property
+    def min_batch_count(self) -> int:
+        return int(MIN_FRAME_WORK_S / self.mean_duration_s)
+
+    @property
+    def can_queue(self) -> bool:
+        """A worker accepts one execution beyond its capacity and then nothing more, so large tasks do not starve."""
+        return self.cpus <= max(self.window, self.worker.size.slots) and self.memory_mb <= self.worker.size.memory_mb
+
+    def can_start(self, cpus: int, memory_mb: int) -> bool:
+        return self.free_slots >= cpus and self.memory_mb + memory_mb <= self.worker.size.memory_mb
+
+
+class LoadTable:
+    def __init__(self) -> None:
+        self.by_name: dict[str, WorkerLoad] = {}
+        self.idle: dict[WorkerLoad, None] = {}  # Ordered set of the workers with a free slot in this scheduler's share.
+        self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with room in their window.
+        self.share_version = 0
+        self.occupancy_version = 0
+        self._shared: list[WorkerLoad] = []
+
+    def add_worker(self, worker: Worker) -> None:
+        """Also call this when a known worker reconnects."""
+        self.record_occupancy(self.by_name.setdefault(worker.name, WorkerLoad(worker)), Occupancy(0, {}))
+
+    def remove_worker(self, name: str) -> None:
+        del self.by_name[name]
+
+    def set_shares(self, shares: Mapping[Worker, int]) -> None:
+        previous, self._shared = self._shared, [self.by_name[worker.name] for worker in shares]
+        prefetch_limit = min(MAX_PREFETCH_COUNT, MAX_TOTAL_PREFETCH_COUNT // max(len(shares), 1))
+        for load in previous + self._shared:
+            load.share, load.prefetch_limit = shares.get(load.worker, 0), prefetch_limit
+            self._update_window(load)
+        self.share_version += previous != self._shared
+
+    def add_load(self, load: WorkerLoad, cpus: int, memory_mb: int, now: float) -> None:
+        """The worker goes last in `idle` and `spare`, so that pairs keep changing."""
+        if not load.cpus:
+            load.progress_at = now
+        load.cpus += cpus
+        load.memory_mb += memory_mb
+        self.idle.pop(load, None)
+        self.spare.pop(load, None)
+        self._update_availability(load)
+
+    def remove_load(self, name: str, cpus: int, memory_mb: int) -> None:
+        load = self.by_name[name]
+        load.cpus -= cpus
+        load.memory_mb -= memory_mb
+        self._update_availability(load)
+
+    def record_durations(self, load: WorkerLoad, count: int, total_s: float, now: float) -> None:
+        load.execution_count += count
+        load.progress_at = now
+        mean_s = max(total_s / count, 1e-6)
+        previous_s = mean_s if load.mean_duration_s == inf else load.mean_duration_s
+        load.mean_duration_s = previous_s + (mean_s - previous_s) * count / (count + 16)
+        self._update_window(load)
+
+    def record_recall(self, load: WorkerLoad, stops_prefetch: bool, now: float) -> None:
+        load.progress_at = now
+        if stops_prefetch:
+            load.mean_duration_s = inf
+            self._update_window(load)
+
+    def record_occupancy(self, load: WorkerLoad, occupancy: Occupancy) -> None:
+        self.occupancy_version += load.foreign_slots != occupancy.foreign_slots
+        load.foreign_slots, load.long_running = occupancy.foreign_slots, occupancy.elapsed_s
+        self._update_availability(load)
+
+    def _update_window(self, load: WorkerLoad) -> None:
+        limit = max(load.prefetch_limit, MAX_PREFETCH_PER_SLOT * load.share)
+        load.window = load.share + min(int(load.share * PREFETCH_S / load.mean_duration_s), limit)
+        self._update_availability(load)
+
+    def _update_availability(self, load: WorkerLoad) -> None:
+        size = load.worker.size
+        if load.cpus < load.window and load.memory_mb <= size.memory_mb:
+            self.spare[load] = None
+            if load.cpus < load.share and load.cpus + load.foreign_slots < size.slots:
+                self.idle[load] = None
+                return
+        else:
+            self.spare.pop(load, None)
+        self.idle.pop(load, None)

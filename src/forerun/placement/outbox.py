@@ -1,0 +1,61 @@
+"""The messages that wait for the next frame to each connected worker."""
+
+from collections.abc import Callable, Sequence
+
+from forerun.net.messages import DefinePartition, Discard, ForgetPartition, PartitionKey, ToWorker
+from forerun.partition.attempts import Attempt
+
+
+class WorkerOutbox:
+    """A message to a worker without a connection is dropped. The inventories of its next connection make up for it."""
+
+    def __init__(self, send_frame: Callable[[str, Sequence[ToWorker]], int]) -> None:
+        self._send_frame = send_frame
+        self._messages: dict[str, list[ToWorker]] = {}
+        self._definitions: dict[str, dict[PartitionKey, DefinePartition]] = {}  # The latest sent on each connection.
+        self._discards: dict[str, list[int]] = {}  # These never cause a frame of their own.
+
+    def open_connection(self, worker: str) -> None:
+        self._definitions[worker], self._discards[worker] = {}, []
+
+    def close_connection(self, worker: str) -> None:
+        del self._definitions[worker], self._discards[worker]
+        self._messages.pop(worker, None)
+
+    def queue_message(self, worker: str, message: ToWorker) -> None:
+        if worker in self._definitions:
+            self._messages.setdefault(worker, []).append(message)
+
+    def send_at_once(self, worker: str, message: ToWorker) -> int:
+        """Send message ahead of the queued ones. Returns the size of the frame."""
+        return self._send_frame(worker, [message])
+
+    def define_partition(self, worker: str, definition: DefinePartition) -> None:
+        """Queue definition unless it is the latest that the connection has."""
+        if self._definitions[worker].get(definition.partition_key) is not definition:
+            self._definitions[worker][definition.partition_key] = definition
+            self.queue_message(worker, definition)
+
+    def forget_partition(self, key: PartitionKey, has_ended: bool) -> None:
+        for worker, definitions in self._definitions.items():
+            if definitions.pop(key, None):
+                self.queue_message(worker, ForgetPartition(key, has_ended))
+
+    def discard_executions(self, worker: str, executions: list[int]) -> None:
+        self._discards[worker] += executions
+
+    def discard_results(self, attempts: list[Attempt]) -> None:
+        discards = self._discards
+        for attempt in attempts:
+            if (site := attempt.worker) is not None and site.worker in discards:
+                discards[site.worker].append(attempt.primary_execution)
+            if (site := attempt.auditor) is not None and site.worker in discards:
+                discards[site.worker].append(attempt.audit_execution)
+
+    def flush_messages(self) -> None:
+        for worker, messages in self._messages.items():
+            if discards := self._discards[worker]:
+                messages.append(Discard(discards))
+                self._discards[worker] = []
+            self._send_frame(worker, messages)
+        self._messages.clear()

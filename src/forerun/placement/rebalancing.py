@@ -1,0 +1,88 @@
+"""Moves executions that wait on one worker, and duplicates those that run too slowly or on an absent worker."""
+
+from collections.abc import Mapping
+from itertools import islice
+
+from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Recall
+from forerun.placement.executions import Execution
+from forerun.placement.loads import WorkerLoad
+from forerun.placement.selection import SAMPLE_SIZE, Candidates
+from forerun.placement.tables import Partition, PlacementTables
+
+IDLE_RECALL_DELAY_S = 0.15  # Longer than a worker delays a report.
+BUSY_RECALL_DELAY_S = 0.5
+STRAGGLER_FACTOR = 4
+MIN_STRAGGLER_S = 0.5
+
+
+class Rebalancer:
+    def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._tables = tables
+        self._executions = tables.executions
+        self._partitions = partitions
+
+    def duplicate_absent(self) -> None:
+        """Duplicate the executions of absent workers, unless all were absent and more are about to return."""
+        registry = self._tables.registry
+        if registry.responsive_count < len(registry.workers) and not registry.is_recovering():
+            for worker in registry.workers.values():
+                if not worker.is_responsive:
+                    self._executions.duplicate_all(worker.name)
+
+    def recall_queued(self, now: float) -> None:
+        """Take back executions that are queued behind a long one."""
+        loads = self._tables.loads
+        deadline = now - (IDLE_RECALL_DELAY_S if loads.idle else BUSY_RECALL_DELAY_S)
+        for load in [each for each in loads.by_name.values() if each.cpus and each.progress_at < deadline]:
+            if load.is_overcommitted and load.worker.is_responsive:
+                # After this long, the durations that justified prefetching no longer hold.
+                stops_prefetch = now - load.progress_at >= BUSY_RECALL_DELAY_S and load.window > load.share
+                running = self._executions.list_running(load.worker.name)
+                if recalled := [each.id for each in running if stops_prefetch or self._can_move(load, each)]:
+                    loads.record_recall(load, stops_prefetch, now)
+                    self._tables.outbox.queue_message(load.worker.name, Recall(recalled))
+
+    def _find_candidates(self, execution: Execution) -> Candidates | None:
+        attempt, selector = execution.attempt, self._tables.selector
+        selector.refresh_tiers()
+        size = self._executions.waiting.size_classes.find_class(attempt.requirements)
+        excluded_domain = self._executions.get_excluded_domain(attempt, execution.role)
+        return selector.find_candidates(
+            attempt.partition_key.job_key, size, excluded_domain, attempt.requirements.avoided
+        )
+
+    def _can_move(self, load: WorkerLoad, execution: Execution) -> bool:
+        idle = self._tables.loads.idle
+        candidates = self._find_candidates(execution) if idle and execution.id not in load.long_running else None
+        return candidates is not None and any(
+            other is not load
+            and other in candidates.tier.loads
+            and other.worker.site.domain not in candidates.blocked_domains
+            and other.can_start(execution.cpus, execution.memory_mb)
+            for other in islice(idle, SAMPLE_SIZE)
+        )
+
+    def duplicate_stragglers(self, load: WorkerLoad) -> None:
+        """Duplicate the worker's long-running executions that lag far behind their partner."""
+        assigned = self._executions.by_worker.get(load.worker.name, {})
+        for execution_id, elapsed_s in load.long_running.items():
+            execution = assigned.get(execution_id)
+            if execution is None or not self._is_straggling(execution, elapsed_s):
+                continue
+            candidates = self._find_candidates(execution)
+            excluded_domain = self._executions.get_excluded_domain(execution.attempt, execution.role)
+            # Busy workers count too: a late audit keeps them busy with speculation that it may undo.
+            if candidates and any(
+                other is not load and other.worker.site.domain != excluded_domain for other in candidates.healthy.loads
+            ):
+                reactor = self._partitions[execution.attempt.partition_key].reactor
+                reactor.record_slow_execution(execution.attempt, execution.site, elapsed_s)
+                self._executions.duplicate_execution(execution)
+
+    def _is_straggling(self, execution: Execution, elapsed_s: float) -> bool:
+        attempt = execution.attempt
+        if execution.is_suspect or execution.original or execution.role > AUDIT:
+            return False
+        partner = self._executions.find_latest(attempt, PRIMARY if execution.role == AUDIT else AUDIT)
+        ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
+        return ended_at > 0 and elapsed_s > max(MIN_STRAGGLER_S, STRAGGLER_FACTOR * (ended_at - attempt.launched_at))

@@ -1,0 +1,269 @@
+"""The workers that one scheduler knows: membership, failure domains, capacity, health and eligibility."""
+
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+from math import inf
+from typing import Any, NamedTuple
+
+from forerun.net.messages import GetMounts, Hello, Mounts, Ping, Pong
+from forerun.partition.retries import Site
+from forerun.placement.health import WorkerHealth
+from forerun.placement.mounts import JobMounts
+from forerun.placement.outbox import WorkerOutbox
+
+logger = logging.getLogger(__name__)
+
+# Liveness counts checks instead of seconds, so that a pause of the scheduler itself expires no worker.
+LIVENESS_INTERVAL_S = 0.25
+BUSY_PING_CHECKS = 2
+DOUBT_CHECKS = 5
+PERIODIC_PING_CHECKS = 20
+TIMEOUT_CHECKS = 10
+MAX_TIMEOUT_CHECKS = 80
+MOUNT_QUERY_CHECKS = 8
+
+RECONNECTION_S = 1.2  # Workers redial within this time, so after an outage the first one announces the others.
+MEMBERSHIP_EXPIRY_S = 3600.0
+FIRST_BACKOFF_S = 0.5
+MAX_BACKOFF_S = 16.0
+FAULT_MEMORY_S = 60.0  # A fault within this time after a backoff doubles it.
+
+
+class Size(NamedTuple):
+    slots: int
+    memory_mb: int
+
+
+class Worker:
+    """A worker under one name, over all its connections and processes."""
+
+    def __init__(self, hello: Hello, domain: str) -> None:
+        self.name = hello.name
+        self.hello = hello
+        self.site = Site(hello.name, domain)
+        self.size = Size(hello.slots, hello.memory_mb)
+        self.is_connected = False
+        self.is_responsive = False  # Implies is_connected.
+        self.is_draining = False
+        self.absent_since = inf
+        self.returned_at = -inf  # When its latest absence ended.
+        self.silent_checks = 0
+        self.timeout_checks = TIMEOUT_CHECKS
+        self.fault = ""  # Why it gets no executions until backoff_until.
+        self.backoff_s = 0.0
+        self.backoff_until = -inf
+        self.clock_offset_s = 0.0  # The worker's clock minus this scheduler's wall clock.
+        self.round_trip_s = inf
+
+
+class WorkerRegistry:
+    def __init__(self, outbox: WorkerOutbox, get_time: Callable[[], float], get_wall_time: Callable[[], float]) -> None:
+        self.workers: dict[str, Worker] = {}  # Disconnected ones included, until they expire.
+        self.by_blob_address: dict[str, Worker] = {}
+        self.health = WorkerHealth()
+        self.mounts: dict[int, JobMounts] = {}  # By job key, for the jobs that have mounts.
+        self.version = 0  # Grows whenever is_eligible or the quarantines may have changed.
+        self.responsive_count = 0
+        self._outbox = outbox
+        self._get_time = get_time
+        self._get_wall_time = get_wall_time
+        self._domains_by_kernel: dict[str, str] = {}
+        self._reconnecting_until = -inf
+        self._has_had_outage = False
+        self._check_count = 0
+        self._verdict_counts: defaultdict[str, int] = defaultdict(int)  # Not yet passed to `health`.
+
+    def is_eligible(self, worker: Worker, job_key: int | None = None, size: Size | None = None) -> bool:
+        """Return whether worker may get executions of that job and size. Quarantine only ranks it last."""
+        return (
+            worker.is_responsive
+            and not (worker.is_draining or worker.fault)
+            and (size is None or (worker.size.slots >= size.slots and worker.size.memory_mb >= size.memory_mb))
+            and (job_key is None or job_key not in self.mounts or self.mounts[job_key].matches_pin(worker.name))
+        )
+
+    def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
+        return [worker for worker in self.workers.values() if self.is_eligible(worker, job_key, size)]
+
+    def list_connected(self) -> list[Worker]:
+        return [worker for worker in self.workers.values() if worker.is_connected]
+
+    def is_reconnecting(self) -> bool:
+        """Return whether no worker responds, or the first one has only just returned."""
+        return not self.responsive_count or self._get_time() < self._reconnecting_until
+
+    def is_recovering(self) -> bool:
+        """Like is_reconnecting, but not while the workers connect for the first time."""
+        return self.is_reconnecting() and self._has_had_outage
+
+    # Membership
+
+    def connect_worker(self, hello: Hello) -> Worker:
+        domain = self._domains_by_kernel.setdefault(hello.kernel_id, hello.host) if hello.kernel_id else hello.host
+        worker = self.workers.setdefault(hello.name, Worker(hello, domain))
+        self._forget_address(worker)
+        worker.hello, worker.site, worker.size = hello, Site(hello.name, domain), Size(hello.slots, hello.memory_mb)
+        worker.is_connected, worker.is_draining, worker.round_trip_s = True, False, inf
+        self.by_blob_address[hello.blob_address] = worker
+        self._mark_present(worker)
+        self._outbox.open_connection(worker.name)
+        self._outbox.queue_message(worker.name, Ping(self._get_time()))
+        self._query_mounts([worker])
+        return worker
+
+    def disconnect_worker(self, worker: Worker) -> None:
+        worker.is_connected = False
+        self._outbox.close_connection(worker.name)
+        self._mark_absent(worker)
+        for mounts in self.mounts.values():
+            mounts.forget_worker(worker.name)
+
+    def start_drain(self, worker: Worker) -> None:
+        worker.is_draining = True
+        self.version += 1
+
+    def _mark_present(self, worker: Worker) -> None:
+        now = self._get_time()
+        if not self.responsive_count:
+            self._reconnecting_until = now + RECONNECTION_S
+        worker.returned_at = now if worker.absent_since < inf else -inf
+        worker.is_responsive, worker.absent_since, worker.silent_checks = True, inf, 0
+        self.responsive_count += 1
+        self.version += 1
+
+    def _mark_absent(self, worker: Worker) -> None:
+        if worker.is_responsive:
+            worker.is_responsive, worker.absent_since = False, self._get_time()
+            self.responsive_count -= 1
+            self._has_had_outage |= not self.responsive_count
+            self.version += 1
+
+    def _forget_address(self, worker: Worker) -> None:
+        if self.by_blob_address.get(worker.hello.blob_address) is worker:
+            del self.by_blob_address[worker.hello.blob_address]
+
+    def expire_workers(self) -> list[Worker]:
+        deadline = self._get_time() - MEMBERSHIP_EXPIRY_S
+        expired = [each for each in self.workers.values() if each.absent_since < deadline and not each.is_connected]
+        for worker in expired:
+            self._forget_address(self.workers.pop(worker.name))
+        if expired:
+            self._domains_by_kernel = {each.hello.kernel_id: each.site.domain for each in self.workers.values()}
+            self.version += 1
+        return expired
+
+    # Liveness
+
+    def record_contact(self, worker: Worker) -> bool:
+        """Returns whether the worker had timed out."""
+        worker.silent_checks = 0
+        if worker.is_responsive:
+            return False
+        logger.info("worker %s responds again", worker.name)
+        worker.timeout_checks = min(2 * worker.timeout_checks, MAX_TIMEOUT_CHECKS)
+        self._mark_present(worker)
+        return True
+
+    def record_pong(self, worker: Worker, pong: Pong) -> None:
+        """Estimate the worker's clock from the quickest recent round trip. Only measurements use the estimate."""
+        round_trip_s = self._get_time() - pong.sent_at
+        worker.round_trip_s *= 1.1
+        if 0 <= round_trip_s <= worker.round_trip_s:
+            worker.round_trip_s = round_trip_s
+            worker.clock_offset_s = pong.worker_time - self._get_wall_time() + round_trip_s / 2
+        worker.timeout_checks = max(worker.timeout_checks - 1, TIMEOUT_CHECKS)
+
+    def check_liveness(self, is_busy: Callable[[str], bool]) -> None:
+        """Ping silent workers, and time out those that stay silent. Call every LIVENESS_INTERVAL_S."""
+        self._check_count += 1
+        now, ping = self._get_time(), Ping(self._get_time())
+        responsive = [worker for worker in self.workers.values() if worker.is_responsive]
+        # An idle worker may be cut off together with a busy one, and must not be given that one's duplicates.
+        has_doubt = any([worker.silent_checks == DOUBT_CHECKS for worker in responsive])  # noqa: C419
+        for index, worker in enumerate(responsive):
+            if worker.fault and worker.backoff_until <= now:
+                worker.fault = ""
+                self.version += 1
+            is_ping_due = (self._check_count + index) % PERIODIC_PING_CHECKS == 0
+            if worker.silent_checks or has_doubt or is_ping_due or is_busy(worker.name):
+                worker.silent_checks += 1
+            if worker.silent_checks == BUSY_PING_CHECKS or is_ping_due:
+                self._outbox.queue_message(worker.name, ping)
+        if self._check_count % MOUNT_QUERY_CHECKS == 0:
+            self._query_mounts(responsive)
+        timed_out = [worker for worker in responsive if worker.silent_checks > worker.timeout_checks]
+        if timed_out:
+            doubted = (each for each in responsive if DOUBT_CHECKS < each.silent_checks <= each.timeout_checks)
+            timed_out += [worker for worker in doubted if not is_busy(worker.name)]
+        for worker in timed_out:
+            logger.warning("worker %s did not respond in %d checks", worker.name, worker.silent_checks)
+            self._mark_absent(worker)
+
+    # Faults
+
+    def back_off(self, worker: Worker, fault: str) -> None:
+        """Assign nothing to a worker for a while. fault completes the sentence "It is not used because"."""
+        now = self._get_time()
+        if not worker.fault:
+            logger.warning("worker %s is not used for a while because %s", worker.name, fault)
+            is_repeated = now < worker.backoff_until + FAULT_MEMORY_S
+            worker.backoff_s = min(2 * worker.backoff_s, MAX_BACKOFF_S) if is_repeated else FIRST_BACKOFF_S
+            worker.fault, worker.backoff_until = fault, now + worker.backoff_s
+            self.version += 1
+
+    def record_verdicts(self, attempts: list[Any]) -> None:
+        counts = self._verdict_counts
+        for attempt in attempts:
+            counts[attempt.worker.worker] += 1
+            counts[attempt.auditor.worker] += 1
+
+    def record_mismatch(self, worker: Site, auditor: Site) -> None:
+        self._report_verdicts()
+        self.health.record_mismatch(worker.worker, auditor.worker)
+
+    def _report_verdicts(self) -> None:
+        for name, count in self._verdict_counts.items():
+            self.health.record_verdicts(name, count)
+        self._verdict_counts.clear()
+
+    def update_quarantines(self, stored_records: dict[str, bytes]) -> dict[str, bytes | None]:
+        """Returns the worker records that the sink should hold."""
+        self._report_verdicts()
+        previous = self.health.quarantined.copy()
+        responsive_names = {name for name, worker in self.workers.items() if worker.is_responsive}
+        changes = self.health.update_sanctions(self._get_wall_time(), responsive_names, stored_records)
+        self.version += self.health.quarantined != previous
+        return changes
+
+    # Mounts
+
+    def track_mounts(self, job_key: int, paths: list[str], pinned: dict[str, bytes]) -> None:
+        if paths and job_key not in self.mounts:
+            self.mounts[job_key] = JobMounts(paths)
+            self.version += 1
+            self._query_mounts(self.list_connected())
+        if paths and self.mounts[job_key].pinned != pinned:
+            self.mounts[job_key].set_pinned(pinned)
+            self.version += 1
+
+    def forget_mounts(self, job_key: int) -> None:
+        self.mounts.pop(job_key, None)
+        self.version += 1
+
+    def record_mounts(self, worker: Worker, reply: Mounts) -> None:
+        if mounts := self.mounts.get(reply.job_key):
+            had_match = mounts.matches_pin(worker.name)
+            mounts.record_fingerprints(worker.site, reply.fingerprints)
+            self.version += mounts.matches_pin(worker.name) != had_match
+
+    def doubt_mounts(self, worker: Worker, job_key: int) -> None:
+        if mounts := self.mounts.get(job_key):
+            mounts.forget_worker(worker.name)
+            self.version += 1
+
+    def _query_mounts(self, workers: list[Worker]) -> None:
+        for job_key, mounts in self.mounts.items():
+            for worker in workers:
+                if mounts.start_query(worker.name):
+                    self._outbox.queue_message(worker.name, GetMounts(job_key, mounts.paths))

@@ -1,0 +1,102 @@
+"""Copies outputs to another worker when a draining or lost worker would leave them with too few holders."""
+
+from collections import Counter
+from collections.abc import Mapping
+from itertools import count
+
+from forerun.net.messages import Drained, PartitionKey, Replicate, Replicated
+from forerun.outputs import FileSet
+from forerun.placement.registry import Worker
+from forerun.placement.replicas import RETURN_TIMEOUT_S
+from forerun.placement.tables import Partition, PlacementTables
+
+MAX_REQUEST_OUTPUTS = 256
+MAX_REQUEST_BYTES = 256 << 20
+MAX_FAILED_REQUESTS = 8  # For one worker's outputs. Whatever is not copied can be recomputed.
+TRANSFER_BYTES_PER_S = 100e6  # Compared with the durations of executions, to decide whether a copy is worthwhile.
+
+
+class Replicator:
+    """A draining worker hands over what only it holds. A lost worker's outputs get a second copy again."""
+
+    def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._tables = tables
+        self._registry = tables.registry
+        self._partitions = partitions
+        self._requests: dict[str, tuple[PartitionKey, str]] = {}  # Target -> (partition, the departing worker).
+        self._failure_counts: Counter[str] = Counter()  # By departing worker.
+        self._finished: set[str] = set()
+        self._rotation = count()
+
+    def reset_worker(self, name: str) -> None:
+        """Call when the worker connects or disconnects."""
+        self._requests.pop(name, None)
+        self._failure_counts.pop(name, None)
+        self._finished.discard(name)
+
+    def end_request(self, target: str, reply: Replicated) -> None:
+        if (request := self._requests.pop(target, None)) and not reply.replicas:
+            self._failure_counts[request[1]] += 1
+
+    def copy_outputs(self, now: float) -> None:
+        self._requests = {target: each for target, each in self._requests.items() if each[0] in self._partitions}
+        for worker in self._registry.workers.values():
+            is_draining = worker.is_draining and worker.is_responsive
+            if (is_draining or now >= worker.absent_since + RETURN_TIMEOUT_S) and worker.name not in self._finished:
+                is_incomplete = self._failure_counts[worker.name] < MAX_FAILED_REQUESTS and self._send_requests(worker)
+                if not (is_incomplete or (is_draining and self._tables.executions.is_busy(worker.name))):
+                    self._finished.add(worker.name)
+                    if is_draining:
+                        self._tables.outbox.queue_message(worker.name, Drained())
+
+    def _send_requests(self, departing: Worker) -> bool:
+        """Returns whether any of the worker's outputs still needs a copy that some worker could take."""
+        is_incomplete = False
+        for key, partition in self._partitions.items():
+            if not (pins := partition.replicas.list_pins(departing.name)):
+                continue
+            eligible = self._registry.list_eligible(key.job_key)
+            targets = [each.name for each in eligible if each.name not in self._registry.health.quarantined]
+            free = [name for name in targets if name not in self._requests]
+            requests: dict[str, Replicate] = {}
+            request_bytes: Counter[str] = Counter()
+            for task, digest in pins if targets else ():
+                found = self._find_endangered(partition, task, digest, departing)
+                if found is None or set(found[1]).issuperset(targets):
+                    continue
+                is_incomplete = True
+                if not free:
+                    break
+                start = next(self._rotation) % len(free)
+                target = next((name for name in free[start:] + free[:start] if name not in found[1]), None)
+                if target is None:
+                    continue
+                partition.replicas.add_pin(task, digest, target, is_complete=False)
+                request = requests.get(target, Replicate(key, [], []))
+                requests[target] = Replicate(key, [*request.tasks, task], [*request.outputs, found[0]])
+                request_bytes[target] += sum(file.size for file in found[0].files)
+                if len(request.tasks) + 1 >= MAX_REQUEST_OUTPUTS or request_bytes[target] >= MAX_REQUEST_BYTES:
+                    free.remove(target)
+            for target, request in requests.items():
+                self._requests[target] = key, departing.name
+                self._tables.outbox.define_partition(target, partition.reactor.get_definition())
+                self._tables.outbox.queue_message(target, request)
+        return is_incomplete
+
+    def _find_endangered(
+        self, partition: Partition, task: int, digest: bytes, departing: Worker
+    ) -> tuple[FileSet, list[str]] | None:
+        """Return the output with its sources, and its holders, if it should be copied."""
+        found = partition.reactor.find_unique_output(task)
+        if found is None or found[0].digest != digest:
+            return None
+        (_, _, size), files = found
+        holders = partition.replicas.list_holders(task, digest)
+        staying_count = sum(not self._registry.workers[name].is_draining for name in holders)
+        if departing.is_responsive:
+            is_endangered = departing.name in holders and not staying_count
+        else:
+            duration_s = self._tables.loads.by_name[departing.name].mean_duration_s
+            is_endangered = staying_count == 1 and size / TRANSFER_BYTES_PER_S < duration_s
+        sources = [self._registry.workers[name].hello.blob_address for name in holders]
+        return (FileSet(files.files, files.task_id, files.synthetic, sources), holders) if is_endangered else None

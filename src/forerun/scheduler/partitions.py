@@ -1,0 +1,144 @@
+"""The partitions that this scheduler owns.
+
+| From                 | To          | When                                               |
+| (none)               | loading     | The assignments name this process                  |
+| loading              | active      | It is loaded in its first epoch                    |
+| loading              | taking over | It is loaded in a later epoch                      |
+| taking over          | active      | The workers' inventories have arrived              |
+| active               | abandoned   | An append fails. It is claimed again.              |
+| Any                  | (none)      | The assignments name another owner, epoch or run   |
+"""
+
+import logging
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from forerun.job.spec import JobSettings
+from forerun.net.messages import PartitionKey
+from forerun.partition.components import StoredPartition
+from forerun.partition.interfaces import Claim
+from forerun.partition.reactor import PartitionReactor
+from forerun.placement.replicas import ReplicaIndex
+from forerun.placement.tables import Partition, PlacementTables
+from forerun.scheduler.effects import SchedulerEffects
+from forerun.scheduler.reports import apply_takeover
+from forerun.scheduler.routing import PartitionRouter, PeerOutbox
+from forerun.scheduler.takeover import Takeover
+from forerun.sink.records import Assignments, Ownership
+
+logger = logging.getLogger(__name__)
+
+
+class OwnedPartitions:
+    def __init__(
+        self, tables: PlacementTables, peers: PeerOutbox, is_own: Callable[[Ownership], bool], effects: SchedulerEffects
+    ) -> None:
+        self.assignments = Assignments(0, [])
+        self.claims: dict[PartitionKey, Claim] = {}  # In any state.
+        self.takeovers: dict[PartitionKey, Takeover] = {}
+        self.active: dict[PartitionKey, Partition] = {}
+        self.abandoned: dict[PartitionKey, Claim] = {}
+        self.load_errors: dict[PartitionKey, str] = {}
+        self._tables = tables
+        self._peers = peers
+        self._is_own = is_own
+        self._effects = effects
+
+    def find_reactor(self, claim: Claim) -> PartitionReactor | None:
+        partition = self.active.get(claim.key)
+        return partition.reactor if partition and partition.reactor.claim is claim else None
+
+    def apply_assignments(self, assignments: Assignments) -> None:
+        self.assignments = assignments
+        claims = {
+            PartitionKey(assignment.job.key, index): Claim(assignment.job, index, ownership)
+            for assignment in assignments.jobs
+            for index, ownership in enumerate(assignment.owners)
+            if self._is_own(ownership)
+        }
+        for key, claim in list(self.claims.items()):
+            if key not in claims or claims[key].ownership != claim.ownership:
+                self._drop_partition(self.claims.pop(key))
+                self.abandoned.pop(key, None)
+        for key, claim in claims.items():
+            if key not in self.claims:
+                self.claims[key] = claim
+                self._effects.load_partition(claim)
+        self._update_reactors()
+
+    def record_load_error(self, claim: Claim, error: str) -> None:
+        if self.load_errors.get(claim.key) != error:
+            logger.warning("cannot load partition %d of job %s: %s", claim.partition, claim.job.id, error)
+        self.load_errors[claim.key] = error
+
+    def build_partition(self, claim: Claim, stored: StoredPartition) -> Partition:
+        """Changes no state, so it may run on another thread."""
+        tables = self._tables
+        replicas = ReplicaIndex(claim.key, tables.registry, tables.outbox, self._effects.get_time)
+        router = PartitionRouter(claim, tables, self._peers, self._effects)
+        return Partition(PartitionReactor(claim, stored, replicas, router), replicas)
+
+    def add_partition(self, partition: Partition) -> None:
+        claim = partition.reactor.claim
+        if self.claims.get(claim.key) is not claim:
+            return
+        logger.info("owns partition %d of job %s in epoch %d", claim.partition, claim.job.id, claim.ownership.epoch)
+        self.load_errors.pop(claim.key, None)
+        if claim.ownership.epoch == 1:
+            self.active[claim.key] = partition
+        else:
+            self.takeovers[claim.key] = Takeover(partition, self._tables.registry)
+            for worker in self._tables.registry.list_connected():
+                self._tables.outbox.define_partition(worker.name, partition.reactor.get_definition())
+        self._update_reactors()
+
+    def request_inventories(self, worker: str) -> None:
+        for reactor in self._list_reactors():
+            self._tables.outbox.define_partition(worker, reactor.get_definition())
+
+    def complete_takeovers(self, now: float) -> int:
+        """Returns the number of results that were refused as superseded."""
+        stale_count = 0
+        for key in [key for key, takeover in self.takeovers.items() if takeover.is_complete()]:
+            takeover = self.takeovers.pop(key)
+            self.active[key] = takeover.partition
+            stale_count += apply_takeover(self._tables, takeover, now)
+            self._update_reactors()
+        return stale_count
+
+    def abandon_partition(self, claim: Claim) -> None:
+        if self.find_reactor(claim):
+            self._drop_partition(claim)
+            self.abandoned[claim.key] = claim
+
+    def _list_reactors(self) -> list[PartitionReactor]:
+        return [each.reactor for each in (*self.active.values(), *(each.partition for each in self.takeovers.values()))]
+
+    def _update_reactors(self) -> None:
+        assignments = {assignment.job.key: assignment for assignment in self.assignments.jobs}
+        for reactor in self._list_reactors():
+            assignment = assignments[reactor.key.job_key]
+            reactor.apply_assignment(assignment, self._peers.reachable if reactor.key in self.active else ())
+            paths = msgpack.decode(reactor.get_definition().settings, type=JobSettings).mounts
+            self._tables.registry.track_mounts(reactor.key.job_key, paths, assignment.mount_fingerprints)
+
+    def _drop_partition(self, claim: Claim) -> None:
+        """Workers keep the executions of a run that continues, and the committed outputs of one that can be retried."""
+        key, tables = claim.key, self._tables
+        self._effects.unload_partition(claim)
+        self.load_errors.pop(key, None)
+        self.takeovers.pop(key, None)
+        runs = {assignment.job.key: assignment.job.run for assignment in self.assignments.jobs}
+        if partition := self.active.pop(key, None):
+            tables.executions.drop_partition(key)
+            if key.job_key not in runs:
+                # The end of the run can be seen before the confirmation of its last entry.
+                is_resumable = key.job_key in self.assignments.resumable_keys
+                tasks = partition.replicas.list_tasks()
+                partition.replicas.release_pins(
+                    [task for task in tasks if not (is_resumable and partition.reactor.is_verified(task))]
+                )
+        tables.outbox.forget_partition(key, has_ended=runs.get(key.job_key) != claim.job.run)
+        if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
+            tables.registry.forget_mounts(key.job_key)

@@ -1,0 +1,87 @@
+"""Applies what a worker says about a partition to the execution table and to the partition."""
+
+from forerun.lineage.tasks import SUPERSEDED, VERIFIED
+from forerun.net.messages import AUDIT, PRIMARY, Cancel, ErrorKind, Failure, Inventory, Report, Result
+from forerun.partition.attempts import Attempt
+from forerun.placement.registry import Worker
+from forerun.placement.tables import Partition, PlacementTables
+from forerun.scheduler.takeover import Takeover
+
+
+def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, report: Report, now: float) -> int:
+    """Returns the number of results and errors that were refused as superseded."""
+    executions, reactor, name = tables.executions, partition.reactor, worker.name
+    stale_count = 0
+    if report.delayed:
+        executions.delay_executions(name, report.delayed, now)
+    if report.returned:
+        executions.reissue_executions(name, report.returned)
+    if report.results:
+        ended = executions.end_executions(name, reactor.key, report.results)
+        if refused := reactor.accept_results(worker.site, ended, report.results, now):
+            tables.outbox.discard_executions(name, refused)
+            stale_count = len(refused)
+    for failure in report.failures:
+        (execution,) = executions.end_executions(name, reactor.key, [failure])
+        if execution is None:
+            stale_count += 1
+        else:
+            _record_worker_fault(tables, worker, execution.attempt, failure)
+            reactor.accept_error(worker.site, execution, failure)
+    reactor.count_executions(report.started_count, stale_count)
+    return stale_count
+
+
+def _record_worker_fault(tables: PlacementTables, worker: Worker, attempt: Attempt, failure: Failure) -> None:
+    if failure.kind is ErrorKind.MOUNT_CHANGED:
+        tables.registry.doubt_mounts(worker, attempt.partition_key.job_key)
+    elif any(site.domain != worker.site.domain for site in attempt.requirements.avoided):
+        return  # The task has failed elsewhere too, and must not take one worker after another out of use.
+    elif failure.kind is ErrorKind.WORKER_FAULT:
+        tables.registry.back_off(
+            worker, "an execution failed through a full disk, corruption or other fault of its own"
+        )
+    elif failure.kind is ErrorKind.INPUT_UNAVAILABLE and not any(failure.failed_sources.values()):
+        tables.registry.back_off(worker, "it cannot read from the stores")
+
+
+def apply_inventory(
+    tables: PlacementTables, partition: Partition, worker: Worker, inventory: Inventory, now: float
+) -> int:
+    """Reconcile the partition with the worker. Returns the number of results that were refused as superseded."""
+    executions, reactor, name = tables.executions, partition.reactor, worker.name
+    executions.confirm_executions(name, reactor.key, inventory.entries, now)
+    results, cancelled, discarded, stale_count = [], [], [], 0
+    for entry in inventory.entries:
+        if attempt := reactor.find_awaiting_attempt(entry):
+            if entry.execution not in executions.by_worker.get(name, ()):
+                executions.attach_execution(tables.loads.by_name[name], attempt, entry, now)
+            if entry.output is not None:
+                results.append(Result(entry.execution, entry.attempt_id, entry.hubs, entry.input_digest, entry.output))
+        elif entry.output is None:
+            cancelled.append(entry.execution)
+        elif (state := reactor.get_result_state(entry)) != VERIFIED:
+            discarded.append(entry.execution)
+            stale_count += state == SUPERSEDED
+    if cancelled:
+        tables.outbox.queue_message(name, Cancel(cancelled))
+    tables.outbox.discard_executions(name, discarded)
+    partition.replicas.forget_content(name)
+    for task, digest, is_complete in inventory.replicas:
+        reactor.add_replica(task, digest, name, is_complete)
+    reactor.count_executions(inventory.started_count, stale_count)
+    return stale_count + apply_report(tables, partition, worker, Report(reactor.key, results=results), now)
+
+
+def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> int:
+    """Adopt what the inventories show. Returns the number of results that were refused as superseded."""
+    partition, stale_count = takeover.partition, 0
+    adopted = partition.reactor.adopt_attempts(list(takeover.inventories.values()), now)
+    partition.replicas.expect_late_inventories()
+    for name, inventory in takeover.inventories.items():
+        worker = tables.registry.workers[name]
+        stale_count += apply_inventory(tables, partition, worker, inventory, now)
+        stale_count += sum(apply_report(tables, partition, worker, each, now) for each in takeover.reports[name])
+    for role in PRIMARY, AUDIT:
+        tables.executions.request_executions(adopted, role)
+    return stale_count

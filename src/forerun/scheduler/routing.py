@@ -1,0 +1,115 @@
+"""Carries a partition's instructions to placement, to the other schedulers and to the sink."""
+
+from forerun.lineage.tags import contains_hub, encode_hub
+from forerun.net.messages import Cancel, Cause, Message, Recheck, Revoke
+from forerun.net.peer_messages import EdgeMessage, Envelope, PeerMessage
+from forerun.partition.attempts import Attempt
+from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.partition.retries import Site
+from forerun.placement.registry import Worker
+from forerun.placement.tables import PlacementTables
+from forerun.scheduler.effects import SchedulerEffects
+from forerun.sink.records import Ownership
+
+
+class PeerOutbox:
+    """The messages that wait for the next frame to each scheduler, this one included."""
+
+    def __init__(self, name: str, effects: SchedulerEffects) -> None:
+        self.reachable: dict[str | None, None] = {name: None}
+        self._name = name
+        self._effects = effects
+        self._messages: dict[str, list[PeerMessage]] = {}
+
+    def add_peer(self, scheduler: str) -> None:
+        self.reachable[scheduler] = None
+
+    def remove_peer(self, scheduler: str) -> None:
+        del self.reachable[scheduler]
+        self._messages.pop(scheduler, None)
+
+    def queue_message(self, scheduler: str | None, message: PeerMessage) -> None:
+        if scheduler is not None and scheduler in self.reachable:
+            self._messages.setdefault(scheduler, []).append(message)
+
+    def broadcast_message(self, message: PeerMessage) -> None:
+        for scheduler in self.reachable:
+            if scheduler != self._name:
+                self.queue_message(scheduler, message)
+
+    def flush_messages(self) -> list[PeerMessage]:
+        """Send the messages for other schedulers, and return those for this one."""
+        local_messages = self._messages.pop(self._name, [])
+        for scheduler, messages in self._messages.items():
+            self._effects.send_to_peer(scheduler, messages)
+        self._messages.clear()
+        return local_messages
+
+
+class PartitionRouter:
+    """Implements partition.interfaces.Instructions for one claim."""
+
+    def __init__(self, claim: Claim, tables: PlacementTables, peers: PeerOutbox, effects: SchedulerEffects) -> None:
+        self._claim = claim
+        self._key = claim.key
+        self._tables = tables
+        self._peers = peers
+        self._effects = effects
+
+    def get_time(self) -> float:
+        return self._effects.get_time()
+
+    def get_wall_time(self) -> float:
+        return self._effects.get_wall_time()
+
+    def request_executions(self, attempts: list[Attempt], role: int) -> None:
+        self._tables.executions.request_executions(attempts, role)
+
+    def withdraw_executions(self, attempts: list[Attempt], cause: Cause | None) -> list[Message]:
+        hub = encode_hub(cause.root) if cause and cause.broadcast else None
+        messages: list[Message] = []
+        for name, running in self._tables.executions.withdraw_executions(attempts).items():
+            if uncovered := [each.id for each in running if not (hub and contains_hub(each.attempt.hubs, hub))]:
+                worker = self._tables.registry.workers[name]
+                cancel = Cancel(uncovered, self._key, cause and _convert_to_worker_clock(cause, worker))
+                self._tables.outbox.queue_message(name, cancel)
+                messages.append(cancel)
+        return messages
+
+    def revoke_hub(self, cause: Cause) -> list[int]:
+        epoch, outbox = self._claim.ownership.epoch, self._tables.outbox
+        return [
+            outbox.send_at_once(worker.name, Revoke(self._key, epoch, _convert_to_worker_clock(cause, worker)))
+            for worker in self._tables.registry.list_connected()
+        ]
+
+    def discard_results(self, attempts: list[Attempt]) -> None:
+        self._tables.outbox.discard_results(attempts)
+
+    def record_verdicts(self, attempts: list[Attempt]) -> None:
+        self._tables.registry.record_verdicts(attempts)
+
+    def record_mismatch(self, worker: Site, auditor: Site) -> None:
+        self._tables.registry.record_mismatch(worker, auditor)
+
+    def record_blame(self, blamed: Site, partner: Site) -> None:
+        self._tables.registry.health.record_blame(blamed.worker, partner.worker)
+
+    def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None:
+        for site in sites:
+            self._tables.outbox.queue_message(site.worker, Recheck(self._key, tasks))
+
+    def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage) -> Message:
+        envelope = Envelope(*self._key, self._claim.ownership.epoch, receiver, owner.epoch, body)
+        self._peers.queue_message(owner.scheduler, envelope)
+        return envelope
+
+    def append_batch(self, append: Append) -> None:
+        self._effects.append_batch(self._claim, append)
+
+    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
+        self._effects.publish_blobs(self._claim, batch_id, blobs)
+
+
+def _convert_to_worker_clock(cause: Cause, worker: Worker) -> Cause:
+    return Cause(cause.root, cause.verdict_at + worker.clock_offset_s, cause.broadcast)

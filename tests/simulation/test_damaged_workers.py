@@ -1,0 +1,164 @@
+"""A machine's fault never fails a task, and never changes a result."""
+
+from dataclasses import replace
+
+import pytest
+
+from forerun.net.messages import ErrorKind
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
+from tests.simulation.scenarios import (
+    finish_job,
+    lose_all_blobs,
+    make_tasks,
+    make_workers,
+    start_cluster,
+    wait_for_commit,
+)
+
+
+def make_pairs(count):
+    program = Program(duration_s=0.05, output_bytes=BLOB_BYTES)
+    producers = [make_command(f"a-{n}", [], program) for n in range(count)]
+    return producers + [make_command(f"b-{n}", [f"a-{n}", f"a-{(n + 7) % count}"], program) for n in range(count)]
+
+
+def list_wait_reasons(cluster):
+    return [reason for each in cluster.nodes["scheduler-0"].get_status().partitions for reason in each.wait_reasons]
+
+
+def get_worker_states(cluster):
+    return {each.name: each.state for each in cluster.nodes["scheduler-0"].get_status().workers}
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value"),
+    [
+        ("error_kind", ErrorKind.TASK_FAILED),
+        ("error_kind", ErrorKind.PERMANENT),
+        ("error_kind", ErrorKind.OUT_OF_MEMORY),
+        ("error_kind", ErrorKind.BAD_IN_PLACE_FILE),
+        ("error_kind", ErrorKind.TERMINATED),
+        ("is_unreachable", True),
+        ("misreports_files", True),
+    ],
+)
+def test_job_succeeds_although_every_worker_of_one_host_is_damaged(attribute, value):
+    cluster = start_cluster(make_workers(3) * 3)
+    for worker in cluster.list_workers():
+        if worker.hello.host == "host-0":
+            setattr(worker.executor, attribute, value)
+
+    finish_job(cluster, cluster.submit_job(make_pairs(40), partition_count=2))
+
+
+@pytest.mark.parametrize(
+    ("attribute", "value", "damaged_count", "expected_text"),
+    [
+        ("error_kind", ErrorKind.TASK_FAILED, 1, "worker-0 (the machine is broken)"),
+        ("is_unreachable", True, 2, "blob port"),
+    ],
+)
+def test_job_waits_with_a_diagnosis_while_too_few_hosts_work(attribute, value, damaged_count, expected_text):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    for worker in cluster.list_workers()[:damaged_count]:
+        setattr(worker.executor, attribute, value)
+    job = cluster.submit_job([make_command("a", [], Program(output_bytes=BLOB_BYTES))])
+    cluster.run_for(300)
+    assert len(cluster.executions) < 60
+    assert any(expected_text in reason for reason in list_wait_reasons(cluster))
+
+    for name in cluster.worker_options:
+        cluster.restart_node(name)
+    finish_job(cluster, job)
+
+
+def test_two_corrupting_hosts_do_not_fail_a_task_that_two_others_can_run():
+    workers = [replace(each, corrupt_rate=index % 2) for index, each in enumerate(make_workers(4, slots=1))]
+    cluster = start_cluster(workers)
+
+    finish_job(cluster, cluster.submit_job([make_command("a", [], Program())]))
+
+
+def test_memory_of_a_retry_shrinks_to_the_remaining_workers():
+    cluster = start_cluster([*make_workers(2, memory_mb=1500), *make_workers(2, memory_mb=4000)])
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = ErrorKind.OUT_OF_MEMORY
+    job = cluster.submit_job([make_command("a", [], Program(duration_s=1), memory_mb=1000)])
+    cluster.run_until(lambda: len(job["a"].attempts) == 2)
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = None
+    for name in "worker-2", "worker-3":
+        cluster.kill_node(name)
+
+    finish_job(cluster, job)
+
+
+def test_quarantine_outlives_the_scheduler():
+    corrupting, *healthy = make_workers(8)
+    cluster = start_cluster([replace(corrupting, corrupt_rate=1), *healthy])
+    finish_job(cluster, cluster.submit_job(make_tasks("a", 300, sleep_ms=100)))
+
+    cluster.restart_node("scheduler-0")
+    cluster.run_for(5)
+
+    assert get_worker_states(cluster)["worker-0"] == "quarantined"
+
+
+def test_nondeterministic_tasks_implicate_no_worker():
+    cluster = start_cluster([*make_workers(3, slots=4), *make_workers(8)[3:]])
+    lines = [make_command(f"random-{n}", [], Program(Behavior.NEVER_AGREES), cpus=3) for n in range(20)]
+
+    finish_job(cluster, cluster.submit_job(lines + make_tasks("a", 1000, sleep_ms=5)), "failed")
+
+    assert set(get_worker_states(cluster).values()) == {"healthy"}
+    assert not any(each.blame_count for each in cluster.nodes["scheduler-0"].get_status().workers)
+
+
+def test_job_uses_only_the_workers_whose_mount_most_domains_have():
+    cluster = start_cluster(make_workers(6))
+    for worker, fingerprint in zip(cluster.list_workers(), [b"v2", b"v2", b""], strict=False):
+        worker.executor.mount_fingerprint = fingerprint
+    job = cluster.submit_job(make_pairs(20), mounts=["/opt/tool"])
+    cluster.run_for(0.3)
+    reasons = " ".join(list_wait_reasons(cluster))
+    cluster.nodes["worker-3"].executor.mount_fingerprint = b"v2"
+
+    finish_job(cluster, job)
+
+    assert "pinned version on worker-0, worker-1" in reasons and "missing on worker-2" in reasons
+    assert {each.worker.name for each in cluster.executions.values()} == {"worker-3", "worker-4", "worker-5"}
+    assert all(batch.mount_fingerprints == {"/opt/tool": b"v1"} for batch in job.logs[0])
+
+
+def test_recomputation_reads_a_published_ancestor_from_the_sink():
+    cluster = start_cluster(scheduler_count=2)
+    lines = [
+        make_command("clock", [], Program(Behavior.DIFFERS_WHEN_RECOMPUTED, output_bytes=BLOB_BYTES), publish=True),
+        make_synthetic("lost", ["clock"], output_bytes=BLOB_BYTES),
+        make_synthetic("slow", sleep_ms=3000),
+        make_synthetic("last", ["lost", "slow"]),
+    ]
+    job = cluster.submit_job(lines, partitions=[0, 1, 1, 1])
+    cluster.run_for(2)
+    lose_all_blobs(cluster)
+
+    finish_job(cluster, job)
+
+    assert [task.id for task in job.tasks if task.recomputation_counts] == ["lost"]
+
+
+def test_failed_job_keeps_its_committed_outputs_for_the_retry():
+    cluster = start_cluster()
+    lines = [
+        make_synthetic("a", output_bytes=BLOB_BYTES),
+        make_command("b", ["a"], Program(Behavior.FAILS_UNTIL_RETRY)),
+    ]
+    job = cluster.submit_job(lines)
+    wait_for_commit(cluster, job["a"])
+    finish_job(cluster, job, "failed")
+    cluster.run_for(60)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+
+    assert not cluster.counts["recomputations"]

@@ -1,0 +1,185 @@
+import numpy as np
+import pytest
+
+from forerun.job.codec import decode_graph, decode_names
+from forerun.job.compiler import compile_tasks
+from forerun.lineage.tasks import TaskTable
+from forerun.partition.attempts import Attempt
+from forerun.partition.policy import ReadyQueue
+from forerun.partition.ranking import MAX_ANALYZED_HEIGHTS
+from forerun.partition.throttle import ExposureEstimator
+
+
+class QueueDriver:
+    """Runs the ReadyQueue of one partition by task id. Tasks whose id starts with "remote" are in another."""
+
+    def __init__(self, inputs_by_id, speculation=True):
+        tasks = [{"id": task_id, "inputs": inputs, "synthetic": {}} for task_id, inputs in inputs_by_id.items()]
+        job = compile_tasks(tasks, partitions=[int(task_id.startswith("remote")) for task_id in inputs_by_id])
+        graph = decode_graph(job.blobs[job.manifest.graph_digests[0]])
+        self.ids = decode_names(job.blobs[job.manifest.names_digests[0]]).ids
+        self.vertices = {task_id: vertex for vertex, task_id in enumerate(self.ids)}
+        vertex_count = graph.task_count + len(graph.remote_tasks)
+        self.remote_vertices = range(graph.task_count, vertex_count)
+        self.tasks = TaskTable(graph, np.zeros(vertex_count, np.bool_), np.zeros(vertex_count, np.int64))
+        self.estimator = ExposureEstimator(self.tasks)
+        self.queue = ReadyQueue(graph, self.tasks, self.estimator, speculation)
+        self.now = 0.0
+        self.launched = {}  # Attempts by task id.
+
+    def run_tasks(self, audit=False, duration_s=0.0):
+        """Launch and produce one task at a time until none may launch. Returns their ids in order."""
+        launched_ids = []
+        while True:
+            self.queue.offer_tasks(self.tasks.take_runnable())
+            vertices = self.queue.launch_tasks(1, self.now)
+            if not vertices:
+                return launched_ids
+            launched_ids.append(self.ids[vertices[0]])
+            self.launched[launched_ids[-1]] = Attempt(vertices[0], 0, (1, 0), launched_at=self.now)
+            self.now += duration_s
+            self.tasks.mark_produced(vertices)
+            if audit:
+                self.pass_audits(launched_ids[-1:])
+
+    def pass_audits(self, task_ids):
+        vertices = [self.vertices[task_id] for task_id in task_ids]
+        self.tasks.mark_audited(vertices)
+        self.queue.estimates.record_verdicts([self.launched[task_id] for task_id in task_ids], [], self.now)
+        self.tasks.advance_frontier(vertices, lambda vertex: True)
+
+    def roll_back_task(self, task_id):
+        self.tasks.reopen_tasks(self.tasks.roll_back([self.vertices[task_id]]), 0)
+
+    def fail_task(self, task_id):
+        self.queue.require_verified_inputs(self.vertices[task_id])
+        self.roll_back_task(task_id)
+
+    def record_unrelated_verdicts(self, passed_count, failed_count, turnaround_s=0.0):
+        attempt = Attempt(0, 0, (1, 0), launched_at=self.now - turnaround_s)
+        self.queue.estimates.record_verdicts([attempt] * passed_count, [attempt] * failed_count, self.now)
+
+
+def create_join(input_count, prefix="input", inputs=()):
+    sources = {f"{prefix}{index}": list(inputs) for index in range(input_count)}
+    return sources | {"join": list(sources)}
+
+
+def create_chain(name, length):
+    return {f"{name}-{step}": [f"{name}-{step - 1}"] if step else [] for step in range(length)}
+
+
+def create_chains(chain_count, length):
+    return {key: value for index in range(chain_count) for key, value in create_chain(f"s{index}", length).items()}
+
+
+def test_longest_remaining_path_launches_first():
+    assert QueueDriver(create_chain("short", 1) | create_chain("long", 3)).run_tasks()[:2] == ["long-0", "long-1"]
+
+
+def test_inputs_of_a_wide_join_launch_before_a_slightly_longer_path():
+    driver = QueueDriver(create_join(40) | create_chain("chain", 5) | {"end": ["join", "chain-4"]})
+    assert all(task_id.startswith("input") for task_id in driver.run_tasks()[:40])
+
+
+def test_wide_join_is_throttled_until_enough_inputs_are_verified():
+    driver = QueueDriver(create_join(400))
+    input_ids = driver.run_tasks()
+    driver.pass_audits(input_ids[:50])
+    assert driver.run_tasks() == []
+    assert driver.queue.count_throttled() == 1
+    driver.pass_audits(input_ids[50:300])
+    assert driver.run_tasks() == ["join"]
+
+
+def test_recheck_releases_a_join_whose_inputs_are_audited_but_not_verified():
+    driver = QueueDriver({"root": []} | create_join(400, inputs=["root"]))
+    driver.pass_audits(driver.run_tasks()[1:])
+    assert driver.run_tasks() == []
+    driver.queue.recheck_throttled(now=1)
+    assert driver.run_tasks() == ["join"]
+
+
+def test_throttled_task_launches_after_a_rollback_of_its_input():
+    driver = QueueDriver(create_join(400))
+    input_ids = driver.run_tasks()
+    driver.roll_back_task("input7")
+    driver.queue.recheck_throttled(now=1)
+    assert driver.run_tasks() == ["input7"]
+    driver.pass_audits(input_ids)
+    assert driver.run_tasks() == ["join"]
+
+
+def test_shared_ancestors_are_counted_once():
+    inputs_by_id = {"gather0": []}
+    for step in range(15):
+        branches = {f"scatter{step}-{branch}": [f"gather{step}"] for branch in range(4)}
+        inputs_by_id |= branches | {f"gather{step + 1}": list(branches)}
+    assert len(QueueDriver(inputs_by_id).run_tasks()) == len(inputs_by_id)
+
+
+def test_committed_remote_input_shows_that_the_exposure_of_the_others_has_fallen():
+    driver = QueueDriver(create_join(16, prefix="remote"))
+    for vertex in driver.remote_vertices:
+        driver.tasks.adopt_attempt(vertex, vertex, b"")
+        driver.tasks.mark_produced([vertex])
+        driver.estimator.set_remote_exposure(vertex, 40)
+    assert driver.run_tasks() == []
+    driver.tasks.advance_frontier([driver.remote_vertices[0]], lambda vertex: True)
+    assert driver.run_tasks() == ["join"]
+
+
+@pytest.mark.parametrize(("passed_count", "failed_count", "expected_depth"), [(0, 49, 3), (800, 0, 501)])
+def test_speculation_depth_follows_the_observed_failure_rate(passed_count, failed_count, expected_depth):
+    driver = QueueDriver(create_chain("chain", 600))
+    driver.record_unrelated_verdicts(passed_count, failed_count)
+    assert len(driver.run_tasks()) == expected_depth
+
+
+def test_task_with_verified_inputs_launches_even_if_every_audit_has_failed():
+    driver = QueueDriver(create_chain("chain", 2))
+    for _ in range(20):
+        driver.record_unrelated_verdicts(0, 100)
+    assert driver.run_tasks() == ["chain-0"]
+    driver.pass_audits(["chain-0"])
+    assert driver.run_tasks() == ["chain-1"]
+
+
+def test_task_waits_for_verified_inputs_without_speculation():
+    driver = QueueDriver(create_chain("chain", 2), speculation=False)
+    assert driver.run_tasks() == ["chain-0"]
+    driver.pass_audits(["chain-0"])
+    assert driver.run_tasks() == ["chain-1"]
+
+
+def test_failed_task_speculates_again_once_its_input_is_superseded():
+    driver = QueueDriver(create_chain("chain", 2))
+    driver.run_tasks()
+    driver.fail_task("chain-1")
+    assert driver.run_tasks() == []
+    driver.roll_back_task("chain-0")
+    assert driver.run_tasks() == ["chain-0", "chain-1"]
+    driver.fail_task("chain-1")
+    driver.pass_audits(["chain-0"])
+    assert driver.run_tasks() == ["chain-1"]
+
+
+def test_fast_audits_let_the_first_samples_finish_before_the_last_ones_start():
+    order = QueueDriver(create_chains(80, 4)).run_tasks(audit=True, duration_s=1)
+    assert sum(task_id.endswith("-3") for task_id in order[:40]) == 10
+
+
+def test_slow_audits_merge_the_waves():
+    driver = QueueDriver(create_chains(80, 4))
+    driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
+    order = driver.run_tasks(audit=True, duration_s=1)
+    assert [task_id[-1] for task_id in order] == sorted("0123" * 80)
+
+
+def test_longest_chain_is_in_the_first_wave():
+    assert QueueDriver(create_chains(800, 2) | create_chain("long", 20)).run_tasks(audit=True)[0] == "long-0"
+
+
+def test_partition_too_deep_for_analysis_is_ranked_by_height():
+    order = QueueDriver(create_chain("short", 1) | create_chain("long", MAX_ANALYZED_HEIGHTS + 2)).run_tasks(audit=True)
+    assert order.index("short-0") > MAX_ANALYZED_HEIGHTS
