@@ -1,0 +1,150 @@
+"""A job uses one version of each mount. Each host sees its own directory at the same path."""
+
+import shutil
+import time
+
+import pytest
+
+from tests.faults.cluster import build_bind_prefix
+from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_suspected_workers, release_executions
+
+TASK_IDS = [f"task-{index}" for index in range(20)]
+
+
+class ToolHosts:
+    """Adds hosts to cluster that each have their own installation of a tool in the directory mount."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.mount = cluster.directory / "opt" / "tool"
+        self.mount.parent.mkdir()
+
+    def add_host(self, host, version, worker_count=1):
+        """Return the names of the host's workers. With version=None, the mount does not exist there."""
+        self.get_installation(host).parent.mkdir()
+        if version is not None:
+            self.install_tool(host, version)
+        prefix = build_bind_prefix(self.get_installation(host).parent, self.mount.parent)
+        return self.cluster.add_workers(worker_count, domain=host, prefix=prefix)
+
+    def get_installation(self, host):
+        return self.cluster.directory / f"opt-{host}" / self.mount.name
+
+    def install_tool(self, host, version):
+        """Versions have equal sizes. Installations differ in inodes and timestamps."""
+        program = self.get_installation(host) / "bin" / "tool"
+        program.parent.mkdir(parents=True, exist_ok=True)
+        program.write_text(f"#!/bin/sh\nprintf {version}\n")
+        program.chmod(0o755)
+
+    def submit_job(self, blocked_ids, unblocked_ids=()):
+        """Each task prints the tool's version. Those in blocked_ids wait at BARRIER first."""
+        self.cluster.wait_until_ready()
+        statement = f"'{self.mount}/bin/tool' > output"
+        tasks = [create_command(task_id, statement) for task_id in unblocked_ids]
+        tasks += [create_command(task_id, BARRIER, statement) for task_id in blocked_ids]
+        return SubmittedJob(self.cluster, tasks, mounts=[str(self.mount)])
+
+    def read_fingerprints(self, job):
+        return {task_id: record["tools"]["mounts"][str(self.mount)] for task_id, record in job.read_ledger().items()}
+
+
+@pytest.fixture
+def hosts(open_cluster, require_mount_namespaces):
+    with open_cluster(worker_count=0) as cluster:
+        yield ToolHosts(cluster)
+
+
+def test_job_uses_one_of_two_installed_versions(hosts):
+    versions = {}
+    for host, version in zip("abcde", ["v1", "v2", "v1", "v2", "v1"], strict=True):
+        (worker,) = hosts.add_host(host, version)
+        versions[worker] = version
+    job = hosts.submit_job(["last"], TASK_IDS)
+    job.wait_for_commits(len(TASK_IDS))
+    assert job.get_report().audit_failure_count == 0
+    pinned_version = job.read_outputs()[TASK_IDS[0]]
+    for worker, version in versions.items():
+        if version != pinned_version:
+            job.wait_for_status_line(worker, hosts.mount)
+    job.run_to_end()
+    assert set(job.read_outputs().values()) == {pinned_version}
+    assert len(set(hosts.read_fingerprints(job).values())) == 1
+    assert list_suspected_workers(hosts.cluster) == []
+
+
+def test_version_of_a_single_domain_is_not_pinned(hosts):
+    hosts.add_host("a", "v2", worker_count=2)
+    hosts.add_host("b", "v1")
+    job = hosts.submit_job([], TASK_IDS)
+    job.wait_for_reason(hosts.mount)
+    hosts.add_host("c", "v1")
+    assert job.run_to_end().audit_failure_count == 0
+    assert job.read_outputs() == dict.fromkeys(TASK_IDS, "v1")
+
+
+@pytest.mark.parametrize("fault", ["missing", "empty", "lost in mid-job"])
+def test_host_without_the_mount_fails_no_task(hosts, fault):
+    bad_workers = hosts.add_host("a", "v1" if fault == "lost in mid-job" else None, worker_count=3)
+    if fault == "empty":
+        hosts.get_installation("a").mkdir()
+    for host in "bc":
+        hosts.add_host(host, "v1")
+    if fault == "lost in mid-job":
+        job = hosts.submit_job(TASK_IDS)
+        job.wait_while_running(lambda _: job.list_blocked_executions(*bad_workers))
+        shutil.rmtree(hosts.get_installation("a"))
+    else:
+        job = hosts.submit_job(TASK_IDS[:1], TASK_IDS[1:])
+        job.wait_for_commits(len(TASK_IDS) - 1)
+        job.wait_for_status_line(bad_workers[0], hosts.mount)
+    job.run_to_end()
+    assert job.read_outputs() == dict.fromkeys(TASK_IDS, "v1")
+    assert list_suspected_workers(hosts.cluster) == []
+
+
+def test_upgrade_under_running_executions_commits_no_result_of_the_new_version(hosts):
+    upgraded_workers = hosts.add_host("a", "v1") + hosts.add_host("b", "v1")
+    job = hosts.submit_job(["second"], ["first"])
+    job.wait_for_commits(1)
+    executions = job.wait_for_blocked_executions(2)
+    for host in "ab":
+        hosts.install_tool(host, "v2")
+    release_executions(executions)
+    for worker in upgraded_workers:
+        job.wait_for_status_line(worker, hosts.mount)
+    for host in "cd":
+        hosts.add_host(host, "v1")
+    job.run_to_end()
+    assert job.read_outputs() == {"first": "v1", "second": "v1"}
+    assert list_suspected_workers(hosts.cluster) == []
+
+
+@pytest.mark.parametrize("interruption", ["cancel", "restart"])
+def test_job_continues_with_a_changed_mount_only_on_request(hosts, interruption):
+    cluster = hosts.cluster
+    for host in "ab":
+        hosts.add_host(host, "v1")
+    job = hosts.submit_job(["second"], ["first"])
+    job.wait_for_commits(1)
+    if interruption == "cancel":
+        job.run_command("cancel", job.id)
+    with cluster.keep_killed(*(cluster.schedulers + cluster.workers if interruption == "restart" else [])):
+        for host in "ab":
+            hosts.install_tool(host, "v2")
+    if interruption == "cancel":
+        job.run_command("retry", job.id)
+
+    def is_waiting_for_the_mount(report):
+        release_executions(job.list_blocked_executions())
+        return time.monotonic() > deadline and any(str(hosts.mount) in reason for reason in report.wait_reasons)
+
+    cluster.wait_until_ready()
+    deadline = time.monotonic() + 3
+    job.wait_while_running(is_waiting_for_the_mount)
+    job.run_command("retry", job.id, "--accept-changed-mounts")
+    job.run_to_end()
+    assert job.read_outputs() == {"first": "v1", "second": "v2"}
+    fingerprints = hosts.read_fingerprints(job)
+    assert fingerprints["first"] != fingerprints["second"]
+    assert list_suspected_workers(cluster) == []
