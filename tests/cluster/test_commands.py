@@ -53,7 +53,9 @@ def wait_for_commit(client, job_id, task_id):
 
 
 def list_worker_files(cluster):
-    return {name for node in cluster.list_nodes("worker") for _, _, names in os.walk(node.data_dir) for name in names}
+    return {
+        name for node in cluster.list_nodes("worker") for _, _, names in os.walk(node.data_dir) for name in names
+    } - {"node.lock"}
 
 
 def test_commands_and_synthetic_tasks_consume_each_other(client, job):
