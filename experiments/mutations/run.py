@@ -43,7 +43,17 @@ def find_first_failure(edit: Edit, seed_count: int) -> tuple[str, ...] | None:
         if match := re.match(r"seed (\d+): ([^:]+):", process.stdout):
             return match.groups()
         process.check_returncode()
-        command = [sys.executable, "-m", "pytest", "-qx", "tests/simulation", "-k", "not test_seeds", "--ignore", "tests/simulation/test_mutations.py"]
+        command = [
+            sys.executable,
+            "-m",
+            "pytest",
+            "-qx",
+            "tests/simulation",
+            "-k",
+            "not test_seeds",
+            "--ignore",
+            "tests/simulation/test_mutations.py",
+        ]
         process = subprocess.run(command, cwd=root, env=environment, stdout=subprocess.PIPE, text=True)
     match = re.search(r"^FAILED \S+::(\w+)", process.stdout, re.MULTILINE)
     return match and ("scenario", match[1])

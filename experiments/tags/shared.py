@@ -4,14 +4,14 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 import numpy as np
+from forerun.lineage.attempt import Attempt
+from forerun.lineage.records import PRODUCED
 from msgspec import msgpack
 
 from experiments.tags.scenarios import SLOT_COUNT
 from experiments.tags.scheme import ID_BYTES, Revocation, Scheme
 from experiments.tags.trace import Trace, create_lineage
 from forerun.job.graph import HUB_FLAG
-from forerun.lineage.attempt import Attempt
-from forerun.lineage.records import PRODUCED
 from forerun.lineage.tags import HUB_BYTES, contains_hub, encode_hub, split_hubs
 
 

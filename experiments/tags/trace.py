@@ -5,6 +5,7 @@ from array import array
 from dataclasses import dataclass, field
 
 import numpy as np
+from forerun.lineage.records import Lineage
 
 from experiments.policy.model import AUDIT_PASSED, LAUNCH, Graph, simulate
 from experiments.policy.policies import parse_policy
@@ -12,7 +13,6 @@ from experiments.tags.scenarios import FAILURE_RATE, PARTITION_COUNT, SLOT_COUNT
 from forerun.job.codec import decode_graph, decode_names
 from forerun.job.compiler import compile_tasks
 from forerun.job.graph import PartitionGraph
-from forerun.lineage.records import Lineage
 from forerun.workloads.generate import TaskFactory
 
 # Event kinds beyond the model's. AUDIT_FAILED is followed by one SUPERSEDED for the task and each descendant.

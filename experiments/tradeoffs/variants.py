@@ -1,8 +1,9 @@
 """Alternatives to the shipped worker sharing and commit linger, as edits of the scheduler."""
 
-from experiments.mutations.catalog import Edit, edit_scheduler
 from forerun.scheduler.commits import MIN_LINGER_S
 from forerun.scheduler.workers import PREFETCH_S
+
+from experiments.mutations.catalog import Edit, edit_scheduler
 
 LATENCY_PREFIX = "commit-latency"
 
