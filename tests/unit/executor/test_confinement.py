@@ -40,12 +40,17 @@ def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tm
     source = worker.run_command("seq 5000 > out", task_id="source")
     files = [harness.store_file("stored", b"1"), harness.share_file("shared", b"2")]
     paths = (
-        "new /tmp/new /dev/shm/new inputs/source/out inputs/new stored shared ../new ../command.sh "
+        "new /tmp/new /var/tmp/new /dev/shm/new inputs/source/out inputs/new stored shared ../new ../command.sh "
         f"/new /dev/new /etc/new {quote(str(tools))}/new"
     )
     command = f'for path in {paths}; do if (echo x >> "$path"); then echo "$path"; fi; done; test ! -w /usr'
     written = worker.read_stdout(command, inputs=[source], files=files, mounts=[str(tools)])
-    assert written.split() == ["new", "/tmp/new", "/dev/shm/new"]
+    assert written.split() == ["new", "/tmp/new", "/var/tmp/new", "/dev/shm/new", "inputs/new"]
+
+
+def test_temporary_directories_are_distinct(worker):
+    command = 'mkdir out; for d in /tmp /var/tmp /dev/shm; do printf $d > $d/x; ln -s $d/x "out/${d//\\//}"; done'
+    assert list(worker.read_outputs(command).values()) == [b"/dev/shm", b"/tmp", b"/var/tmp"]
 
 
 def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harness, worker):
@@ -70,15 +75,18 @@ options = {"mounts": [str(late.parent)], "environment": {"LATE": str(late)}}
 with asyncio.Runner() as runner:
     harness = Harness(runner, directory)
     worker = harness.start_worker()
-    with harness.pause_command(worker, "touch out", 'touch "$LATE/written" || true', **options):
+    with harness.pause_command(worker, "touch out", 'touch "$LATE/written" || true', **options) as task:
         subprocess.run(["mount", "-t", "tmpfs", "tmpfs", late], check=True)
-    print(worker.read_stdout('touch "$LATE/written" || stat -fc %T "$LATE"', **options).strip(), list(late.iterdir()))
+        filesystem_type = worker.read_stdout('touch "$LATE/written" || stat -fc %T "$LATE"', **options)
+    task.result()
+    print(filesystem_type.strip(), list(late.iterdir()))
     harness.close()
 """
 
 
-def test_filesystem_mounted_later_below_a_mount_is_never_writable(tmp_path, pytestconfig):
-    command = ["unshare", "-Urm", "--propagation", "shared", sys.executable, "-c", LATE_MOUNT_SCRIPT, tmp_path]
+@pytest.mark.parametrize("propagation", ["shared", "private"])
+def test_filesystem_mounted_later_is_never_writable_and_the_next_command_sees_it(tmp_path, pytestconfig, propagation):
+    command = ["unshare", "-Urm", "--propagation", propagation, sys.executable, "-c", LATE_MOUNT_SCRIPT, tmp_path]
     assert subprocess.check_output(command, cwd=pytestconfig.rootpath, text=True) == "tmpfs []\n"
 
 

@@ -88,6 +88,14 @@ def test_outputs_may_refer_to_a_mounted_directory(worker, run_files):
     assert contents == {"out/link": b"b", "out/run/a": b"a", "out/run/empty/": b"", "out/run/s/b": b"b"}
 
 
+@pytest.mark.parametrize(
+    "command", ["find run -name a -exec gzip -k {} ';'", "gzip -k run/a 2> log", "gzip -k run/a || sleep 600"]
+)
+def test_command_that_writes_to_a_mounted_directory_gets_a_private_one(harness, worker, run_files, command):
+    assert worker.read_stdout(f"{command}; ls run", files=run_files).split() == ["a", "a.gz", "empty", "s"]
+    assert not (harness.directory / "run" / "a.gz").exists()
+
+
 @pytest.mark.parametrize("name", ["run/new", "run/empty/new"])
 def test_file_added_to_a_directory_never_reaches_a_result(harness, worker, run_files, name):
     command = "find run -type f | sort"

@@ -7,7 +7,7 @@ from shlex import quote
 import pytest
 
 from forerun.job.limits import MAX_OUTPUT_COUNT
-from forerun.job.spec import OutputRule, SyntheticSpec
+from forerun.job.spec import ExternalFile, OutputRule, SyntheticSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import combine_input_digests, compute_output_digest
 from forerun.worker.inputs import list_output_files
@@ -102,6 +102,12 @@ def test_patterns_match_as_in_bash_but_never_a_staged_file(harness, worker, outp
     command = "mkdir -p d/e; touch a.vcf '*.vcf' .b.vcf d/e/c.vcf ref/new.vcf; ln -s d link; ln -s gone broken"
     inputs = [create_inline_input("source", "x.vcf", b"")]
     assert list(worker.read_outputs(command, outputs=outputs, files=files, inputs=inputs)) == expected.split()
+
+
+def test_pattern_matches_an_external_file_that_the_command_replaced(harness, worker, confined):
+    files = [harness.store_file("a.bed", b"chr1"), harness.store_file("b.bed", b"chr2"), ExternalFile("d/", b"", 0)]
+    options = {"outputs": [OutputRule("**/*.bed", True)], "files": files, "confined": confined}
+    assert worker.read_outputs("sed -i s/chr// a.bed; cp b.bed d", **options) == {"a.bed": b"1", "d/b.bed": b"chr2"}
 
 
 def test_file_count_is_limited(worker):

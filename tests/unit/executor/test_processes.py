@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from forerun.net.messages import ErrorKind
-from forerun.worker.command import runner
+from forerun.worker.command import execution
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.process_tree import Usage
 from tests.unit.executor.harness import Harness, count_processes, create_command, create_sleep_command
@@ -91,7 +91,7 @@ def test_outputs_are_collected_after_the_last_process(worker, confined, command)
 
 
 def test_idle_background_processes_fail_the_task_and_are_named(worker, confined, monkeypatch):
-    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 1)
+    monkeypatch.setattr(execution, "IDLE_TIMEOUT_S", 1)
     sleep_command = create_sleep_command()
     error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out", confined=confined)
     assert error.kind == ErrorKind.TASK_FAILED
@@ -101,7 +101,7 @@ def test_idle_background_processes_fail_the_task_and_are_named(worker, confined,
 
 
 def test_busy_background_process_outlasts_the_idle_timeout(worker, confined, monkeypatch):
-    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(execution, "IDLE_TIMEOUT_S", 0.5)
     assert worker.read_stdout("(while ((SECONDS < 2)); do :; done; echo done) &", confined=confined) == "done\n"
 
 

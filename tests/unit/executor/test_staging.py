@@ -75,9 +75,9 @@ def test_large_input_is_not_copied_for_each_execution(harness, worker, mode):
 
 def test_files_beyond_the_mount_limit_are_copied(harness, worker, monkeypatch):
     monkeypatch.setattr(staging, "MAX_FILE_MOUNT_COUNT", 1)
-    files = [harness.store_file("a", b"1"), harness.share_file("b", b"22"), harness.store_file("c", b"333")]
-    command = "cat a b c; find a b c ! -writable"
-    assert worker.read_stdout(command, files=files) == "122333c\n"
+    monkeypatch.setattr(staging, "MAX_SMALL_FILE_MOUNT_COUNT", 0)
+    files = [harness.store_file("a", b"1"), harness.share_file("b", b"22"), harness.store_file("c", LARGE_DATA)]
+    assert worker.read_stdout("head -qc 3 a b c; find a b c ! -writable", files=files) == "122ACGc\n"
 
 
 @pytest.mark.parametrize("line_count", [10, 5000, 50_000], ids=["inline", "copied", "mounted"])
@@ -86,16 +86,25 @@ def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker,
     source = worker.run_command(f"seq {line_count} > out", task_id="source")
     command = f"wc -l inputs/source/out > out; {final_command}"
     with harness.pause_command(worker, "true", command, inputs=[source]) as task:
-        (staged_path,) = worker.data_dir.rglob("inputs/source/out")
-        os.truncate(staged_path if staged_path.stat().st_size else worker.get_blob_path(source.files[0].digest), 2)
+        os.truncate(next(worker.data_dir.rglob("*.copy"), worker.get_blob_path(source.files[0].digest)), 2)
     assert task.exception().kind == ErrorKind.WORKER_FAULT
 
 
-def test_moving_the_inputs_directory_fails_the_task(harness, worker):
-    options = {"inputs": [create_inline_input("a", "n", b"1")], "files": [harness.store_file("stored", b"2")]}
-    error = worker.get_error("mv inputs out", **options)
-    assert error.kind == ErrorKind.TASK_FAILED
-    assert "moved the read-only directory 'inputs'" in str(error)
+@pytest.mark.parametrize("line_count", [10, 50_000])
+def test_input_can_be_indexed_replaced_and_moved(worker, confined, line_count):
+    source = worker.run_command(f"seq {line_count} | tee b | gzip > a.gz", outputs=["a.gz", "b"], task_id="up")
+    content = worker.read_file(source.files[1])
+    command = "gunzip inputs/up/a.gz; echo 1 > inputs/up/a.fai; mv inputs out"
+    for _ in range(2):
+        contents = worker.read_outputs(command, inputs=[source], confined=confined)
+        assert contents == {"out/up/a": content, "out/up/a.fai": b"1\n", "out/up/b": content}
+
+
+def test_different_files_of_one_size_have_different_modification_times(harness, worker, confined):
+    inputs = [create_inline_input(name, "depth", data) for name, data in (("a", b"10"), ("b", b"10"), ("c", b"30"))]
+    files = [harness.store_file("x", b"20"), harness.store_file("x.tbi", b"index")]
+    times = worker.read_stdout("stat -c %Y inputs/*/depth x x.tbi", inputs=inputs, files=files, confined=confined)
+    assert [int(time) - 946_684_800 for time in times.split()] == [0, 0, 1, 2, 2]
 
 
 def test_join_of_40000_inputs_reads_the_input_list_in_order(worker):

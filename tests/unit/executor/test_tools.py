@@ -12,7 +12,8 @@ def require_program(name):
 
 
 def create_java_command(statements):
-    return f"echo 'class A {{ public static void main(String[] a) {{ {statements} }} }}' > A.java; java A.java"
+    source = f"class A {{ public static void main(String[] a) throws Exception {{ {statements} }} }}"
+    return f"echo '{source}' > A.java; java A.java"
 
 
 @require_program("javac")
@@ -32,6 +33,15 @@ def test_full_heap_counts_as_out_of_memory(worker):
     error = worker.get_error(create_java_command("var data = new byte[1 << 30];"), memory_mb=600)
     assert error.kind == ErrorKind.OUT_OF_MEMORY
     assert "a JVM filled its heap under memory_mb=600" in str(error)
+
+
+@require_program("javac")
+def test_jvm_and_df_find_the_free_space(harness, worker):
+    command = create_java_command(
+        'System.out.println(java.nio.file.Files.getFileStore(java.nio.file.Path.of("/tmp")).getUsableSpace() > 0);'
+    )
+    command += "; (($(df --output=avail . | tail -n 1) > 0))"
+    assert worker.read_stdout(command, files=[harness.store_file("stored", b"")]) == "true\n"
 
 
 @require_program("fastqc")

@@ -5,8 +5,6 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from forerun.job.paths import INPUTS_DIRECTORY
-
 
 @dataclass(frozen=True)
 class ExecutionDirectory:
@@ -20,10 +18,6 @@ class ExecutionDirectory:
         return self.root / "work"
 
     @property
-    def inputs(self) -> Path:
-        return self.work / INPUTS_DIRECTORY
-
-    @property
     def temporary(self) -> Path:
         return self.root / "tmp"
 
@@ -35,6 +29,10 @@ class ExecutionDirectory:
     def input_list(self) -> Path:
         """A file that lists the directory of each input, in order, one per line."""
         return self.root / "inputs.txt"
+
+    def map_temporary_directories(self) -> dict[str, Path]:
+        """Return the directories that a confined command may write besides work, by their paths in the sandbox."""
+        return {"/tmp": self.temporary, "/var/tmp": self.root / "var-tmp", "/dev/shm": self.root / "shm"}
 
     def get_output_path(self, digest: bytes) -> Path:
         """Return where a collected blob waits to be moved to the cache."""

@@ -18,7 +18,7 @@ def build_environment(request: ExecutionRequest, temporary_directory: Path, inpu
     job_environment = request.settings.environment
     if any("\0" in name + value for name, value in job_environment.items()):
         raise ExecutionError(ErrorKind.PERMANENT, "an environment variable contains a NUL character")
-    return {
+    environment = {
         "PATH": "/usr/local/bin:/usr/bin:/bin",
         "HOME": str(temporary_directory),
         "TMPDIR": str(temporary_directory),
@@ -32,9 +32,13 @@ def build_environment(request: ExecutionRequest, temporary_directory: Path, inpu
         "FORERUN_TASK_ID": request.spec.id,
         "FORERUN_INPUT_LIST": str(input_list),
         **job_environment,
-        # The last occurrence of an option applies, so the job's own options override these.
-        _JVM_VARIABLE: f"{_build_jvm_options(request)} {job_environment.get(_JVM_VARIABLE, '')}".rstrip(),
     }
+    # A JVM announces the variable on stderr, so a task that declares no resources is spared it.
+    if request.memory_mb or request.cpus > 1:
+        # The last occurrence of an option applies, so the job's own options override these.
+        options = f"{_build_jvm_options(request)} {job_environment.get(_JVM_VARIABLE, '')}"
+        environment[_JVM_VARIABLE] = options.rstrip()
+    return environment
 
 
 def _build_jvm_options(request: ExecutionRequest) -> str:

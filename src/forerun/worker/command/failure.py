@@ -19,7 +19,7 @@ _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: G
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
 _SANDBOX_HINTS = {
-    errno.EROFS: "inputs, external files and mounts are read-only; change a copy, or write to another directory",
+    errno.EROFS: "input files, external files and mounts are read-only; change a copy instead",
     errno.EXDEV: "an input or external file cannot be hard-linked; use `ln -s` or `cp`",
     errno.ELOOP: "if the path is an automounted directory, list that directory itself in `mounts`",
 }
@@ -46,7 +46,7 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
                 f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
-        case "exited":
+        case "exited" | "aborted":
             return _classify_exit_status(result, launch, scratch_directory)
 
 

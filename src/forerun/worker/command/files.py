@@ -21,6 +21,14 @@ def get_version(status: os.stat_result) -> FileVersion:
     return FileVersion(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
 
 
+def read_version(path: str) -> FileVersion | None:
+    """Return the version of the directory entry at path, or None if it cannot be read."""
+    try:
+        return get_version(os.lstat(path))
+    except OSError:
+        return None
+
+
 def copy_content(source: str, destination_fd: int) -> None:
     """Append the file at source to destination_fd, within a run_blocking call."""
     with open(source, "rb", buffering=0) as file:

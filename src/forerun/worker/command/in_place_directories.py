@@ -1,12 +1,13 @@
 """Finds the directories of in-place files that one mount can stand for."""
 
 import os
-from collections.abc import Iterator
 from typing import NamedTuple
 
 from forerun.job.spec import CommandSpec, list_output_rules
-from forerun.worker.command.files import FileVersion, get_version
+from forerun.net.messages import ErrorKind
+from forerun.worker.command.files import FileVersion, get_version, read_version
 from forerun.worker.command.in_place import InPlaceFile
+from forerun.worker.request import ExecutionError
 
 # Up to this many files are mounted one by one. Their directory then stays writable, so a tool can add an index to it.
 MAX_SEPARATE_MOUNT_COUNT = 256
@@ -20,11 +21,17 @@ class InPlaceDirectory(NamedTuple):
     entry_names: list[str]  # The names of the ExternalFiles in it.
     versions: dict[str, FileVersion]  # Of source and its subdirectories, which change with any new entry.
 
+    def verify_unchanged(self) -> None:
+        """Raise ExecutionError if the command may have seen other entries than the pinned ones. Blocks."""
+        for path, version in self.versions.items():
+            if read_version(path) != version:
+                reason = f"in-place directory {path!r} changed while the command ran"
+                raise ExecutionError(ErrorKind.WORKER_FAULT, reason)
 
-def find_in_place_directories(spec: CommandSpec, in_place_files: dict[str, InPlaceFile]) -> Iterator[InPlaceDirectory]:
-    """Yield the outermost large directories of spec.files that can be mounted whole. Blocks."""
-    if not in_place_files:
-        return
+
+def find_in_place_directories(spec: CommandSpec, in_place_files: dict[str, InPlaceFile]) -> list[InPlaceDirectory]:
+    """Return the outermost large directories of spec.files that can be mounted whole. Blocks."""
+    directories = []
     output_paths = [rule.path for rule in list_output_rules(spec.outputs)]
     pending = [("", [file.name for file in spec.files])]
     while pending:
@@ -38,9 +45,10 @@ def find_in_place_directories(spec: CommandSpec, in_place_files: dict[str, InPla
                 continue
             has_outputs = any(path.startswith(prefix) for path in output_paths)
             if not has_outputs and (directory := _match_directory(prefix.removesuffix("/"), names, in_place_files)):
-                yield directory
+                directories.append(directory)
             else:
                 pending.append((prefix, names))
+    return directories
 
 
 def _match_directory(name: str, entry_names: list[str], files: dict[str, InPlaceFile]) -> InPlaceDirectory | None:

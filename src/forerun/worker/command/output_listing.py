@@ -10,6 +10,7 @@ from forerun.job.paths import INPUTS_DIRECTORY, find_path_violation
 from forerun.job.patterns import PathPattern
 from forerun.job.spec import CommandSpec, list_output_rules
 from forerun.net.messages import ErrorKind
+from forerun.worker.command.files import FileVersion, read_version
 from forerun.worker.command.task_files import BadLinkError, Node, TaskFiles
 from forerun.worker.request import ExecutionError
 
@@ -19,11 +20,13 @@ _MAX_QUOTED_NAME_COUNT = 20
 class OutputLister:
     """Lists the outputs of one execution. All methods block."""
 
-    def __init__(self, files: TaskFiles, work: Node, spec: CommandSpec) -> None:
+    def __init__(
+        self, files: TaskFiles, work: Node, spec: CommandSpec, external_versions: dict[str, FileVersion | None]
+    ) -> None:
         self._files = files
         self._work = work
         self._rules = list_output_rules(spec.outputs)
-        self._staged_paths = {INPUTS_DIRECTORY, *(file.name.removesuffix("/") for file in spec.files)}
+        self._external_versions = external_versions
         self._entries: dict[str, Node] = {}
 
     def list_outputs(self) -> dict[str, Node]:
@@ -89,9 +92,14 @@ class OutputLister:
         return entry_count
 
     def _list_names(self, prefix: str, directory: Node) -> list[str]:
-        """Return the sorted entries of directory that were not staged. Only a pattern can reach a staged path."""
+        """Return the sorted entries of directory that the command created or replaced."""
         raise_if_cancelled()
-        return sorted(name for name in os.listdir(directory.host_path) if prefix + name not in self._staged_paths)
+        return sorted(name for name in os.listdir(directory.host_path) if not self._is_staged(prefix + name, directory))
+
+    def _is_staged(self, path: str, parent: Node) -> bool:
+        if path not in self._external_versions:
+            return path == INPUTS_DIRECTORY
+        return read_version(f"{parent.host_path}/{os.path.basename(path)}") == self._external_versions[path]
 
     def _find_child(self, parent: Node, path: str) -> Node | None:
         _check_path(path)

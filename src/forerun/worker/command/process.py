@@ -3,9 +3,11 @@
 import asyncio
 import marshal
 import os
+import select
 import socket
 import subprocess
 import sys
+from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -74,58 +76,72 @@ class Launcher:
     def __init__(self, build_command: Callable[[], list[str]]) -> None:
         self._build_command = build_command
         self._process: _LauncherProcess | None = None
+        # A replaced process stays here, and keeps running, until its last command has ended.
+        self._connection_counts: Counter[_LauncherProcess] = Counter()
         self._lock = asyncio.Lock()
-        self._connection_count = 0
         self._idle_timer: asyncio.TimerHandle | None = None
         self._stops: set[asyncio.Task[None]] = set()
 
     @asynccontextmanager
     async def start_supervisor(self) -> AsyncIterator[SupervisorConnection]:
         """Yield at once; the supervisor prepares its sandbox while the caller prepares the command."""
-        self._connection_count += 1
-        if self._idle_timer is not None:
-            self._idle_timer.cancel()
+        process = None
         try:
             connection, supervisor_end = socket.socketpair()
             with connection:
                 with supervisor_end:
-                    await self._pass_connection(supervisor_end)
+                    process = await self._pass_connection(supervisor_end)
+                self._connection_counts[process] += 1
                 yield SupervisorConnection(connection)
         finally:
-            self._connection_count -= 1
-            if self._connection_count == 0:
-                self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self._stop_process)
+            if process is not None:
+                self._connection_counts[process] -= 1
+                self._stop_if_replaced(process)
+            if self._idle_timer is not None:
+                self._idle_timer.cancel()
+            self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self._stop_if_idle)
 
     async def close(self) -> None:
-        self._stop_process()
+        self._retire_process()
         await asyncio.gather(*self._stops)
 
-    async def _pass_connection(self, connection: socket.socket) -> None:
+    async def _pass_connection(self, connection: socket.socket) -> "_LauncherProcess":
         """A failed start is not cached, so a repaired host needs no restart of the worker."""
         async with self._lock:
-            if self._process is not None:
+            if (process := self._process) is not None and not process.has_outdated_mounts():
                 with suppress(ConnectionError):  # The launcher was killed.
-                    return await self._process.pass_connection(connection)
-                self._stop_process()
-            command = await asyncio.to_thread(self._build_command)
-            process = await run_blocking(self._start_process, command)
+                    await process.pass_connection(connection)
+                    return process
+            self._retire_process()
+            process = await run_blocking(self._start_process, await asyncio.to_thread(self._build_command))
             await process.pass_connection(connection)
+            return process
 
     def _start_process(self, command: list[str]) -> "_LauncherProcess":
-        self._process = _LauncherProcess(command)  # Assigned here, because a cancelled caller gets no result.
-        return self._process
+        self._process = process = _LauncherProcess(command)  # Assigned here, because a cancelled caller gets no result.
+        return process
 
-    def _stop_process(self) -> None:
-        if self._process is not None:
-            stop = asyncio.create_task(run_blocking(self._process.stop))
+    def _stop_if_idle(self) -> None:
+        if self._process is not None and not self._connection_counts[self._process] and not self._lock.locked():
+            self._retire_process()
+
+    def _retire_process(self) -> None:
+        process, self._process = self._process, None
+        if process is not None:
+            self._stop_if_replaced(process)
+
+    def _stop_if_replaced(self, process: "_LauncherProcess") -> None:
+        if process is not self._process and not self._connection_counts[process]:
+            del self._connection_counts[process]
+            stop = asyncio.create_task(run_blocking(process.stop))
             self._stops.add(stop)
             stop.add_done_callback(self._stops.discard)
-            self._process = None
 
 
 class _LauncherProcess:
     def __init__(self, command: list[str]) -> None:
         """Block until the launcher is ready, or raise LauncherError."""
+        self._mount_table = open("/proc/self/mounts", "rb", buffering=0)  # noqa: SIM115
         self._socket, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with launcher_end:
             self._process = subprocess.Popen(
@@ -145,6 +161,12 @@ class _LauncherProcess:
                 raise LauncherError(message or f"the launcher exited with status {self._process.returncode}")
         self._socket.setblocking(False)
 
+    def has_outdated_mounts(self) -> bool:
+        """Return whether the worker's mount table has changed. The launcher's copy follows only shared mounts."""
+        poller = select.poll()
+        poller.register(self._mount_table, select.POLLPRI)
+        return bool(poller.poll(0))
+
     async def pass_connection(self, connection: socket.socket) -> None:
         while True:
             try:
@@ -154,6 +176,7 @@ class _LauncherProcess:
                 await asyncio.sleep(_FULL_QUEUE_DELAY_S)
 
     def stop(self) -> None:
+        self._mount_table.close()
         self._socket.close()
         with suppress(subprocess.TimeoutExpired):
             self._process.wait(_EXIT_TIMEOUT_S)

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Iterable
+from functools import cached_property
 from pathlib import Path
 
 from forerun.errors import ForerunError
@@ -25,7 +26,12 @@ _BUBBLEWRAP_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--new-session", "--as-pid-1", "--cap-add", "ALL", "--dev-bind", "/", "/"),
     *("--uid", str(SANDBOX_USER_ID), "--gid", str(SANDBOX_USER_ID), "--hostname", SANDBOX_HOST_NAME),
 )
-_SYSTEM_DIRECTORIES = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64")
+_SYSTEM_DIRECTORIES = (
+    *("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64"),
+    # What system packages generate when they are installed, and the processor's topology.
+    *("/var/lib/dpkg", "/var/lib/rpm", "/var/lib/texmf", "/var/lib/ghostscript", "/var/cache/fontconfig"),
+    "/sys/devices/system",
+)
 _RESERVED_PATHS = (SANDBOX_DIRECTORY.root, Path("/proc"), Path("/dev"))
 
 
@@ -35,6 +41,16 @@ class Sandbox:
     def __init__(self, private_paths: Iterable[Path]) -> None:
         resolved_paths = {path.resolve() for path in private_paths}
         self._private_paths = sorted(path for path in resolved_paths if resolved_paths.isdisjoint(path.parents))
+
+    @cached_property
+    def _system_mounts(self) -> list[Mount]:
+        mounts: list[Mount] = []
+        for path in map(Path, _SYSTEM_DIRECTORIES):
+            if path.is_symlink() and path.parent == Path("/"):
+                mounts.append(("symlink", os.readlink(path), str(path)))
+            elif os.path.exists(path):
+                mounts += self._list_host_mounts(path)
+        return mounts
 
     def build_launcher_command(self) -> list[str]:
         try:
@@ -48,12 +64,9 @@ class Sandbox:
         self, settings: JobSettings, directory: ExecutionDirectory, staged_mounts: dict[str, str]
     ) -> list[Mount]:
         """staged_mounts maps paths in the working directory to their sources."""
-        mounts: list[Mount] = [("writable", str(directory.temporary), str(SANDBOX_TEMPORARY_DIRECTORY))]
-        for path in _SYSTEM_DIRECTORIES:
-            if os.path.islink(path):
-                mounts.append(("symlink", os.readlink(path), path))
-            elif os.path.exists(path):
-                mounts += self._list_host_mounts(Path(path))
+        temporary_directories = map_visible_temporary_directories(settings, directory)
+        mounts: list[Mount] = [("writable", str(source), path) for path, source in temporary_directories.items()]
+        mounts += self._system_mounts
         mounts += self._list_declared_mounts(settings)
         mounts.append(("read-only", str(directory.script), str(SANDBOX_DIRECTORY.script)))
         if directory.input_list.exists():
@@ -106,6 +119,13 @@ class Sandbox:
 def list_mount_points(settings: JobSettings) -> list[Path]:
     """Return the job's mounts, normalized and sorted."""
     return sorted({Path("/", os.path.normpath(mount).lstrip("/")) for mount in settings.mounts})
+
+
+def map_visible_temporary_directories(settings: JobSettings, directory: ExecutionDirectory) -> dict[str, Path]:
+    """Return those of directory.map_temporary_directories that no mount of the job covers."""
+    prefixes = tuple(f"{path}/" for path in list_mount_points(settings))
+    directories = directory.map_temporary_directories()
+    return {path: source for path, source in directories.items() if not f"{path}/".startswith(prefixes)}
 
 
 def is_reserved_mount(path: Path) -> bool:

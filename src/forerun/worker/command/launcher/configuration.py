@@ -16,9 +16,10 @@ from forerun.worker.command.launcher.protocol import SANDBOX_HOST_NAME, SANDBOX_
 _SCAN_INTERVAL_S = 2
 _MAX_COPIED_BYTES = 1 << 20  # The copy is in memory, so a larger file is mounted.
 
+_ACCOUNTS = {SANDBOX_USER_NAME: SANDBOX_USER_ID, "root": 0, "nobody": 65534}
 _GENERATED_FILES = {
-    "passwd": f"{SANDBOX_USER_NAME}:x:{SANDBOX_USER_ID}:{SANDBOX_USER_ID}::/tmp:{SHELL}\n",
-    "group": f"{SANDBOX_USER_NAME}:x:{SANDBOX_USER_ID}:\n",
+    "passwd": "".join(f"{name}:x:{number}:{number}::/tmp:{SHELL}\n" for name, number in _ACCOUNTS.items()),
+    "group": "".join(f"{name}:x:{number}:\n" for name, number in _ACCOUNTS.items()),
     "hosts": f"127.0.0.1 localhost {SANDBOX_HOST_NAME}\n",
     "hostname": f"{SANDBOX_HOST_NAME}\n",
     "nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",

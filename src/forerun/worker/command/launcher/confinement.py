@@ -15,6 +15,7 @@ from forerun.worker.command.launcher.protocol import Launch, Mount
 _TEMPLATE = "/dev/pts"
 _ROOT = f"{_TEMPLATE}/root"
 
+_MOUNT_TABLE_ESCAPES = {ord(character): f"\\{ord(character):03o}" for character in " \t\n\\"}
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _DEVICE_LINKS = {
     "fd": "/proc/self/fd",
@@ -57,20 +58,25 @@ class Confinement:
         for name in ("proc", "dev", "etc"):
             os.mkdir(f"{_ROOT}/{name}")
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        linux.bind_tree(f"{_TEMPLATE}/etc", f"{_ROOT}/etc")
+        for name in ("dev", "etc"):
+            linux.bind_tree(f"{_TEMPLATE}/{name}", f"{_ROOT}/{name}")
+        linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
 
     def enter_sandbox(self, launch: Launch) -> None:
         """In a supervisor, add launch.mounts, and give up the host's files and all capabilities."""
         for mount in launch.mounts:
             _add_mount(mount)
+        if launch.has_removable_mounts:
+            _replace_mount_table(launch)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
         for kind, _, destination in launch.mounts:
             if kind == "writable":
-                linux.make_mount_writable(_ROOT + destination)
-        linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
-        linux.bind_tree(f"{_ROOT}/tmp", f"{_ROOT}/dev/shm")
-        linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
+                linux.clear_mount_attributes(_ROOT + destination, linux.MOUNT_ATTR_RDONLY)
+        # A device stays writable on a read-only mount, but its mode on the host cannot be changed.
+        for name in _DEVICES:
+            linux.clear_mount_attributes(f"{_ROOT}/dev/{name}", linux.MOUNT_ATTR_NODEV)
+        linux.clear_mount_attributes(f"{_ROOT}/dev/pts", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NODEV)
         linux.replace_root(_ROOT)
         if launch.has_removable_mounts:
             self._leave_mount_namespace()
@@ -102,8 +108,23 @@ def _create_device_directory(path: str) -> None:
         os.symlink(target, f"{path}/{name}")
     for name in ("pts", "shm"):
         os.mkdir(f"{path}/{name}")
-    # A device stays writable on a read-only mount, but its mode on the host cannot be changed.
-    linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
+
+
+def _replace_mount_table(launch: Launch) -> None:
+    """Cover /proc/mounts, which is empty outside the sandbox's mount namespace. Java's getFileStore requires it."""
+    paths = {"/": "ro"} | {
+        destination: "rw" if kind == "writable" else "ro"
+        for kind, _, destination in launch.mounts
+        if kind != "symlink" and not destination.startswith(f"{launch.working_directory}/")
+    }
+    table_path = f"{_ROOT}/.mounts"
+    with open(table_path, "x") as table:
+        table.writelines(
+            f"none {path.translate(_MOUNT_TABLE_ESCAPES)} none {mode} 0 0\n" for path, mode in paths.items()
+        )
+    link_fd = os.open(f"{_ROOT}/proc/mounts", os.O_PATH | os.O_NOFOLLOW)
+    linux.bind_tree(table_path, f"/proc/self/fd/{link_fd}")
+    os.close(link_fd)
 
 
 def _add_mount(mount: Mount) -> None:

@@ -78,8 +78,8 @@ def restrict_tree(path: str, attributes: int) -> None:
     _set_mount_attributes(path, _AT_RECURSIVE, attributes, 0, _MS_PRIVATE)
 
 
-def make_mount_writable(path: str) -> None:
-    _set_mount_attributes(path, 0, 0, MOUNT_ATTR_RDONLY, 0)
+def clear_mount_attributes(path: str, attributes: int) -> None:
+    _set_mount_attributes(path, 0, 0, attributes, 0)
 
 
 def _set_mount_attributes(path: str, flags: int, added: int, removed: int, propagation: int) -> None:

@@ -24,6 +24,7 @@ Outcome = Literal[
     "timeout",
     "memory",
     "idle",  # The script succeeded, but left processes that made no progress.
+    "aborted",  # The command printed abort_message.
     "no-sandbox",  # The host does not allow confinement.
     "not-started",
     "lost",  # The supervisor itself was killed.
@@ -39,6 +40,7 @@ class Launch(NamedTuple):
     idle_timeout_s: float  # For the processes that outlive the script.
     mounts: list[Mount]  # In order. Empty for an unconfined command.
     has_removable_mounts: bool  # The command may rename and delete the mount points in its writable directories.
+    abort_message: bytes | None  # Kills the command when it appears on stdout or stderr.
 
 
 class ProcessResult(NamedTuple):

@@ -23,7 +23,7 @@ def serve_worker(arguments: list[str]) -> None:
         confinement = Confinement(arguments[0], arguments[1:]) if arguments else None
     except OSError as error:
         sys.exit(str(error))
-    gc.disable()  # A collection in a supervisor would copy the pages that it shares with the launcher.
+    gc.freeze()  # A collection in a supervisor would copy the pages that it shares with the launcher.
     # A shutdown signals every process. Supervisors inherit these handlers, and so survive to report it.
     for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(signal_number, _ignore_signal)
@@ -33,13 +33,23 @@ def serve_worker(arguments: list[str]) -> None:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
         worker_socket.send(READY_MESSAGE)
         while fds := socket.recv_fds(worker_socket, 1, 1)[1]:
-            if (confinement.fork_supervisor() if confinement else os.fork()) == 0:
-                try:
-                    worker_socket.close()
-                    _serve_connection(socket.socket(fileno=fds[0]), confinement)
-                finally:
-                    os._exit(0)
-            os.close(fds[0])
+            with socket.socket(fileno=fds[0]) as connection:
+                if _fork_supervisor(connection, confinement):
+                    try:
+                        worker_socket.close()
+                        _serve_connection(connection, confinement)
+                    finally:
+                        os._exit(0)
+
+
+def _fork_supervisor(connection: socket.socket, confinement: Confinement | None) -> bool:
+    """Return True in the child. An error must not end the launcher, which would end every confined command."""
+    try:
+        return (confinement.fork_supervisor() if confinement else os.fork()) == 0
+    except OSError as error:
+        with suppress(ConnectionError):
+            connection.sendall(encode_message(ProcessResult("not-started", str(error))))
+        return False
 
 
 def _ignore_signal(*_: object) -> None:
@@ -55,10 +65,9 @@ def _reap_supervisors(*_: object) -> None:
 def _serve_connection(connection: socket.socket, confinement: Confinement | None) -> None:
     signal.signal(signal.SIGCHLD, _ignore_signal)
     os.setsid()
-    with connection:  # Closed before the exit, so that the worker does not wait while the kernel unmounts.
-        connection.set_inheritable(False)
-        connection.sendall(encode_message(_run_command(connection, confinement)))
-        connection.shutdown(socket.SHUT_RDWR)
+    connection.set_inheritable(False)
+    connection.sendall(encode_message(_run_command(connection, confinement)))
+    connection.shutdown(socket.SHUT_RDWR)  # The worker need not wait for the exit, in which the kernel unmounts.
 
 
 def _run_command(connection: socket.socket, confinement: Confinement | None) -> ProcessResult:

@@ -28,6 +28,7 @@ class Supervisor:
         self._tree = ProcessTree()
         self._exit_status: int | None = None
         self._exited_at = 0.0
+        self._is_aborted = False
         linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
@@ -62,13 +63,15 @@ class Supervisor:
             self._kill_descendants()
         self._read_pipes(timeout_s=0)
         stdout_tail, stderr_tail = (tail.decode(errors="replace") for tail in self._tails.values())
-        return ProcessResult(outcome, detail, self._exit_status, stdout_tail, stderr_tail)
+        return ProcessResult(
+            "aborted" if self._is_aborted else outcome, detail, self._exit_status, stdout_tail, stderr_tail
+        )
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
         started_at = measured_at = time.monotonic()
         detector = None
-        while self._reap_children():
+        while self._reap_children() and not self._is_aborted:
             now = time.monotonic()
             if self._exit_status and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
@@ -95,7 +98,10 @@ class Supervisor:
             if not (data := os.read(fd, _MAX_PIPE_BYTES)):
                 self._poller.unregister(fd)
             elif fd in self._tails:
-                self._tails[fd] = (self._tails[fd] + data[-_TAIL_BYTES:])[-_TAIL_BYTES:]
+                data = self._tails[fd] + data
+                self._tails[fd] = data[-_TAIL_BYTES:]
+                if self._launch.abort_message is not None and self._launch.abort_message in data:
+                    self._is_aborted = True
         return self._worker_fd not in ready_fds
 
     def _reap_children(self) -> bool:
