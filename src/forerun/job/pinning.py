@@ -19,7 +19,8 @@ from forerun.job.schema import LineError, quote_value
 from forerun.job.spec import CommandSpec, ExternalFile
 from forerun.job.table import TaskTable
 
-# For each regular file and empty directory of a source: the suffix of its name, and its real path.
+# For each regular file of a source: the suffix of its name, and its real path. A suffix that ends in "/" comes with
+# nothing for an empty directory, and with the target for a link to a directory.
 Listing = list[tuple[str, str]]
 FileContent = tuple[bytes, int, bool]  # SHA-256, size, and whether the file is executable.
 
@@ -44,7 +45,7 @@ def pin_files(table: TaskTable, base_directory: Path, executor: Executor) -> dic
                 if suffix and (violation := find_path_violation(name + suffix.removesuffix("/"))):
                     raise table.create_error(rows[0], f"files: {quote_value(name + suffix)} {violation}")
                 if suffix.endswith("/"):
-                    files.append(ExternalFile(name + suffix, b"", 0))
+                    files.append(ExternalFile(name + suffix, path.encode(), 0))
                     continue
                 digest, size, executable = contents[path]
                 files.append(ExternalFile(name + suffix, digest, size, executable, path if source.in_place else None))
@@ -124,13 +125,18 @@ def _walk_files(suffix: str, real_path: str, ancestors: tuple[str, ...]) -> Iter
     elif not stat.S_ISDIR(mode):
         raise ValueError(f"{real_path!r} is neither a regular file nor a directory")
     elif names := sorted(os.listdir(real_path)):
+        root = ancestors[0] if ancestors else real_path
         for name in names:
             path = os.path.join(real_path, name)
             if (child := _resolve_path(path)) in (*ancestors, real_path):
                 raise ValueError(f"{path!r} leads back to {child!r} and forms a loop")
-            yield from _walk_files(f"{suffix}/{name}", child, (*ancestors, real_path))
+            if child != path and real_path == root + suffix and child.startswith(f"{root}/") and os.path.isdir(child):
+                # If this link were expanded, `find` would list every file of its target twice.
+                yield f"{suffix}/{name}/", os.path.relpath(child, real_path)
+            else:
+                yield from _walk_files(f"{suffix}/{name}", child, (*ancestors, real_path))
     else:
-        yield f"{suffix}/", real_path
+        yield f"{suffix}/", ""
 
 
 def _resolve_path(path: str) -> str:

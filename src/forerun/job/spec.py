@@ -18,10 +18,13 @@ class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
 
 
 class ExternalFile(Struct, array_like=True, frozen=True):
-    """A file from outside the job, pinned by its SHA-256 at submission, or an empty directory."""
+    """A file from outside the job, pinned by its SHA-256 at submission.
 
-    name: str  # Relative path in the working directory. That of an empty directory ends in "/".
-    digest: bytes
+    If name ends in "/", it is an empty directory, or a symbolic link to another directory of the same source.
+    """
+
+    name: str  # Relative path in the working directory.
+    digest: bytes  # For a link, its relative target.
     size: int
     executable: bool = False
     shared_path: str | None = None  # Read in place from this absolute path; None if the stores hold the content.
@@ -29,6 +32,10 @@ class ExternalFile(Struct, array_like=True, frozen=True):
     @property
     def is_directory(self) -> bool:
         return self.name.endswith("/")
+
+    @property
+    def link_target(self) -> str | None:
+        return self.digest.decode() if self.is_directory and self.digest else None
 
     @property
     def is_stored(self) -> bool:

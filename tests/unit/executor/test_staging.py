@@ -53,6 +53,20 @@ def test_external_file_can_be_renamed_replaced_and_deleted(harness, worker, conf
         assert contents == {"out/a": LARGE_DATA, "out/c": b"y\n"} | {f"out/{index}": b"" for index in range(1, 21)}
 
 
+def test_link_to_a_sibling_directory_does_not_duplicate_files(harness, worker, confined):
+    files = [harness.store_file("run/batch/a.fq", b"a\n"), ExternalFile("run/latest/", b"batch", 0)]
+    stdout = worker.read_stdout("find run -name '*.fq'; cat run/latest/a.fq", files=files, confined=confined)
+    assert stdout == "run/batch/a.fq\na\n"
+
+
+def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness, worker, confined):
+    files = [harness.store_file("run/a", LARGE_DATA), harness.share_file("run/b", b"b")]
+    command = "mkdir out; find run -type f -exec ln {} out ';'; printf x | tee -a out/a out/b"
+    for _ in range(2):
+        contents = worker.read_outputs(command, files=files, confined=confined)
+        assert contents == {"out/a": LARGE_DATA + b"x", "out/b": b"bx"}
+
+
 def test_other_executions_do_not_change_an_input_that_is_being_read(harness, worker):
     source = worker.run_command("seq 50000 > out", task_id="source")
     options = {"inputs": [source], "files": [harness.store_file("stored", LARGE_DATA)]}

@@ -86,6 +86,17 @@ def test_empty_subdirectory_of_an_external_directory_is_pinned(tmp_path):
     assert list(job.files.values()) == [tmp_path / "reads"]
 
 
+def test_only_a_link_to_a_directory_of_the_same_source_stays_a_link(tmp_path):
+    for name in ("run/batch", "outside"):
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "reads").touch()
+    (tmp_path / "run" / "latest").symlink_to(tmp_path / "run" / "batch")
+    (tmp_path / "run" / "other").symlink_to("../outside")
+    job = compile_tasks([create_task("a", command="true", files={"d": "run"})], base_directory=tmp_path)
+    targets = {file.name: file.link_target for file in decode_tasks(job)["a"].spec.files}
+    assert targets == {"d/batch/reads": None, "d/latest/": "batch", "d/other/reads": None}
+
+
 @pytest.mark.parametrize("target", ["missing", ".", "bad-link"])
 def test_error_about_an_external_link_names_the_link(tmp_path, target):
     (tmp_path / "bad-link").symlink_to(target)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+from enum import IntEnum
 
 from forerun.job.spec import CommandSpec
 from forerun.net.messages import ErrorKind
@@ -12,7 +13,7 @@ from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.environment import build_environment
 from forerun.worker.command.failure import classify_failure
 from forerun.worker.command.in_place import InPlaceFile
-from forerun.worker.command.in_place_directories import InPlaceDirectory
+from forerun.worker.command.in_place_directories import InPlaceDirectory, find_in_place_directories
 from forerun.worker.command.launcher.protocol import SHELL, Launch, ProcessResult
 from forerun.worker.command.output_listing import OutputLister
 from forerun.worker.command.sandbox import (
@@ -29,28 +30,53 @@ from forerun.worker.request import ExecutionError, ExecutionRequest
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
 
 
+class StagingMode(IntEnum):
+    """How files are staged. Each mode costs more than the one before, and is closer to a plain directory."""
+
+    DIRECTORY_MOUNTS = 0  # A large in-place directory is one read-only mount.
+    FILE_MOUNTS = 1  # Every directory is writable.
+    COPIES = 2  # Every file can be hard-linked.
+
+
+# The messages by which a command shows that it needs a later mode, even if its script ignores the error.
+_REQUIRED_MODES = {os.strerror(errno.EROFS): StagingMode.FILE_MOUNTS, os.strerror(errno.EXDEV): StagingMode.COPIES}
+
+
 class CommandExecution:
-    """sandbox is None if the command is unconfined. Each of in_place_directories becomes one read-only mount."""
+    """sandbox is None if the command is unconfined."""
 
     def __init__(
-        self,
-        request: ExecutionRequest,
-        spec: CommandSpec,
-        directory: ExecutionDirectory,
-        sandbox: Sandbox | None,
-        in_place_directories: list[InPlaceDirectory],
+        self, request: ExecutionRequest, spec: CommandSpec, directory: ExecutionDirectory, sandbox: Sandbox | None
     ) -> None:
         self._request = request
         self._spec = spec
         self._directory = directory
         self._sandbox = sandbox
-        self._in_place_directories = in_place_directories
+        has_mounts = sandbox is not None and (request.inputs or spec.files)
+        self._mode = StagingMode.DIRECTORY_MOUNTS if has_mounts else StagingMode.COPIES
+        self._in_place_directories: list[InPlaceDirectory] = []
+
+    def advance_staging_mode(self, result: ProcessResult) -> bool:
+        """Return whether the command must start again in a later mode. Being confined, it has had no side effect."""
+        if result.outcome == "aborted":
+            self._mode = _REQUIRED_MODES[result.detail]
+        elif self._in_place_directories and result.outcome == "exited" and result.exit_status in range(1, 128):
+            self._mode = StagingMode.FILE_MOUNTS  # The message may have gone to a log file.
+        else:
+            return False
+        return True
 
     def prepare_launch(self, cache: BlobCache, in_place_files: dict[str, InPlaceFile]) -> tuple[StagedFiles, Launch]:
         request, sandbox = self._request, self._sandbox
         inputs = [value for value in request.inputs if isinstance(value, FileSet)]
         assert len(inputs) == len(request.inputs), "every input of a command must be a FileSet"
-        stager = Stager(self._directory, cache, confined=sandbox is not None)
+        may_mount_directories = self._mode is StagingMode.DIRECTORY_MOUNTS
+        self._in_place_directories = (
+            find_in_place_directories(self._spec, in_place_files) if may_mount_directories else []
+        )
+        if not self._in_place_directories:
+            self._mode = max(self._mode, StagingMode.FILE_MOUNTS)
+        stager = Stager(self._directory, cache, uses_mounts=self._mode is not StagingMode.COPIES)
         staged = stager.stage_execution(self._spec, inputs, in_place_files, self._in_place_directories)
         if sandbox is None:
             visible_directory = ExecutionDirectory(self._directory.root.resolve())
@@ -69,7 +95,7 @@ class CommandExecution:
             idle_timeout_s=IDLE_TIMEOUT_S,
             mounts=mounts,
             has_removable_mounts=bool(staged.mounts),
-            abort_message=os.strerror(errno.EROFS).encode() if self._in_place_directories else None,
+            abort_messages=[message for message, mode in _REQUIRED_MODES.items() if mode > self._mode],
         )
 
     def collect_result(self, staged: StagedFiles, launch: Launch, result: ProcessResult) -> list[OutputFile]:

@@ -11,8 +11,6 @@ from forerun.worker.command.directory import ExecutionDirectory, remove_tree
 from forerun.worker.command.execution import CommandExecution
 from forerun.worker.command.failure import format_failure
 from forerun.worker.command.in_place import InPlaceVerifier
-from forerun.worker.command.in_place_directories import find_in_place_directories
-from forerun.worker.command.launcher.protocol import ProcessResult
 from forerun.worker.command.process import Launcher, LauncherError, build_launcher_command
 from forerun.worker.command.sandbox import (
     Sandbox,
@@ -40,18 +38,13 @@ class CommandRunner:
         result = None
         try:
             in_place_files = await self._in_place_verifier.verify_files(spec.files)
-            in_place_directories = []
-            if in_place_files and sandbox is not None:
-                in_place_directories = await run_blocking(find_in_place_directories, spec, in_place_files)
+            execution = CommandExecution(request, spec, directory, sandbox)
             while True:
-                execution = CommandExecution(request, spec, directory, sandbox, in_place_directories)
                 async with launcher.start_supervisor() as supervisor:
                     staged, launch = await run_blocking(execution.prepare_launch, self._cache, in_place_files)
                     result = await supervisor.run_command(launch)
-                if not (in_place_directories and _may_need_writable_directory(result)):
+                if not execution.advance_staging_mode(result):
                     break
-                # A confined command has no side effect, so it can start again with a mount for each file.
-                in_place_directories = []
                 await run_blocking(remove_tree, directory.root)
             try:
                 files = await run_blocking(execution.collect_result, staged, launch, result)
@@ -71,7 +64,3 @@ class CommandRunner:
         """Stop the launchers. The caller has ended its executions."""
         await self._confined_launcher.close()
         await self._unconfined_launcher.close()
-
-
-def _may_need_writable_directory(result: ProcessResult) -> bool:
-    return result.outcome == "aborted" or (result.outcome == "exited" and 0 < (result.exit_status or 0) < 128)

@@ -68,11 +68,11 @@ class _File:
 class Stager:
     """Stages one execution. The blobs must be in the cache and verified. All methods block."""
 
-    def __init__(self, directory: ExecutionDirectory, cache: BlobCache, confined: bool) -> None:
+    def __init__(self, directory: ExecutionDirectory, cache: BlobCache, uses_mounts: bool) -> None:
         self._directory = directory
         self._work = str(directory.work)
         self._cache = cache
-        self._confined = confined
+        self._uses_mounts = uses_mounts
         self._staged = StagedFiles()
         self._directory_names = {""}
         self._mounted_blobs: set[tuple[bytes, bool]] = set()
@@ -102,7 +102,8 @@ class Stager:
         for name in self._directory_names:  # tar and zip store the times of directories too.
             os.utime(f"{self._work}/{name}", ns=(_STAGED_MTIME_NS, _STAGED_MTIME_NS))
         for name in (*external_files, *(directory.name for directory in in_place_directories)):
-            self._staged.external_versions[name.removesuffix("/")] = read_version(f"{self._work}/{name}")
+            name = name.removesuffix("/")
+            self._staged.external_versions[name] = read_version(f"{self._work}/{name}")
         return self._staged
 
     def _create_layout(self, spec: CommandSpec, inputs: list[FileSet]) -> None:
@@ -136,7 +137,10 @@ class Stager:
     ) -> Iterator[_File]:
         """Create the directories among and above files, and yield the rest."""
         for file in files:
-            _check_path(file.name.removesuffix("/"))
+            name = _check_path(file.name.removesuffix("/"))
+            if file.link_target is not None:
+                self._stage_link(name, file.link_target)
+                continue
             self._stage_directory(file.name.rpartition("/")[0])
             if file.is_stored:
                 yield self._describe_blob(file.name, file.digest, file.executable)
@@ -145,6 +149,11 @@ class Stager:
                 yield _File(
                     file.name, path, file.digest, file.size, file.executable, version.mtime_ns, is_in_place=True
                 )
+
+    def _stage_link(self, name: str, target: str) -> None:
+        self._stage_directory(name.rpartition("/")[0])
+        os.symlink(target, path := f"{self._work}/{name}")
+        os.utime(path, ns=(_STAGED_MTIME_NS, _STAGED_MTIME_NS), follow_symlinks=False)
 
     def _describe_blob(self, name: str, digest: bytes, is_executable: bool) -> _File:
         path = str(self._cache.directory.get_path(digest))
@@ -157,7 +166,7 @@ class Stager:
         for group, mount_count in ((small_files, MAX_SMALL_FILE_MOUNT_COUNT), (large_files, MAX_FILE_MOUNT_COUNT)):
             for index, file in enumerate(group):
                 raise_if_cancelled()
-                if self._confined and index < mount_count:
+                if self._uses_mounts and index < mount_count:
                     self._mount_file(file)
                 else:
                     self._copy_file(file)
@@ -191,7 +200,7 @@ class Stager:
         self._staged.mounts[name] = self._staged.mount_sources[status.st_dev, status.st_ino] = source
 
     def _watch_copy(self, path: str, name: str) -> None:
-        if self._confined:  # An unconfined command may change its own copies.
+        if self._uses_mounts:  # Otherwise the command may change its copies.
             self._staged.copy_versions[path] = name, read_version(path)
 
     def _stage_directory(self, name: str) -> None:

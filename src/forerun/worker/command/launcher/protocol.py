@@ -24,7 +24,7 @@ Outcome = Literal[
     "timeout",
     "memory",
     "idle",  # The script succeeded, but left processes that made no progress.
-    "aborted",  # The command printed abort_message.
+    "aborted",  # The command printed one of abort_messages.
     "no-sandbox",  # The host does not allow confinement.
     "not-started",
     "lost",  # The supervisor itself was killed.
@@ -40,12 +40,12 @@ class Launch(NamedTuple):
     idle_timeout_s: float  # For the processes that outlive the script.
     mounts: list[Mount]  # In order. Empty for an unconfined command.
     has_removable_mounts: bool  # The command may rename and delete the mount points in its writable directories.
-    abort_message: bytes | None  # Kills the command when it appears on stdout or stderr.
+    abort_messages: list[str]  # The command is killed when one of them appears on stdout or stderr.
 
 
 class ProcessResult(NamedTuple):
     outcome: Outcome
-    detail: str = ""  # The idle processes, or why the command was not started.
+    detail: str = ""  # The remaining processes, the abort message, or why the command was not started.
     exit_status: int | None = None  # Of the script; 128 + n after signal n.
     stdout_tail: str = ""
     stderr_tail: str = ""

@@ -28,7 +28,7 @@ class Supervisor:
         self._tree = ProcessTree()
         self._exit_status: int | None = None
         self._exited_at = 0.0
-        self._is_aborted = False
+        self._abort_message: str | None = None
         linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
@@ -63,15 +63,15 @@ class Supervisor:
             self._kill_descendants()
         self._read_pipes(timeout_s=0)
         stdout_tail, stderr_tail = (tail.decode(errors="replace") for tail in self._tails.values())
-        return ProcessResult(
-            "aborted" if self._is_aborted else outcome, detail, self._exit_status, stdout_tail, stderr_tail
-        )
+        if self._abort_message is not None:
+            outcome, detail = "aborted", self._abort_message
+        return ProcessResult(outcome, detail, self._exit_status, stdout_tail, stderr_tail)
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
         started_at = measured_at = time.monotonic()
         detector = None
-        while self._reap_children() and not self._is_aborted:
+        while self._reap_children() and self._abort_message is None:
             now = time.monotonic()
             if self._exit_status and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
@@ -100,8 +100,9 @@ class Supervisor:
             elif fd in self._tails:
                 data = self._tails[fd] + data
                 self._tails[fd] = data[-_TAIL_BYTES:]
-                if self._launch.abort_message is not None and self._launch.abort_message in data:
-                    self._is_aborted = True
+                for message in self._launch.abort_messages:
+                    if message.encode() in data:
+                        self._abort_message = message
         return self._worker_fd not in ready_fds
 
     def _reap_children(self) -> bool:
