@@ -3,6 +3,9 @@
 A speculative command may read garbage, so it must have no side effect, and a rollback must end its whole process tree.
 All figures come from a shared 32-core VM whose load average varied between 1 and 150. Compare them only within a table.
 
+The sections up to "Reducing the overhead" describe the first design, with one bubblewrap for each execution. "A
+long-lived launcher" replaced it.
+
 ## Killing the tree
 
 The starting point was bubblewrap with `--unshare-all --die-with-parent`. Its tracker reports two problems: the
@@ -108,3 +111,47 @@ be met. Alternating runs, in ms:
 | --- | --- | --- | --- |
 | 10-30 | 31.1, 41.2, 40.3, 34.1, 30.2 | 30.7, 43.2, 34.4, 32.4, 27.4 | 33.6, 37.3, 33.7, 27.4, 23.9 (prototype) |
 | 21-81 | 34.7, 62.0, 43.6, 54.4 | | 26.0, 71.8, 45.9, 47.4 |
+
+## A long-lived launcher
+
+Three correctness problems needed mount calls that bubblewrap does not offer:
+
+- Its mounts stay slaves of the host's, so a filesystem mounted later below a job's mount arrived writable.
+- Under a root worker, the command's user id is 0 on the host, and `/proc/sys` checks only that.
+- [Staging](command-staging.md) needs a mount for each file. bubblewrap took 4.4 s for 1,000 and 81 s for 2,900, and
+  accepts 9,000 arguments.
+
+A Python helper for each execution would have added an interpreter's start-up. Instead bubblewrap starts one Python
+*launcher* in a user namespace, and the launcher forks a supervisor for each execution. The supervisor gets new PID,
+mount, network and IPC namespaces and builds a root on a tmpfs. One recursive `mount_setattr` makes all of it read-only
+and private atomically, which raises the kernel requirement from 5.3 to 5.12. The supervisor then detaches the host's
+root, drops every capability, becomes non-dumpable and starts bash. End of file on its socket still kills the tree.
+
+bubblewrap now does little more than `unshare`. It stays because hosts that restrict user namespaces allow them by
+program, and their administrators have allowed that one.
+
+Median wall time of `Executor.run`, with both versions running at once at a load average of 20:
+
+| Case | One bubblewrap per execution | Launcher |
+| --- | --- | --- |
+| Empty script, 300 runs (bash alone: 2.6 ms) | 27.4 ms | 14.7 ms |
+| The same, unconfined, 100 runs | 37.1 ms | 13.3 ms |
+| A worker's first command, one run | 42 ms | 101 ms |
+
+The supervisor is requested before staging and waits for its command, so starting it one execution earlier needs no
+change to the protocol. That is not done yet. The launcher exits after 3 s without a command.
+
+The first version had a fault that a process per execution cannot have: where mounts are private, as in most
+containers, the launcher's mount table goes stale, and a job would have seen the empty directory under a new mount.
+The worker now polls `/proc/self/mounts` before each launch and replaces the launcher after a change.
+
+A late mount could have stayed visible under Landlock, but Landlock does not cover `chmod` and is optional in kernels.
+It was not tried. Masking only `/proc/sys` leaves `sysrq-trigger`, `irq` and whatever a driver adds, so all of `/proc`
+is read-only.
+
+## /etc
+
+Debian's FastQC exited 0 without its HTML report, because `/etc/fastqc` was not on the list of visible entries. No such
+list can be complete. Mounting `/etc` and masking what is not world-readable fails open: `passwd` replaces
+`/etc/shadow` by a rename, which detaches the mask, and a root worker's command can then read it. The launcher copies
+the world-readable entries to a tmpfs instead (about 1,200 entries and 3 MB here), and rescans at most every 2 s.

@@ -4,6 +4,8 @@ Figures come from a shared, heavily loaded 32-core VM.
 
 ## Staging
 
+This was the first design. [Staging files like a plain directory](command-staging.md) replaced it.
+
 Inputs are hard links to the cache, below one read-only mount. A mount per file is impossible, since bubblewrap takes at
 most 9,000 arguments and a join has 40,000 inputs. A copy would double the disk use of every large input. Copies remain
 where a link is unsafe: for an executable file, because links share their mode, and for an unconfined command, which
@@ -13,6 +15,8 @@ Staging 40,000 small inputs took 3.6 s and deleting them 8-17 s. A whole job of 
 (`benchmarks/commands.py join`), and 24 s in an earlier run that deleted the inputs before it reported the result.
 
 ## Checking bytes
+
+[The worker's cache](worker-cache.md) later reversed the first of these two choices.
 
 A cached blob is hashed again for every execution. Remembering that it was intact would be faster, but would hand decayed
 bytes to a command under a correct digest. SHA-256 ran at 1.4 GB/s, so a 5 GB index costs each consumer about 4 s.
