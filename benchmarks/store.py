@@ -141,13 +141,13 @@ async def measure_publication(cluster):
     publication_durations_s, download_durations_s = [], []
     for index in range(3):
         job = await cluster.submit_job(f"publication-{index}")
-        async with serve_worker_blobs(cluster, [os.urandom(5120) for _ in range(20_000)]) as (sources, digests):
+        async with serve_worker_blobs(cluster, [os.urandom(5120) for _ in range(4000)]) as (sources, digests):
             publication = cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys(digests, (5120, sources)))
             publication_durations_s.append(await measure_duration(publication))
         with tempfile.TemporaryDirectory() as directory:
             download = cluster.client.blobs.download_blobs({Path(directory, each.hex()): each for each in digests})
             download_durations_s.append(await measure_duration(download))
-    print_durations("publication of 20,000 blobs of 5 KiB", publication_durations_s)
+    print_durations("publication of 4,000 blobs of 5 KiB", publication_durations_s)
     print_durations("their download to files", download_durations_s)
 
 

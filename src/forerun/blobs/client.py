@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 from msgspec import Struct
 
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import BlobTarget, PartialFile, check_free_space, run_disk_io
+from forerun.blobs.files import BlobTarget, PartialFile, check_free_space, read_descriptor_if_small, run_disk_io
 from forerun.blobs.protocol import (
     CHUNK_BYTES,
     MAX_BATCH_BLOBS,
@@ -77,6 +77,7 @@ class BlobClient:
         self._idle_addresses: dict[str, None] = {}  # Least recently used first.
         self._use_counts: Counter[str] = Counter()
         self._demoted_until: dict[str, float] = {}
+        self._small_file_lock = asyncio.Lock()
         self._stream_limit = asyncio.Semaphore(_MAX_CONCURRENT_STREAMS)
 
     async def fetch_blobs(
@@ -136,7 +137,9 @@ class BlobClient:
                     await run_disk_io(install_copies, file.path, paths[digest])
                 return is_intact
 
-        await self._fetch_from_sources(paths, sources, lambda blobs: run_disk_io(write_files, blobs), save_large_blob)
+        await self._fetch_from_sources(
+            paths, sources, lambda blobs: self._access_small_files(lambda: write_files(blobs)), save_large_blob
+        )
 
     async def upload_blobs(self, address: str, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
         """Write blobs, given as content or as a file, to a group on one server.
@@ -146,7 +149,7 @@ class BlobClient:
         items = deque(blobs.items())
         with self._use_client(address) as client:
             while items:
-                small_blobs, large_sizes = await run_disk_io(_take_upload_batch, items)
+                small_blobs, large_sizes = await self._access_small_files(lambda: _take_upload_batch(items))
                 if small_blobs:
                     await self._call_server(client, WriteBlobs(group, small_blobs))
                 for digest, size in large_sizes.items():
@@ -176,6 +179,11 @@ class BlobClient:
             if len(self._idle_addresses) > self._max_idle_connections:
                 del self._idle_addresses[oldest_address := next(iter(self._idle_addresses))]
                 self._clients.pop(oldest_address).close()
+
+    async def _access_small_files(self, function: Callable[[], T]) -> T:
+        """Several threads would pass the GIL on at every system call, and be far slower (journal/blob-packs.md)."""
+        async with self._small_file_lock:
+            return await run_disk_io(function)
 
     def _demote_source(self, address: str) -> None:
         now = time.monotonic()
@@ -323,12 +331,16 @@ def _take_upload_batch(items: deque[tuple[bytes, bytes | Path]]) -> tuple[dict[b
     byte_count = 0
     while items and byte_count < CHUNK_BYTES and len(small_blobs) < MAX_BATCH_BLOBS:
         digest, content = items.popleft()
-        size = len(content) if isinstance(content, bytes) else content.stat().st_size
-        if size > CHUNK_BYTES:
-            large_sizes[digest] = size
+        if isinstance(content, bytes):
+            entry = len(content) if len(content) > CHUNK_BYTES else content
         else:
-            small_blobs[digest] = content if isinstance(content, bytes) else content.read_bytes()
-            byte_count += size
+            with open(content, "rb", buffering=0) as file:
+                entry = read_descriptor_if_small(file.fileno())
+        if isinstance(entry, int):
+            large_sizes[digest] = entry
+        else:
+            small_blobs[digest] = entry
+            byte_count += len(entry)
     return small_blobs, large_sizes
 
 

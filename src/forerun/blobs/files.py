@@ -8,6 +8,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Protocol, Self, TypeVar, TypeVarTuple
 
+from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blocking import read_chunks, run_blocking
 from forerun.errors import ForerunError
 
@@ -55,6 +56,12 @@ def check_free_space(directory: Path, size: int) -> None:
 def check_digest(expected: bytes, actual: bytes) -> None:
     if actual != expected:
         raise DigestMismatchError(f"expected bytes with digest {expected.hex()}, got digest {actual.hex()}")
+
+
+def read_descriptor_if_small(descriptor: int) -> bytes | int:
+    """Return the content of a file, or its size if that exceeds CHUNK_BYTES."""
+    size = os.fstat(descriptor).st_size
+    return size if size > CHUNK_BYTES else os.pread(descriptor, size, 0)
 
 
 def hash_file(path: Path) -> tuple[bytes, int]:

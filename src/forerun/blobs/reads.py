@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
+from forerun.blobs.files import read_descriptor_if_small
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
 
 T = TypeVar("T")
@@ -54,8 +55,7 @@ def read_ranges(path: Path, ranges: Iterable[tuple[int, int]]) -> list[bytes]:
 def read_if_small(path: Path) -> bytes | int:
     """Return the content of path, or its size if that exceeds CHUNK_BYTES, within run_reads."""
     with _open_tracked(path) as descriptor:
-        size = os.fstat(descriptor).st_size
-        return size if size > CHUNK_BYTES else os.pread(descriptor, size, 0)
+        return read_descriptor_if_small(descriptor)
 
 
 def iterate_chunks(path: Path, offset: int = 0) -> Iterator[bytes]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import random
 import socket
 from collections.abc import Callable
@@ -60,6 +61,8 @@ async def maintain_connection(
 
 
 def describe_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.errno and str(error.strerror).startswith("Connect call failed"):
+        return os.strerror(error.errno)  # asyncio's message omits the reason.
     return str(error) or "timed out"  # The TimeoutError of asyncio has no message.
 
 
