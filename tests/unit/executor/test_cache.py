@@ -271,7 +271,6 @@ def test_output_without_sources_is_fetched_from_the_stores(harness, worker, peer
     assert worker.read_stdout(CONSUMER, inputs=[replace(output, sources=[])]) == "400000\n"
 
 
-@pytest.mark.xfail(reason="BlobClient does not report unreachable_sources yet")
 def test_unavailable_input_names_each_source_and_its_failure(harness, worker):
     stopped, emptied, corrupt = sources = [harness.start_worker() for _ in range(3)]
     output = replace(corrupt.run_command(PRODUCER), sources=[source.address for source in sources])
