@@ -148,11 +148,6 @@ class Executor:
         """Unpin each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
         self._pins.release_replicas(job_key, partition, replicas)
 
-    def release(self, job_key: int, partition: int, tasks: list[int]) -> None:
-        """Unpin every output of tasks."""
-        replicas = [(task, digest) for task in tasks for digest in self._pins.get_task_pins(job_key, partition, task)]
-        self.release_replicas(job_key, partition, replicas)
-
     def release_job(self, job_key: int) -> None:
         """Unpin every output and external file of the job."""
         self._pins.release_job(job_key)
