@@ -222,3 +222,28 @@ def test_status_says_that_all_workers_share_one_failure_domain(tmp_path, start_c
     ]
     with start_forerun("worker", *options, "--failure-domain", "worker-0"), Client(cluster.directory) as client:
         wait_until(lambda: any("every worker is in 'worker-0'" in each for each in client.get_status().problems))
+
+
+def test_retry_uses_a_changed_mount_only_on_request_and_the_ledger_shows_both(tmp_path, run_command, client):
+    mount = tmp_path / "tools"
+    mount.mkdir()
+    (mount / "version").write_text("1")
+    tasks = [
+        {"id": "first", "command": 'cp "$TOOLS/version" .', "outputs": ["version"], "publish": True},
+        {"id": "second", "inputs": ["first"], "command": 'grep 2 "$TOOLS/version" > version', "outputs": ["version"]},
+    ]
+    job_file = write_job_file(tmp_path / "job.jsonl", tasks, mounts=[str(mount)], environment={"TOOLS": str(mount)})
+    job_id = client.submit(job_file)
+    run_command("wait", job_id, expected_status=1)
+
+    (mount / "version").write_text("2")
+    run_command("retry", job_id)
+    wait_until(lambda: any("--accept-changed-mounts" in each for each in client.get_report(job_id).wait_reasons))
+    assert client.get_report(job_id).committed_count == 1
+    run_command("retry", job_id, "--accept-changed-mounts")
+    run_command("results", job_id, "--follow", "--ledger", tmp_path / "ledger")
+
+    first, second = read_ledger(tmp_path / "ledger")
+    assert first["tools"]["mounts"][str(mount)] != second["tools"]["mounts"][str(mount)]
+    assert (first["worker_domain"], first["auditor_domain"]) == (first["worker"], first["auditor"])
+    assert run_forerun("verify", "--ledger", tmp_path / "ledger").stderr == ""
