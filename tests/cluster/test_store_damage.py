@@ -160,13 +160,14 @@ def damage_disk(data_dir, image, kind, generator):
                     damage_file(kind, path, image / path.relative_to(data_dir), generator)
 
 
+@pytest.mark.parametrize("first_step_index", range(3))  # Shares that can run in parallel.
 @pytest.mark.parametrize("store_count", [3, 5])
 @run_async
-async def test_crash_at_each_step_of_a_recovery_under_load(tmp_path, store_count):
+async def test_crash_at_each_step_of_a_recovery_under_load(tmp_path, store_count, first_step_index):
     """Every store that reaches the step crashes there, while a minority starts from an old or empty disk."""
     generator = random.Random(store_count)
     async with run_stores(tmp_path, store_count) as cluster, run_load(cluster) as writers:
-        for step in RECOVERY_STEPS:
+        for step in list(RECOVERY_STEPS)[first_step_index::3]:
             victims = generator.sample(cluster.names, store_count // 2)
             images = {name: cluster.copy_disk(name) if generator.random() < 0.5 else None for name in victims}
             await wait_for_appends(writers)

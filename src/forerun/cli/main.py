@@ -30,6 +30,8 @@ COMMANDS = {
     "verify": "forerun.cli.verify:verify_results",
     "cluster": "forerun.cli.cluster:app",
     "recover": "forerun.cli.recover:recover_stores",
+    "backup": "forerun.cli.backup:create_backup",
+    "restore": "forerun.cli.backup:restore_backup",
     "store": "forerun.cli.nodes:run_store",
     "scheduler": "forerun.cli.nodes:run_scheduler",
     "worker": "forerun.cli.nodes:run_worker",

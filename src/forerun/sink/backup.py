@@ -19,9 +19,6 @@ from forerun.sink.client import SinkClient
 from forerun.sink.protocol import SEGMENT_LENGTH, LogEntry, Segment
 from forerun.sink.records import JobRecord
 from forerun.sink.schema import SEGMENT_FORMAT
-from forerun.sink.tasks import run_for_each
-
-_CONCURRENT_DOWNLOADS = 8
 
 
 @dataclass
@@ -117,7 +114,7 @@ class _BackupWriter:
         directory = self._directory
         missing = await asyncio.to_thread(lambda: [each for each in digests if not directory.is_blob_intact(each)])
         paths = {directory.get_path(digest): digest for digest in missing}
-        await run_for_each(lambda path: self._sink.blobs.download_blob(paths[path], path), paths, _CONCURRENT_DOWNLOADS)
+        await self._sink.blobs.download_blobs(paths)
         self.summary.copied_blob_count += len(paths)
         self.summary.copied_bytes += sum(path.stat().st_size for path in paths)
 

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -13,7 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from forerun.config import ClusterConfig
-from forerun.errors import BlobUnavailableError, ClusterUnavailableError, InvalidInputError
+from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs
@@ -219,11 +219,6 @@ class SinkClient:
         ownership = Ownership(scheduler, incarnation, expected.epoch + 1)
         request = protocol.ClaimPartition(job, partition, ownership)
         return ownership if await retry_write(math.inf, lambda: self._pool.call_any(request, bool)) else None
-
-    async def publish_blobs(self, job: JobRecord, digests: Iterable[bytes], sources: Sequence[str]) -> None:
-        """Like SinkBlobs.publish_blobs, for one result."""
-        if missing := await self.blobs.publish_blobs(job, dict.fromkeys(digests, (0, sources))):
-            raise BlobUnavailableError(f"no source supplied blob {missing[0].hex()}")
 
     async def append_batch(
         self,

@@ -161,14 +161,18 @@ class AppendEntry(Struct, tag=True):
         log = tables.get_log_state(records, self.job.key, self.partition)
         if self.log_index < log.length:
             return current, log
+        self.check_writer(current)
+        if self.log_index > log.length:
+            raise self.create_error("the log is shorter")
+        return current, log
+
+    def check_writer(self, current: Assignment) -> None:
+        """Raise FencedError if the writer's run has ended or it has lost the partition."""
         if (current.job.run, current.job.state) != (self.job.run, "running"):
             raise self.create_error(f"run {self.job.run} has ended; run {current.job.run} is {current.job.state}")
         if current.owners[self.partition] != self.ownership or self.ownership.scheduler is None:
             owner = self.ownership
             raise self.create_error(f"{owner.scheduler} does not own the partition in epoch {owner.epoch}")
-        if self.log_index > log.length:
-            raise self.create_error("the log is shorter")
-        return current, log
 
     def create_error(self, reason: str) -> FencedError:
         return FencedError(

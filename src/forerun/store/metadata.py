@@ -115,7 +115,7 @@ class Metadata:
     async def is_entry_appended(self, request: AppendBatch) -> bool:
         """Return whether an earlier copy of request has committed. Raises FencedError if none ever can."""
         command = _build_append_command(request, {})
-        _, log = command.check_fences(await self._records.read_records())
+        current, log = command.check_fences(await self._records.read_records())
         if request.log_index >= log.length:
             return False
         try:
@@ -123,6 +123,7 @@ class Metadata:
         except UnknownJobError:
             raise command.create_error("the job was deleted") from None
         if logs[request.partition][0] != request.entry:
+            command.check_writer(current)
             raise command.create_error("another batch has that index")
         return True
 

@@ -30,6 +30,7 @@ from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import find_etcd
 from forerun.store.metadata import Metadata
 from forerun.store.ordering.service import OrderingService
+from forerun.store.sealing import seal_continuously
 from forerun.store.upgrade.reader import load_legacy_copy
 
 RequestT = TypeVar("RequestT", bound=Struct)
@@ -89,6 +90,7 @@ class _Store:
             await asyncio.to_thread(MemberDirectories(self._node.data_dir).retire_legacy_directories)
             await run_until_first(
                 self._blobs.run_maintenance(),
+                seal_continuously(self._records, self._blobs.replicate_blobs, self._store_index),
                 follow_deletions(self._records, self._blobs.request_collection),
             )
         finally:

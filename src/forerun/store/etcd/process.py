@@ -38,8 +38,6 @@ _SETTINGS = {
     "pre-vote": "true",
     # The check refuses to add a learner while any member is down, and for 5 s after each connects.
     "strict-reconfig-check": "false",
-    # Durability comes from the stores' record files. No member is ever started from what a crash left on the disk.
-    "unsafe-no-fsync": "true",
     "snapshot-count": SNAPSHOT_INTERVAL_ENTRIES,
     "max-wals": 2,
     "quota-backend-bytes": 8 << 30,

@@ -1,0 +1,68 @@
+"""forerun backup and restore, between real clusters."""
+
+import os
+import re
+from hashlib import sha256
+
+from forerun import Client
+from forerun.sink.backup_directory import BackupDirectory
+from tests.cluster.support import find_violations, run_forerun, wait_until, write_job_file
+
+
+def export_job(client, job_id, directory):
+    directory.mkdir()
+    client.export_results(job_id, ledger=directory / "ledger", output_directory=directory / "outputs")
+    return {path.relative_to(directory): path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def submit_jobs(client, directory):
+    """Return the content of a stored input."""
+    (directory / "input").write_bytes(content := os.urandom(3 << 20))
+    copy = {
+        "id": "copy",
+        "command": "tac input > out; echo > small",
+        "outputs": ["out", "small"],
+        "files": {"input": "input"},
+    }
+    first = {"id": "first", "publish": True, "synthetic": {"output_bytes": 50_000}}
+    second = {"id": "second", "inputs": ["first"], "cpus": 3, "synthetic": {}}  # Too large for the first cluster.
+    for job_id, tasks in {"files": [copy], "deleted": [first], "running": [first, second]}.items():
+        client.submit(write_job_file(directory / f"{job_id}.jsonl", tasks), job_id=job_id)
+        wait_until(lambda job_id=job_id: client.get_report(job_id).committed_count == 1)
+    assert client.wait("files").state == client.wait("deleted").state == "succeeded"
+    return content
+
+
+def test_backup_is_incremental_and_restores_finished_and_running_jobs(tmp_path, start_cluster):
+    source, target = start_cluster(slots=2, schedulers=1), start_cluster(schedulers=1)
+    backup = BackupDirectory(tmp_path / "back up")
+
+    def run_command(name, cluster, *options, directory=backup.root, expected_status=0):
+        result = run_forerun(name, directory, "--cluster", cluster.directory, *options, expected_status=expected_status)
+        return result.stdout + result.stderr
+
+    with Client(source.directory) as client:
+        input_path = backup.get_path(sha256(submit_jobs(client, tmp_path)).digest())
+        expected = export_job(client, "files", tmp_path / "expected")
+        assert "neither empty nor" in run_command("backup", source, directory=tmp_path, expected_status=2)
+        assert "holds no backup" in run_command("restore", target, expected_status=2)
+        assert "backup 1 with 3 jobs" in run_command("backup", source)
+        client.delete("deleted")
+        assert "backup 2 with 2 jobs; copied 0 blobs" in run_command("backup", source)
+        assert "restore the backup first" in run_command("backup", target, expected_status=2)
+
+    input_path.write_bytes(b"damaged")
+    assert re.search(r"restored 1 of 2 jobs\s+job 'files'.*damaged", run_command("restore", target, expected_status=2))
+    assert "copied 1 blobs" in run_command("backup", source)
+    assert "restored 2 jobs from backup 3" in run_command("restore", target)
+    with Client(target.directory) as client:
+        assert export_job(client, "files", tmp_path / "actual") == expected
+        assert client.wait("running").state == "succeeded"
+        client.export_results("running", ledger=tmp_path / "ledger", output_directory=tmp_path / "running")
+        assert find_violations(tmp_path / "running.jsonl", tmp_path / "ledger") == []
+
+        assert "restored 3 jobs from backup 1" in run_command("restore", target, "--number=1")
+        assert client.get_report("deleted").state == "succeeded"
+        assert "backup 4 with 3 jobs" in run_command("backup", target)
+        client.submit(tmp_path / "deleted.jsonl", job_id="new")
+        assert "needs an empty cluster" in run_command("restore", target, expected_status=2)

@@ -1,0 +1,120 @@
+"""Incarnations, pinned mounts, worker records, sealing and paging, on real stores."""
+
+import os
+
+import pytest
+from msgspec.structs import replace
+
+from forerun.errors import FencedError, InvalidInputError
+from forerun.net.tls import Role
+from forerun.sink import protocol
+from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry
+from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSummary
+from forerun.store import commands, tables
+from forerun.store.metadata import MAX_PAGE_BYTES, MAX_PAGE_ENTRIES
+from forerun.store.ordering.files import RecordFile
+from tests.cluster.store_harness import compile_job, restore_long_job, run_async, run_stores, wait_until
+
+
+@run_async
+async def test_new_incarnation_revokes_acknowledgements(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        entry = LogEntry(writer.job.manifest_digest, None)
+
+        async def append_with(acknowledgements):
+            arguments = writer.job, 0, writer.ownership, 0, entry, PartitionSummary(), acknowledgements
+            await cluster.run_command(commands.AppendEntry(*arguments))
+            return await writer.read_digests()
+
+        async def append_with_current_incarnation():
+            return await append_with(await cluster.get_acknowledgement("store-1"))
+
+        old_acknowledgements = await cluster.get_acknowledgement("store-1")
+        await cluster.restart_stores("store-1")
+        assert await append_with(old_acknowledgements) == []
+        assert await wait_until(append_with_current_incarnation) == [entry.batch_digest]
+
+
+@run_async
+async def test_pinned_mounts_and_worker_records(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        client, scheduler = cluster.client, cluster.scheduler
+
+        async def get_fingerprints():
+            return (await scheduler.watch_assignments(0)).jobs[0].mount_fingerprints
+
+        job = await cluster.submit_job("job")
+        await scheduler.pin_mounts(job, {"/tools": b"first"})
+        await scheduler.pin_mounts(job, {"/tools": b"second"})
+        await client.cancel_job("job")
+        assert (await scheduler.watch_assignments(0)).resumable_keys == [job.key]
+        writer = await cluster.claim_partition(await client.retry_job("job"))
+        assert await get_fingerprints() == {"/tools": b"first"}
+
+        assert await client.retry_job("job", accept_changed_mounts=True) == replace(job, run=3)
+        await scheduler.pin_mounts(writer.job, {"/tools": b"from an earlier run"})
+        assert await get_fingerprints() == {}
+        with pytest.raises(FencedError, match="run 2 has ended"):
+            await writer.append_batch()
+
+        for name, value in [("a", b"1"), ("b", b"2"), ("a", b"3"), ("b", None), ("c", b"")]:
+            await scheduler.put_worker_record(name, value)
+        for delayed in (protocol.PutWorkerRecord("a", b"1", job.key), protocol.PutWorkerRecord("b", b"2", job.key)):
+            assert await cluster.call_store(Role.SCHEDULER, delayed, int) > job.key
+        with pytest.raises(InvalidInputError, match="512 bytes"):
+            await scheduler.put_worker_record("a", bytes(513))
+        assignments = await scheduler.watch_assignments(0)
+        assert (assignments.worker_records, assignments.resumable_keys) == ({"a": b"3", "c": b""}, [])
+        await cluster.restart_stores(*cluster.names)
+        assert await scheduler.watch_assignments(0) == assignments
+
+
+@run_async
+async def test_sealed_logs_read_and_fence_like_unsealed_ones(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+
+        def count_unsealed_entries():
+            snapshot = RecordFile(cluster.get_data_dir("store-0")).load_copy().snapshot
+            return len(snapshot.tables[tables.LOG_ENTRIES.name])
+
+        job = await cluster.submit_job("job")
+        writer = await cluster.claim_partition(job)
+        await writer.append_batches(SEGMENT_LENGTH + 5)
+        await wait_until(lambda: count_unsealed_entries() == 5)
+        digests = await writer.read_digests()
+        for start_index in (1, SEGMENT_LENGTH - 1, SEGMENT_LENGTH, SEGMENT_LENGTH + 5, SEGMENT_LENGTH + 9):
+            assert await cluster.client.read_logs(job, {0: start_index}) == {0: digests[start_index:]}
+
+        await cluster.client.cancel_job("job")
+        await wait_until(lambda: count_unsealed_entries() == 0)
+        await writer.sink.append_batch(job, 0, writer.ownership, 3, writer.batches[3], PartitionSummary(), {})
+        with pytest.raises(FencedError, match="log_index=3"):
+            await writer.sink.append_batch(job, 0, writer.ownership, 3, CommitBatch(1), PartitionSummary(), {})
+
+        await cluster.kill_stores(*cluster.names)
+        cluster.replace_disk("store-0")
+        cluster.start_stores(*cluster.names)
+        writer.job = await cluster.client.retry_job("job")
+        writer.ownership = (await cluster.claim_partition(writer.job, epoch=1)).ownership
+        await writer.append_batch()
+        await writer.check_log()
+
+
+@run_async
+async def test_long_logs_and_job_lists_are_read_in_pages(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        job, logs = await restore_long_job(cluster.client, "🧬" * 200, 3, MAX_PAGE_ENTRIES + 7)
+        jobs = [job]
+        for index in range(6):
+            draft = replace(job, id=str(index), name=os.urandom(MAX_PAGE_BYTES // 8).hex(), state="running")
+            image = JobImage(Assignment(draft, [Ownership()] * 3), [PartitionSummary()] * 3, [0] * 3)
+            jobs.append(await cluster.client.restore_job(image, [[]] * 3, compile_job(job.id, 3).blobs))
+        await cluster.kill_stores(*cluster.names)
+        cluster.replace_disk("store-1")
+        cluster.start_stores(*cluster.names)
+        await cluster.wait_until_ready()
+
+        assert await cluster.client.read_log_entries(job, dict.fromkeys(logs, 0)) == logs
+        assert await cluster.client.list_jobs() == jobs
+        assert [each.job for each in (await cluster.scheduler.watch_assignments(0)).jobs] == jobs[1:]
