@@ -25,6 +25,7 @@ Listing = list[tuple[str, str]]
 FileContent = tuple[bytes, int, bool]  # SHA-256, size, and whether the file is executable.
 
 HASH_BLOCK_BYTES = 1 << 20
+_MIN_THREADED_HASH_BYTES = 256 << 10  # With smaller files, threads lose more time to the GIL than they gain.
 _REMEDY = "list a large directory in `mounts`, or pass an archive"
 
 
@@ -95,7 +96,12 @@ def _hash_files(table: TaskTable, first_rows: dict[str, int], executor: Executor
     cancelled = threading.Event()
     contents = {}
     try:
-        futures = {path: executor.submit(_hash_file, path, cancelled) for path in first_rows}
+        futures = {}
+        for path in first_rows:
+            if os.path.getsize(path) < _MIN_THREADED_HASH_BYTES:
+                contents[path] = _hash_file(path, cancelled)
+            else:
+                futures[path] = executor.submit(_hash_file, path, cancelled)
         for path, future in futures.items():
             contents[path] = future.result()
     except (OSError, ValueError) as error:
@@ -128,7 +134,8 @@ def _walk_files(suffix: str, real_path: str, ancestors: tuple[str, ...]) -> Iter
         root = ancestors[0] if ancestors else real_path
         for name in names:
             path = os.path.join(real_path, name)
-            if (child := _resolve_path(path)) in (*ancestors, real_path):
+            child = _resolve_path(path) if os.path.islink(path) else path
+            if child in (*ancestors, real_path):
                 raise ValueError(f"{path!r} leads back to {child!r} and forms a loop")
             if child != path and real_path == root + suffix and child.startswith(f"{root}/") and os.path.isdir(child):
                 # If this link were expanded, `find` would list every file of its target twice.
