@@ -41,9 +41,9 @@ or empty results, and twelve more, such as `samtools index`, failed. Inputs are 
 | rsync and `filecmp` take files of equal size and time for equal | Different small files of one size are dated a second apart. Large ones would have to be copied, and are not. |
 | `latest -> batch1` in an external directory doubled every read | Such a link stays a link. |
 | `ls -t` and `-nt` on stored files | Unchanged. Pinning times would make a `touch` or a fresh checkout a different job. |
-| `sort -o f f && ...` on an input | Unchanged. Inputs are documented as read-only, and bash does the same with a read-only file. |
+| `sort -o f f && ...` on an input | Inputs stay read-only, as documented. An EROFS message that names one fails the task. |
 
-Failing the task on those messages was the alternative to a restart. But tools that fail to write an index often warn
+Failing the task on the first two messages was the alternative to a restart. But tools that fail to write an index often warn
 and continue correctly, and a confined command has no side effect, so a restart is always safe. A command that discards
 both the message and the exit status is still missed.
 

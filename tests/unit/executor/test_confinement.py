@@ -44,7 +44,7 @@ def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tm
         f"/new /dev/new /etc/new {quote(str(tools))}/new"
     )
     command = f'for path in {paths}; do if (echo x >> "$path"); then echo "$path"; fi; done; test ! -w /usr'
-    written = worker.read_stdout(command, inputs=[source], files=files, mounts=[str(tools)])
+    written = worker.read_stdout(f"exec 2> /dev/null; {command}", inputs=[source], files=files, mounts=[str(tools)])
     assert written.split() == ["new", "/tmp/new", "/var/tmp/new", "/dev/shm/new", "inputs/new"]
 
 

@@ -67,6 +67,14 @@ def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness
         assert contents == {"out/a": LARGE_DATA + b"x", "out/b": b"bx"}
 
 
+def test_ignored_write_to_a_staged_file_fails_the_task(harness, worker):
+    files = [harness.store_file("data/file", b"1\n2\n")]
+    error = worker.get_error("sort -r -o data/file data/file && true; seq 9000 >&2; cp data/file out", files=files)
+    assert error.kind == ErrorKind.TASK_FAILED
+    assert "ignored a failed write to 'file'" in str(error)
+    assert worker.read_stdout("touch /etc/file.cache || cat data/file", files=files) == "1\n2\n"
+
+
 def test_other_executions_do_not_change_an_input_that_is_being_read(harness, worker):
     source = worker.run_command("seq 50000 > out", task_id="source")
     options = {"inputs": [source], "files": [harness.store_file("stored", LARGE_DATA)]}

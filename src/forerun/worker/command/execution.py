@@ -11,7 +11,7 @@ from forerun.worker.cache import BlobCache
 from forerun.worker.command.collection import collect_outputs
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.environment import build_environment
-from forerun.worker.command.failure import classify_failure
+from forerun.worker.command.failure import check_no_write_was_refused, classify_failure
 from forerun.worker.command.in_place import InPlaceFile
 from forerun.worker.command.in_place_directories import InPlaceDirectory, find_in_place_directories
 from forerun.worker.command.launcher.protocol import SHELL, Launch, ProcessResult
@@ -108,6 +108,7 @@ class CommandExecution:
         try:
             if result.outcome != "exited" or result.exit_status != 0:
                 raise classify_failure(result, launch, self._directory.root)
+            check_no_write_was_refused(result, staged.mounts)
             entries = OutputLister(files, work, self._spec, staged.external_versions).list_outputs()
             return collect_outputs(self._directory, entries, self._request.corruption)
         finally:  # After the collection, which reads an input if an output links to it.

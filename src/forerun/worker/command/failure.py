@@ -2,8 +2,10 @@
 
 import errno
 import os
+import re
 import shutil
 import signal
+from collections.abc import Iterable
 from pathlib import Path
 
 from forerun.net.messages import ErrorKind
@@ -78,6 +80,15 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
     hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_tail]
     return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]))
+
+
+def check_no_write_was_refused(result: ProcessResult, mounted_names: Iterable[str]) -> None:
+    """Fail a script that continued after a refused write to a staged file: its outputs would lack that change."""
+    for line in result.read_only_errors:
+        for name in map(os.path.basename, mounted_names):
+            if name in line and re.search(rf"(?<![\w.-]){re.escape(name)}(?![\w./-]| system)", line):
+                reason = f"the script ignored a failed write to {name!r}: {line}\nhint: {_SANDBOX_HINTS[errno.EROFS]}"
+                raise ExecutionError(ErrorKind.TASK_FAILED, reason)
 
 
 def format_failure(reason: str, command: str, result: ProcessResult | None) -> str:

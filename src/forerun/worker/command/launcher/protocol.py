@@ -49,6 +49,7 @@ class ProcessResult(NamedTuple):
     exit_status: int | None = None  # Of the script; 128 + n after signal n.
     stdout_tail: str = ""
     stderr_tail: str = ""
+    read_only_errors: tuple[str, ...] = ()  # The first distinct lines of stdout and stderr that report EROFS.
 
 
 def encode_message(message: Launch | ProcessResult) -> bytes:

@@ -1,5 +1,6 @@
 """Runs one script, waits for every process that it starts, and enforces its limits."""
 
+import errno
 import os
 import select
 import signal
@@ -13,6 +14,8 @@ from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessRes
 
 _TAIL_BYTES = 4096
 _MAX_PIPE_BYTES = 1 << 20
+_READ_ONLY_MESSAGE = os.strerror(errno.EROFS).encode()
+_MAX_READ_ONLY_ERROR_COUNT = 100
 _POLL_INTERVAL_S = 0.1
 # After a failure, lets `exec 2> >(tee log >&2)` pass the error message on.
 _FAILURE_GRACE_PERIOD_S = 0.5
@@ -28,6 +31,7 @@ class Supervisor:
         self._tree = ProcessTree()
         self._exit_status: int | None = None
         self._exited_at = 0.0
+        self._read_only_errors: dict[str, None] = {}
         self._abort_message: str | None = None
         linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -65,7 +69,9 @@ class Supervisor:
         stdout_tail, stderr_tail = (tail.decode(errors="replace") for tail in self._tails.values())
         if self._abort_message is not None:
             outcome, detail = "aborted", self._abort_message
-        return ProcessResult(outcome, detail, self._exit_status, stdout_tail, stderr_tail)
+        return ProcessResult(
+            outcome, detail, self._exit_status, stdout_tail, stderr_tail, tuple(self._read_only_errors)
+        )
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
@@ -100,10 +106,17 @@ class Supervisor:
             elif fd in self._tails:
                 data = self._tails[fd] + data
                 self._tails[fd] = data[-_TAIL_BYTES:]
-                for message in self._launch.abort_messages:
-                    if message.encode() in data:
-                        self._abort_message = message
+                self._scan_output(data)
         return self._worker_fd not in ready_fds
+
+    def _scan_output(self, data: bytes) -> None:
+        for message in self._launch.abort_messages:
+            if message.encode() in data:
+                self._abort_message = message
+        if _READ_ONLY_MESSAGE in data:
+            for line in data.splitlines():
+                if _READ_ONLY_MESSAGE in line and len(self._read_only_errors) < _MAX_READ_ONLY_ERROR_COUNT:
+                    self._read_only_errors[line[-_TAIL_BYTES:].decode(errors="replace")] = None
 
     def _reap_children(self) -> bool:
         """Collect the children that have exited, and return whether any descendant is left."""
