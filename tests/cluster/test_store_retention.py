@@ -3,11 +3,14 @@
 import asyncio
 import shutil
 import subprocess
+from dataclasses import replace
+from hashlib import sha256
 from pathlib import Path
 
 import pytest
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
+from forerun.sink.blobs import MAX_LISTED_UPLOADS
 from tests.blob_files import find_blob_path, list_blobs
 from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
@@ -80,6 +83,15 @@ async def test_store_is_ready_only_once_it_has_replaced_missing_files(tmp_path):
             await cluster.client.read_blob(digests[0])
         await delete_job(cluster, "job")
         await wait_for_blobs(cluster, [])
+
+
+@run_async
+async def test_submission_with_more_blobs_than_a_request_lists_reaches_every_store(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        compiled = compile_job("job")
+        blobs = {sha256(data := b"%d" % index).digest(): data for index in range(MAX_LISTED_UPLOADS)} | compiled.blobs
+        await cluster.client.submit_job("job", replace(compiled, blobs=blobs), True, 0)
+        await wait_until(lambda: all(cluster.list_blobs(name).issuperset(blobs) for name in cluster.names))
 
 
 @run_async

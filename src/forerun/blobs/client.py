@@ -20,6 +20,7 @@ from forerun.blobs.protocol import (
     CHUNK_BYTES,
     MAX_BATCH_BLOBS,
     MAX_READ_S,
+    MIN_DISK_BYTES_PER_S,
     SLOW_READ_S,
     BlobEntry,
     FinishUpload,
@@ -50,8 +51,6 @@ _MAX_CONCURRENT_STREAMS = 8
 _DEMOTION_S = 30.0
 # Bounds a request to a server that answers probes but whose disk hangs.
 _BUSY_TIMEOUT_S = 120.0
-# The slowest rate at which a server is expected to hash and flush an uploaded blob.
-_MIN_DISK_BYTES_PER_S = 10 << 20
 
 
 class BlobClient:
@@ -276,7 +275,7 @@ class BlobClient:
 
         async for _ in _pipeline_calls(map(write_chunk, range(0, size, CHUNK_BYTES))):
             pass
-        timeout_s = _BUSY_TIMEOUT_S + size / _MIN_DISK_BYTES_PER_S
+        timeout_s = _BUSY_TIMEOUT_S + size / MIN_DISK_BYTES_PER_S
         await self._call_server(client, FinishUpload(upload_id, group, digest), timeout_s=timeout_s)
 
     async def _call_server(

@@ -11,6 +11,7 @@ CHUNK_BYTES = 1 << 20
 MAX_BATCH_BLOBS = 1024
 SLOW_READ_S = 1.0  # After a disk read of this duration, another source is preferable.
 MAX_READ_S = 120.0
+MIN_DISK_BYTES_PER_S = 10 << 20  # The slowest rate at which a server is expected to hash and flush a blob.
 
 Digest = Annotated[bytes, Meta(min_length=DIGEST_BYTES, max_length=DIGEST_BYTES)]
 UploadId = Annotated[bytes, Meta(min_length=16, max_length=16)]

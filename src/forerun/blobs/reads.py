@@ -4,9 +4,9 @@ import asyncio
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -16,6 +16,7 @@ from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
 T = TypeVar("T")
 
 _THREAD_POOL = ThreadPoolExecutor(max_workers=64, thread_name_prefix="reader")
+_UNTRACKED_DELAY_S = 2.0
 _POLL_INTERVAL_S = 0.1
 _reads: dict[int, tuple[Path, float]] = {}  # Thread id -> the file that it reads, and since when.
 _abandoned_threads: dict[int, threading.Event] = {}  # Set once nobody waits for the thread's result.
@@ -31,6 +32,16 @@ async def run_reads(function: Callable[[], T], timeout_s: float) -> T:
             if time.monotonic() >= deadline:
                 raise
         await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+@asynccontextmanager
+async def limit_total_duration(timeout_s: float) -> AsyncIterator[None]:
+    """Raise SlowReadError for a small request that hangs outside a tracked read, such as in an index."""
+    try:
+        async with asyncio.timeout(timeout_s + _UNTRACKED_DELAY_S):
+            yield
+    except TimeoutError:
+        raise SlowReadError("a disk read timed out") from None
 
 
 def list_hanging_paths(timeout_s: float) -> list[Path]:

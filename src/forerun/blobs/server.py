@@ -5,9 +5,8 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Protocol, TypeVar
 
-from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import BlobEntry, ProbeServer, ReadBlobs, ReadChunk, VerifyBlob
-from forerun.blobs.reads import run_reads
+from forerun.blobs.reads import limit_total_duration, run_reads
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -66,6 +65,7 @@ class _ReadHandlers:
 
 async def _read_source(function: Callable[[], T], timeout_s: float) -> T:
     try:
-        return await run_reads(function, timeout_s)
-    except (OSError, DiskFullError) as error:  # The reader must not take this for an error of its own disk.
+        async with limit_total_duration(timeout_s):
+            return await run_reads(function, timeout_s)
+    except OSError as error:
         raise BlobUnavailableError(f"unreadable: {error}") from error

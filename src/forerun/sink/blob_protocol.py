@@ -11,7 +11,10 @@ from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, Digest, Group
 from forerun.errors import BlobUnavailableError
+from forerun.formats import StoredFormat
 from forerun.sink.records import JobRecord
+
+UPLOAD_LIST_FORMAT = StoredFormat("upload-list", 1, list[bytes])
 
 DigestBatch = Annotated[list[Digest], Meta(max_length=MAX_BATCH_BLOBS)]
 
@@ -25,6 +28,7 @@ class BlobSet(Struct):
 
     inline: dict[Digest, bytes] = {}
     uploaded: list[Digest] = []  # On some stores already.
+    upload_lists: list[Digest] = []  # Uploaded blobs that list further ones, so that a request stays small.
     published: dict[Digest, list[str]] = {}  # On the workers with these addresses.
 
 

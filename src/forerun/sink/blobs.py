@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from hashlib import sha256
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
@@ -12,7 +13,14 @@ from forerun.blobs.files import DigestMismatchError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import BlobSet, PrepareUpload, PublishBlobs, get_result_group, get_submission_group
+from forerun.sink.blob_protocol import (
+    UPLOAD_LIST_FORMAT,
+    BlobSet,
+    PrepareUpload,
+    PublishBlobs,
+    get_result_group,
+    get_submission_group,
+)
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.tasks import run_for_each, split_batches
@@ -21,6 +29,7 @@ Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and a
 
 # Up to this size, blobs travel inside the request to one store, which forwards them.
 MAX_INLINE_BLOB_BYTES = 2 << 20
+MAX_LISTED_UPLOADS = 16_384
 _MAX_PUBLICATION_BYTES = 256 << 20
 _STREAM_COUNT = 4  # A stream idles while its receiver hashes and flushes a blob.
 _STALL_TIMEOUT_S = 5.0
@@ -111,8 +120,12 @@ class SinkBlobs:
         inline = {digest: content for digest, content in blobs.items() if isinstance(content, bytes)}
         if len(inline) == len(blobs) and sum(map(len, inline.values())) <= MAX_INLINE_BLOB_BYTES:
             return BlobSet(inline=inline)
-        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(group, blobs))
-        return BlobSet(uploaded=list(blobs))
+        lists = {}
+        if len(blobs) > MAX_LISTED_UPLOADS:
+            contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(blobs, MAX_LISTED_UPLOADS))
+            lists = {sha256(data).digest(): data for data in contents}
+        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(group, {**blobs, **lists}))
+        return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=list(blobs))
 
     async def _upload_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
         # The first majority to answer receives the upload, and another store replaces one that fails.

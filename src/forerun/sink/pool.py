@@ -154,7 +154,7 @@ class StorePool:
         """Run operation once on every store, and cancel the rest when a majority has succeeded."""
         tasks = {name: asyncio.create_task(operation(link)) for name, link in self.links.items()}
         try:
-            return await self.wait_for_majority(tasks)
+            return await self._wait_for_majority(tasks)
         finally:
             discard_tasks(tasks.values())
 
@@ -162,7 +162,7 @@ class StorePool:
         """Like run_on_majority, but after a success the other stores continue, up to MAX_LAGGING_OPERATIONS each."""
         tasks = {name: asyncio.create_task(operation(link)) for name, link in self.links.items()}
         try:
-            results = await self.wait_for_majority(tasks)
+            results = await self._wait_for_majority(tasks)
             for name, lagging in self._lagging.items():
                 if not tasks[name].done() and len(lagging) < MAX_LAGGING_OPERATIONS:
                     lagging.add_task(tasks.pop(name))
@@ -170,7 +170,7 @@ class StorePool:
         finally:
             discard_tasks(tasks.values())
 
-    async def wait_for_majority(self, tasks: dict[str, asyncio.Task[T]]) -> dict[str, T]:
+    async def _wait_for_majority(self, tasks: dict[str, asyncio.Task[T]]) -> dict[str, T]:
         """Return the results of the first majority of tasks, one per store name. The others keep running.
 
         Raises BlobUnavailableError if a majority raised it and none succeeded, or else ClusterUnavailableError.

@@ -48,7 +48,7 @@ class BlobService:
             return problem
         if not self.has_caught_up:
             return self._maintenance.last_error or "copying blobs from the other stores"
-        return self._maintenance.disk_error and f"cannot write blobs: {self._maintenance.disk_error}"
+        return self._maintenance.disk_error
 
     def describe_damage(self) -> str:
         """Return what this process has found wrong with its blobs, or an empty string."""

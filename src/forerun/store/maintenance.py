@@ -10,7 +10,6 @@ from functools import partial
 from hashlib import sha256
 from typing import NoReturn
 
-from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_group, get_result_group
@@ -19,7 +18,9 @@ from forerun.sink.records import JobRecord
 from forerun.sink.tasks import run_for_each, run_until_first, split_batches
 from forerun.store.catalog import Catalog
 from forerun.store.collection import Collector
+from forerun.store.disk.layout import UNGROUPED
 from forerun.store.disk.storage import BlobStorage
+from forerun.store.disk.write_queue import DiskError
 from forerun.store.references import ReferenceCursor
 from forerun.store.replica import Replica
 
@@ -129,16 +130,16 @@ class Maintenance:
                 errors.append(error)
 
         await run_for_each(repair_job, reversed(jobs.values()), _CONCURRENT_JOBS)
-        self.disk_error = next((str(error) for error in errors if isinstance(error, OSError | DiskFullError)), "")
+        self.disk_error = next((str(error) for error in errors if isinstance(error, DiskError)), "")
         if errors:
             raise errors[0]
         self.repaired_report_count = report_count
 
     async def _forget_progress(self, jobs: dict[str, JobRecord]) -> None:
         """Start again with the jobs that have damage, and drop the state of those that are gone."""
-        self._stale_groups |= self._storage.damage.take_groups()
+        self._stale_groups |= self._storage.damage.take_groups()  # UNGROUPED includes the index, so it affects all.
         for group in {*self._cursors, *self._fingerprints, *self._lost_digests}:
-            if group in jobs and self._stale_groups.isdisjoint((group, get_parent_group(group))):
+            if group in jobs and self._stale_groups.isdisjoint((group, get_parent_group(group), UNGROUPED)):
                 continue
             if group in jobs and self._fingerprints.get(group):
                 await self._storage.create_group(group)

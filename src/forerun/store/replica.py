@@ -13,14 +13,16 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
-from forerun.blobs.files import BlobTarget
+from forerun.blobs.files import BlobTarget, DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
+from forerun.blobs.reads import limit_total_duration
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_parent_group
+from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploadError, get_parent_group
 from forerun.sink.pool import StorePool
 from forerun.sink.tasks import BackgroundTasks, run_for_each, split_batches
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
+from forerun.store.disk.write_queue import DiskError
 
 Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the workers that hold it, if any.
 
@@ -75,8 +77,9 @@ class Replica:
         async with self.open_group(group) as target:
             if blobs.inline:
                 await target.write_blobs(blobs.inline)
-            if missing := await self.pull_blobs(group, dict.fromkeys(blobs.uploaded, ())):
-                raise MissingUploadError(f"no store supplied the uploaded blob {missing[0].hex()}")
+            await self._require_uploads(group, blobs.uploaded + blobs.upload_lists)
+            for digest in blobs.upload_lists:
+                await self._require_uploads(group, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))
             if missing := await self.pull_blobs(group, blobs.published):
                 sources = ", ".join(blobs.published[missing[0]])
                 raise BlobUnavailableError(
@@ -111,7 +114,8 @@ class Replica:
         """Return blobs from this store or else from another."""
         blobs: dict[bytes, bytes] = {}
         with suppress(*DISK_ERRORS):
-            blobs = await self._storage.read_blobs(digests, SLOW_READ_S)
+            async with limit_total_duration(SLOW_READ_S):
+                blobs = await self._storage.read_blobs(digests, SLOW_READ_S)
         if missing := set(digests) - blobs.keys():
             try:
                 blobs |= await self._store_client.read_blobs(missing, self._list_peer_addresses())
@@ -130,6 +134,8 @@ class Replica:
             if deletions := [self._deletions[name] for name in groups & self._deletions.keys()]:
                 await asyncio.wait(deletions)
             yield _GroupTarget(self._storage, group)
+        except (OSError, DiskFullError) as error:
+            raise DiskError(f"cannot write blobs: {error}") from error
         finally:
             self._user_counts -= Counter(groups)
             self._use_times.update(dict.fromkeys(groups, time.monotonic()))
@@ -147,6 +153,10 @@ class Replica:
         deletion.add_done_callback(lambda _: self._deletions.pop(group))
         await asyncio.shield(deletion)
         return True
+
+    async def _require_uploads(self, group: str, digests: list[bytes]) -> None:
+        if missing := await self.pull_blobs(group, dict.fromkeys(digests, ())):
+            raise MissingUploadError(f"no store supplied the uploaded blob {missing[0].hex()}")
 
     def _list_peer_addresses(self) -> list[str]:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]

@@ -2,6 +2,7 @@ import asyncio
 import errno
 import os
 import random
+import threading
 import time
 from contextlib import nullcontext
 from hashlib import sha256
@@ -235,6 +236,18 @@ async def test_hanging_read_delays_neither_its_reader_nor_other_blobs(network, t
                 assert await client.read_blobs([digest], [hanging_address, healthy_address]) == {digest: data}
                 assert await client.read_blobs([other_digest], [hanging_address]) == {other_digest: b"other"}
         assert list_hanging_paths(0) == [hanging.get_path(digest)]
+
+
+async def test_source_that_hangs_outside_a_file_read_is_abandoned(network, tmp_path):
+    (hanging, hanging_address), (healthy, healthy_address) = (start_server(network, tmp_path / name) for name in "ab")
+    digest = await healthy.write_blob(b"data")
+    release = threading.Event()
+    hanging.read_entries = lambda digests: release.wait()
+    try:
+        read = create_client(network).read_blobs([digest], [hanging_address, healthy_address])
+        assert await asyncio.wait_for(read, 60) == {digest: b"data"}
+    finally:
+        release.set()
 
 
 async def test_slow_disk_is_waited_for_if_no_other_source_has_the_blob(network, tmp_path, monkeypatch):

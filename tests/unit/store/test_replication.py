@@ -1,5 +1,6 @@
 import asyncio
 from hashlib import sha256
+from itertools import count, repeat
 from types import SimpleNamespace
 
 import pytest
@@ -83,6 +84,28 @@ async def test_publication_sends_each_store_bounded_batches_and_reports_only_wha
     first, second, repeated = (batch for name, batch in requests if name == "a")
     assert (len(first), first + second) == (MAX_BATCH_BLOBS, [*supplied, late, lost])
     assert set(repeated) == set(second) - {lost}
+
+
+@pytest.mark.parametrize(("reply_counts", "expected_count"), [(count(), 1), (repeat(0), 2)], ids=["busy", "silent"])
+@run_async
+async def test_late_probe_duplicates_a_request_only_if_the_store_is_silent(reply_counts, expected_count):
+    class ClientWithoutProbeReplies:
+        reply_count = property(lambda self: next(reply_counts))
+
+        async def call(self, *arguments):
+            await asyncio.Event().wait()
+
+    pool = create_pool()
+    for link in pool.links.values():
+        link.client = ClientWithoutProbeReplies()
+    used_links = []
+
+    async def run_slowly_at_first(link):
+        used_links.append(link)
+        await asyncio.sleep(0 if len(used_links) > 1 else 2 if expected_count == 1 else 60)
+
+    await pool.run_on_any(run_slowly_at_first)
+    assert len(used_links) == expected_count
 
 
 def create_job(key):

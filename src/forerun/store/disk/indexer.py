@@ -35,9 +35,12 @@ class Indexer:
         # The index is read before the files, and written after them, so a concurrent write never looks like damage.
         pack_sizes = self._index.list_packs(group)
         if not directory.is_dir():
-            if group in self._index.list_groups() and not directory.is_dir():
+            has_blobs = self._index.count_blobs(group) > 0
+            if not directory.is_dir():
                 self._index.remove_group(group)
-                self._damage.report_damage(group, f"{directory} is missing")
+                self._damage.request_repair(group)
+                if has_blobs:
+                    self._damage.report_damage(group, f"{directory} is missing")
             return
         mtime_ns = directory.stat().st_mtime_ns
         is_settled = time.time_ns() - mtime_ns > _MTIME_RESOLUTION_NS

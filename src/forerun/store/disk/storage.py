@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from forerun.blobs.files import DiskFullError
-from forerun.blobs.protocol import SLOW_READ_S, BlobEntry, SlowReadError
+from forerun.blobs.protocol import MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_parent_group
@@ -20,7 +20,7 @@ from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
 from forerun.store.disk.layout import UNGROUPED, Layout
 from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
-from forerun.store.disk.write_queue import WriteQueue
+from forerun.store.disk.write_queue import WRITE_TIMEOUT_S, DiskError, WriteQueue
 from forerun.store.disk.writer import BlobWriter
 
 T = TypeVar("T")
@@ -28,7 +28,8 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 DISK_ERRORS = (OSError, DiskFullError, ClusterUnavailableError)
-CHECK_INTERVAL_S = 10.0
+_MIN_CHECK_INTERVAL_S = 10.0
+_MAX_CHECK_INTERVAL_S = 600.0
 _POLL_INTERVAL_S = 1.0
 _MAX_CHECK_DUTY_CYCLE = 0.01
 _MAX_COPY_BYTES = 8 << 20
@@ -52,6 +53,8 @@ class BlobStorage:
         shutil.rmtree(self.temporary_directory, ignore_errors=True)
         with suppress(OSError):  # The first check reports it.
             self._writer.create_directories()
+            if not self._layout.index_path.exists() and self._layout.list_groups():
+                self.damage.report_damage(UNGROUPED, f"{self._layout.index_path} is missing")
 
     @property
     def deleted_count(self) -> int:
@@ -70,30 +73,15 @@ class BlobStorage:
         while True:
             if (started_at := time.monotonic()) >= next_check_at or self.describe_problem():
                 await self.check_disk()
-                next_check_at = started_at + max(
-                    CHECK_INTERVAL_S,
-                    min((time.monotonic() - started_at) / _MAX_CHECK_DUTY_CYCLE, 60 * CHECK_INTERVAL_S),
-                )
+                interval_s = (time.monotonic() - started_at) / _MAX_CHECK_DUTY_CYCLE
+                next_check_at = started_at + min(max(interval_s, _MIN_CHECK_INTERVAL_S), _MAX_CHECK_INTERVAL_S)
             if list_hanging_paths(HANG_TIMEOUT_S):
                 with suppress(*DISK_ERRORS):
                     await self._run_reads(self._reader.discard_hanging_files)
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def check_disk(self) -> None:
-        try:
-            async with self._indexing_lock:
-                reset_count = self._index.reset_count
-                is_rescan = reset_count != (self._indexed_reset_count or 0)
-                await run_reads(lambda: self._indexer.update_index(is_rescan), HANG_TIMEOUT_S)
-                self._indexed_reset_count, self._index_error = reset_count, ""
-        except DISK_ERRORS as error:
-            if str(error) != self._index_error:
-                logger.warning("cannot index the blobs: %s", error)
-            self._index_error = str(error)
-        for group in {UNGROUPED, *self._writes.list_failed_groups()}:
-            with suppress(*DISK_ERRORS):
-                await self._writes.run_write(group, partial(self._writer.probe_disk, group))
-                self._writes.clear_error(group)
+        await asyncio.gather(self._update_index(), self._probe_disk())  # The probe reveals a disk that hangs.
 
     def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
         return self._read_indexed(lambda: self._reader.read_entries(digests))
@@ -135,7 +123,8 @@ class BlobStorage:
         await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
 
     async def install_file(self, group: str, digest: bytes, path: Path) -> None:
-        await self._run_write(group, lambda: self._writer.install_file(group, digest, path))
+        timeout_s = WRITE_TIMEOUT_S + (await self._run_reads(path.stat)).st_size / MIN_DISK_BYTES_PER_S
+        await self._run_write(group, lambda: self._writer.install_file(group, digest, path), timeout_s)
 
     async def create_group(self, group: str) -> None:
         await self._run_write(group, lambda: self._writer.create_group(group))
@@ -162,7 +151,7 @@ class BlobStorage:
     async def rescan_group(self, group: str) -> None:
         """Index every intact blob of group and of its parent again, including those that were unreadable earlier."""
         async with self._indexing_lock:
-            for name in _list_searched_groups(group):
+            for name in set(_list_searched_groups(group)).intersection(await self.list_groups()):
                 await self._run_reads(partial(self._indexer.update_group, name, None))
 
     async def read_fingerprints(self) -> dict[str, bytes]:
@@ -171,6 +160,24 @@ class BlobStorage:
     async def write_fingerprint(self, group: str, fingerprint: bytes) -> None:
         """Attach a value to group. If it survives a crash, so does the index of every blob that was written before."""
         await self._run_write(group, lambda: self._index.set_fingerprint(group, fingerprint))
+
+    async def _update_index(self) -> None:
+        try:
+            async with self._indexing_lock:
+                reset_count = self._index.reset_count
+                is_rescan = reset_count != (self._indexed_reset_count or 0)
+                await run_reads(lambda: self._indexer.update_index(is_rescan), HANG_TIMEOUT_S)
+                self._indexed_reset_count, self._index_error = reset_count, ""
+        except DISK_ERRORS as error:
+            if str(error) != self._index_error:
+                logger.warning("cannot index the blobs: %s", error)
+            self._index_error = str(error)
+
+    async def _probe_disk(self) -> None:
+        for group in {UNGROUPED, *self._writes.list_failed_groups()}:
+            with suppress(*DISK_ERRORS):
+                await self._writes.run_write(group, partial(self._writer.probe_disk, group))
+                self._writes.clear_error(group)
 
     def _read_copies(self, digests: Collection[bytes]) -> dict[bytes, bytes | Path]:
         copies: dict[bytes, bytes | Path] = {}
@@ -193,15 +200,18 @@ class BlobStorage:
             result = function()
             if self._is_indexed():
                 return result
-        raise SlowReadError(self._describe_indexing())
+        raise (OSError if self._index_error else SlowReadError)(self._describe_indexing())
 
     async def _run_reads(self, function: Callable[[], T], timeout_s: float = HANG_TIMEOUT_S) -> T:
-        return await run_reads(lambda: self._read_indexed(function), timeout_s)
+        try:
+            return await run_reads(lambda: self._read_indexed(function), timeout_s)
+        except OSError as error:
+            raise DiskError(f"cannot read blobs: {error}") from error
 
-    async def _run_write(self, group: str, function: Callable[[], object]) -> None:
+    async def _run_write(self, group: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:
         if not self._is_indexed():
             raise ClusterUnavailableError(self._describe_indexing())
-        await self._writes.run_write(group, function)
+        await self._writes.run_write(group, function, timeout_s)
 
 
 def _list_searched_groups(group: str | None) -> list[str]:

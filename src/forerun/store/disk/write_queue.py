@@ -11,8 +11,12 @@ from forerun.net.dialer import describe_error
 
 logger = logging.getLogger(__name__)
 
-WRITE_TIMEOUT_S = 60.0
+WRITE_TIMEOUT_S = 30.0
 _THREAD_COUNT = 16
+
+
+class DiskError(ClusterUnavailableError):
+    """This store's disk failed. Another store may succeed."""
 
 
 class WriteQueue:
@@ -37,7 +41,7 @@ class WriteQueue:
     async def run_write(
         self, group: str, function: Callable[[], object], timeout_s: float | None = WRITE_TIMEOUT_S
     ) -> None:
-        """Raises ClusterUnavailableError if the disk fails. A function that has begun outlasts a cancellation."""
+        """Raises DiskError. A function that has begun outlasts a cancellation."""
         future = self._executor.submit(function)
         self._writes[future] = group, timeout_s and time.monotonic() + timeout_s
         future.add_done_callback(self._writes.pop)
@@ -49,7 +53,7 @@ class WriteQueue:
             if not self._errors:
                 logger.error("%s", description)
             self._errors[group] = description
-            raise ClusterUnavailableError(description) from error
+            raise DiskError(description) from error
 
     async def wait_for_writes(self, group: str) -> None:
         """Wait for the writes to group whose callers have stopped waiting."""
