@@ -16,24 +16,31 @@ from .cluster import Cluster
 from .faults import FaultInjector
 
 
+def run_clients(cluster, options, inject_until):
+    (cluster.root / "probe.jsonl").write_text('{"id": "probe", "synthetic": {}}\n')
+    deadline = time.time() + options.duration
+    with ThreadPoolExecutor(options.clients) as pool:
+        futures = [
+            pool.submit(run_jobs, cluster, index, options.seed, deadline, deadline + options.completion_timeout)
+            for index in range(options.clients)
+        ]
+        inject_until(deadline)
+        last_id = f"job-{options.seed}-last"
+        last_client = JobClient(cluster, last_id, options.seed, time.time() + options.completion_timeout)
+        last_client.run_job()
+        clients = [last_client, *(client for future in futures for client in future.result())]
+        list(pool.map(JobClient.read_final_state, clients))
+
+
 def record_history(root, options):
-    cluster = Cluster(root)
-    (root / "probe.jsonl").write_text('{"id": "probe", "synthetic": {}}\n')
+    cluster = Cluster(root, options.cluster)
+    if options.cluster:
+        return run_clients(cluster, options, lambda deadline: time.sleep(max(0, deadline - time.time())))
     size = ["--workers", options.workers, "--slots", 4, "--schedulers", options.schedulers, "--stores", options.stores]
     try:
         cluster.run_cli("cluster", "up", cluster.directory, *size)
         injector = FaultInjector(cluster, random.Random(options.seed), options.time_scale)
-        deadline = time.time() + options.duration
-        with ThreadPoolExecutor(options.clients) as pool:
-            futures = [
-                pool.submit(run_jobs, cluster, index, options.seed, deadline, deadline + options.completion_timeout)
-                for index in range(options.clients)
-            ]
-            injector.inject_until(deadline)
-            last_client = JobClient(cluster, "job-last", options.seed, time.time() + options.completion_timeout)
-            last_client.run_job()
-            clients = [last_client, *(client for future in futures for client in future.result())]
-            list(pool.map(JobClient.read_final_state, clients))
+        run_clients(cluster, options, injector.inject_until)
         injector.record_unexpected_exits()
     finally:
         cluster.run_cli("cluster", "down", cluster.directory)
@@ -50,12 +57,15 @@ def main():
     parser.add_argument("--workers", type=int, default=5)
     parser.add_argument("--clients", type=int, default=3, help="concurrent jobs")
     parser.add_argument("--directory", type=Path, help="a new directory for the history and logs, which is kept")
+    parser.add_argument("--cluster", type=Path, help="use this connection file; inject faults from outside")
+    parser.add_argument("--check-only", action="store_true", help="check the history in --directory again")
     options = parser.parse_args()
-    if options.directory:
+    if options.directory and not options.check_only:
         options.directory.mkdir(parents=True)
     root = (options.directory or Path(tempfile.mkdtemp(prefix="promise-check-"))).resolve()
     print(f"history and logs: {root}", flush=True)
-    record_history(root, options)
+    if not options.check_only:
+        record_history(root, options)
     history = read_history(root)
     violations = list(dict.fromkeys(check_history(root, history)))
     print(json.dumps(count_coverage(history)))

@@ -55,7 +55,7 @@ class JobClient:
 
     def run_job(self):
         rng = self.rng
-        parameters = write_job(rng, self.directory)
+        parameters = write_job(rng, self.directory, has_shared_filesystem=not self.cluster.connection_file)
         self.cluster.record_event("job", job_id=self.job_id, **parameters)
         submit = ["submit", self.directory / "job.jsonl", "--job-id", self.job_id]
         submit += ["--speculation", rng.choice(["on", "on", "on", "off"])]
@@ -86,8 +86,11 @@ class JobClient:
         (self.directory / "pinned.bin").write_bytes(b"changed after submission")
         self.read_until_ended(self.deadline)
         if failure_mode:
-            (self.directory / "gate" / "open").touch()
-            self.repeat_until_answered("retry", self.job_id)
+            options = []
+            if failure_mode == "gated":
+                (self.directory / "gate" / "open").touch()
+                options = ["--accept-changed-mounts"]
+            self.repeat_until_answered("retry", self.job_id, *options)
             self.read_until_ended(self.deadline)
 
     def read_final_state(self):
@@ -100,6 +103,6 @@ def run_jobs(cluster, client_index, seed, submit_deadline, completion_deadline):
     """Run one job after another until submit_deadline, and return their clients."""
     clients = []
     while time.time() < submit_deadline:
-        clients.append(JobClient(cluster, f"job-{client_index}-{len(clients)}", seed, completion_deadline))
+        clients.append(JobClient(cluster, f"job-{seed}-{client_index}-{len(clients)}", seed, completion_deadline))
         clients[-1].run_job()
     return clients

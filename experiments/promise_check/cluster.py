@@ -13,8 +13,9 @@ FORERUN = [sys.executable, "-m", "forerun"]
 
 
 class Cluster:
-    def __init__(self, root):
+    def __init__(self, root, connection_file=None):
         self.root = root
+        self.connection_file = connection_file  # Of a cluster that runs elsewhere.
         self.directory = root / "cluster"
         self._history_lock = threading.Lock()
 
@@ -38,7 +39,7 @@ class Cluster:
         return self.record_event(kind or arguments[0], exit_status=process.returncode, **fields)
 
     def run_client(self, *arguments, **options):
-        return self.run_cli(*arguments, "--cluster", self.directory, **options)
+        return self.run_cli(*arguments, "--cluster", self.connection_file or self.directory, **options)
 
     def read_nodes(self):
         return {node["name"]: node for node in json.loads((self.directory / "cluster.json").read_text())["nodes"]}

@@ -19,6 +19,7 @@ class JobGenerator:
         self.rng = rng
         self.gate_directory = directory / "gate"
         self.pinned_bytes = rng.randbytes(rng.choice([10, 200_000]))
+        self.durations_ms = [0, 2.5, 20, 120]
         self.tasks = []
         self.files_by_task = {}
         self.failing_ids = set()
@@ -37,7 +38,7 @@ class JobGenerator:
 
     def add_synthetic(self, task_id, inputs, size, **fields):
         output = hashlib.shake_256(task_id.encode() + b"\0" + self.read_inputs(inputs)).digest(size)
-        synthetic = {"sleep_ms": self.rng.choice([0, 2.5, 20, 120]), "output_bytes": size}
+        synthetic = {"sleep_ms": self.rng.choice(self.durations_ms), "output_bytes": size}
         self.add_task(task_id, inputs, {"output": output}, synthetic=synthetic, **fields)
 
     def add_command(self, task_id, inputs, size, **fields):
@@ -45,7 +46,8 @@ class JobGenerator:
         digest = compute_digest(task_id.encode() + self.pinned_bytes + self.read_inputs(inputs))
         reaction = self.rng.choice(["", f"[ $h = {digest} ] || exit 9", f"[ $h = {digest} ] || sleep 9999", "h=same"])
         line = b"same\n" if reaction == "h=same" else digest.encode() + b"\n"
-        script = f"{HASH_INPUTS}{reaction}\nmkdir d; echo $h > sum.txt; head -c {size} < <(yes $h) > d/data"
+        script = f"sleep {self.rng.choice(self.durations_ms) / 1000}\n{HASH_INPUTS}{reaction}\n"
+        script += f"mkdir d; echo $h > sum.txt; head -c {size} < <(yes $h) > d/data"
         output_files = {"sum.txt": line, "d/data": (line * (size // len(line) + 1))[:size]}
         fields |= {"command": script, "outputs": ["d", "sum.txt"], "files": {"pinned.bin": "pinned.bin"}}
         self.add_task(task_id, inputs, output_files, **fields)
@@ -72,7 +74,11 @@ class JobGenerator:
             "large": (8, 7, 0, [32, 5000, 70_000, 70_000, 3_000_000]),
             "medium": (50, 8, 0, [4096, 4097, 20_000]),
             "command": (7, 5, 0.7, [16, 5000, 600_000]),
+            "long": (4, 4, 0.5, [32, 5000, 600_000]),
+            "wide": (1500, 8, 0, [16, 32, 32, 32, 32, 5000]),
         }[kind]
+        # Long executions outlast a failover, and a wide job has several partitions.
+        self.durations_ms = {"long": [20, 1500, 4000], "wide": [0, 0, 2.5]}.get(kind, self.durations_ms)
         references = [f"ref/{index}" for index in range(rng.choice([1, 2, 8]))]
         for index, name in enumerate(references):
             delay_ms = rng.uniform(500, 5000) / len(references) ** 0.5
@@ -111,18 +117,19 @@ class JobGenerator:
         return {name: record for name, record in records.items() if name not in self.uncommittable_ids}
 
 
-def write_job(rng, directory):
+def write_job(rng, directory, has_shared_filesystem):
     """Write job.jsonl, its external file and expected.json into directory, and return the job's parameters."""
     generator = JobGenerator(rng, directory)
     generator.gate_directory.mkdir(parents=True)
-    kind = rng.choice(["small", "deep", "large", "medium", "command", "command"])
-    failure_mode = rng.choice([None] * 5 + ["exits", "disagrees", "gated"])
+    kind = rng.choice(["small", "deep", "large", "medium", "command", "command", "long", "long", "wide"])
+    failure_mode = rng.choice([None] * 5 + ["exits", "disagrees"] + ["gated"] * has_shared_filesystem)
     failure_rate = rng.choice([0, 0.01, 0.1, 0.3])
     generator.add_graph(kind)
     if failure_mode:
         generator.add_failing_branch(failure_mode)
     inject = {"audit_failure_rate": failure_rate, "seed": rng.randrange(2**31)}
-    header = {"job": {"name": kind, "inject": inject, "mounts": [str(generator.gate_directory)]}}
+    mounts = [str(generator.gate_directory)] if has_shared_filesystem else []
+    header = {"job": {"name": kind, "inject": inject, "mounts": mounts}}
     lines = [header, *rng.sample(generator.tasks, len(generator.tasks))]
     expected = {
         "task_count": len(generator.tasks),
