@@ -30,6 +30,21 @@ def run_clients(cluster, options, inject_until):
         last_client.run_job()
         clients = [last_client, *(client for future in futures for client in future.result())]
         list(pool.map(JobClient.read_final_state, clients))
+    return clients
+
+
+def read_restored_backup(cluster, clients):
+    """Complete the backup, restore it into a new cluster, and export every job from that one."""
+    cluster.run_client("backup", cluster.root / "backup", kind="final_backup")
+    directory = cluster.root / "restored"
+    try:
+        cluster.run_cli("cluster", "up", directory, "--workers", 2, "--schedulers", 1)
+        cluster.connection_file = directory
+        cluster.run_client("restore", cluster.root / "backup")
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda client: client.export_results("restored"), clients))
+    finally:
+        cluster.run_cli("cluster", "down", directory)
 
 
 def record_history(root, options):
@@ -39,9 +54,10 @@ def record_history(root, options):
     size = ["--workers", options.workers, "--slots", 4, "--schedulers", options.schedulers, "--stores", options.stores]
     try:
         cluster.run_cli("cluster", "up", cluster.directory, *size)
-        injector = FaultInjector(cluster, random.Random(options.seed), options.time_scale)
-        run_clients(cluster, options, injector.inject_until)
+        injector = FaultInjector(cluster, random.Random(options.seed), options.time_scale, options.damage_files)
+        clients = run_clients(cluster, options, injector.inject_until)
         injector.record_unexpected_exits()
+        read_restored_backup(cluster, clients)
     finally:
         cluster.run_cli("cluster", "down", cluster.directory)
 
@@ -52,6 +68,7 @@ def main():
     parser.add_argument("--duration", type=float, default=120, help="seconds of faults")
     parser.add_argument("--completion-timeout", type=float, default=180, help="seconds after that for jobs to end")
     parser.add_argument("--time-scale", type=float, default=1, help="multiplies fault durations and intervals")
+    parser.add_argument("--damage-files", action="store_true", help="also damage any file of one minority of stores")
     parser.add_argument("--stores", type=int, choices=[3, 5], default=3)
     parser.add_argument("--schedulers", type=int, default=3)
     parser.add_argument("--workers", type=int, default=5)

@@ -20,6 +20,10 @@ ALLOWED_EXIT_STATUSES = {
     "retry": {0, 2, 3},
     "follow": {0, 1, 3, -9},
     "final": {0},
+    "backup": {0, 3, -9},
+    "final_backup": {0},
+    "restore": {0},
+    "restored": {0},
 }
 
 
@@ -33,7 +37,7 @@ class SinkRead:
 
 def parse_read(event):
     if event["kind"] == "export":
-        text, is_complete = event["ledger"], event["name"] == "final"
+        text, is_complete = event["ledger"], event["name"] != "follow"
     else:
         text, is_complete = event["stdout"], event["exit_status"] == 0
     return SinkRead(event["start"], event["end"], text.split("\n")[:-1], is_complete)
@@ -56,8 +60,8 @@ def check_record(record, expected_records, submit_start):
     for field, value in expected_fields.items():
         if record.get(field) != value:
             yield "P2", f"{task_id} has {field}={record.get(field)}, expected {value}"
-    if record["worker"] == record["auditor"]:
-        yield "P1", f"{task_id} was audited by its own worker"
+    if record["worker"] == record["auditor"] or record["worker_domain"] == record["auditor_domain"]:
+        yield "invariant 9", f"{task_id} was audited by its own worker or failure domain"
     if record["attempt"] <= expected["corrupt_attempts"]:
         yield "P1", f"{task_id} committed its corrupt attempt {record['attempt']}"
     if record["committed_at"] < submit_start + expected["delay_s"]:
@@ -172,7 +176,7 @@ def check_operations(history):
 
 
 def check_logs(log_directory):
-    for path in sorted(log_directory.iterdir()):
+    for path in sorted(log_directory.glob("*")):
         for line in path.read_text(errors="replace").splitlines():
             if '"critical"' in line.lower() or "traceback" in line.lower():
                 yield "log", f"{path.name}: {line}"
@@ -196,6 +200,7 @@ def count_coverage(history):
     counts = Counter()
     for event in history:
         counts[event["kind"] + (f" exit {event['exit_status']}" if "exit_status" in event else "")] += 1
+        counts["damaged store files"] += len(event.get("paths", ()))
         if event["kind"] == "fault":
             counts.update(f"{name.split('-')[0]} {action}" for name, action in event["actions"].items())
             counts.update({"all nodes killed": event["is_total"], "majority down": not event["has_majority"]})

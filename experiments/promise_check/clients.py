@@ -84,6 +84,9 @@ class JobClient:
             other_file = self.cluster.root / "probe.jsonl"
             self.cluster.run_client("submit", other_file, "--job-id", self.job_id, kind="conflict", job_id=self.job_id)
         (self.directory / "pinned.bin").write_bytes(b"changed after submission")
+        if rng.random() < 0.3:
+            with self.cluster.backup_lock:
+                self.cluster.run_client("backup", self.cluster.root / "backup", kill_after_s=rng.choice([1, 2, 30]))
         self.read_until_ended(self.deadline)
         if failure_mode:
             options = []

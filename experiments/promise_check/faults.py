@@ -1,7 +1,8 @@
-"""Kills, pauses and restarts nodes, and empties or rolls back their data directories."""
+"""Kills, stops, pauses and restarts nodes, and empties, rolls back or damages their data directories."""
 
 import contextlib
 import os
+import random
 import shutil
 import signal
 import stat
@@ -9,17 +10,22 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from .files import damage_files
+
 STORE_READY_TIMEOUT_S = 120
+STOP_TIMEOUT_S = 5  # Between SIGTERM and SIGKILL, as under a batch system.
 
 
 class FaultInjector:
-    def __init__(self, cluster, rng, time_scale):
+    def __init__(self, cluster, rng, time_scale, damages_files):
         self.cluster = cluster
         self.rng = rng
         self.time_scale = time_scale
         self.stores = cluster.list_names("store")
         self.minority_count = len(self.stores) // 2
         self.damaged_stores = set()  # Stores that lost data and have not been seen ready since.
+        # Damage to single files may stay undetected, so it is confined to one minority, which never counts as intact.
+        self.unreliable_stores = set(rng.sample(self.stores, self.minority_count) if damages_files else ())
         self.abandoned_nodes = []
         self.probe_count = 0
 
@@ -50,7 +56,8 @@ class FaultInjector:
             shutil.copytree(data_directory, backup_directory, symlinks=True)
             if action == "roll_back":
                 return "kill"
-        if action == "kill" or (name in self.stores and len(self.damaged_stores | {name}) > self.minority_count):
+        damaged_count = len(self.damaged_stores | self.unreliable_stores | {name})
+        if action == "kill" or (name in self.stores and damaged_count > self.minority_count):
             return "kill"
         if name in self.stores:
             self.damaged_stores.add(name)
@@ -68,6 +75,18 @@ class FaultInjector:
                     with path.open("r+b") as blob:
                         blob.write(b"\xff\xfe")
                     self.cluster.record_event("corrupted_blob", name=name, digest=path.name)
+
+    def damage_store_files(self):
+        for name in sorted(self.unreliable_stores):
+            paths = damage_files(self.cluster.read_nodes()[name]["data_dir"], random.Random(self.rng.random()))
+            self.cluster.record_event("damaged_files", name=name, paths=paths)
+
+    def stop_nodes(self, names):
+        for name in filter(self.cluster.is_running, names):
+            os.kill(self.cluster.read_nodes()[name]["pid"], signal.SIGTERM)
+        deadline = time.time() + STOP_TIMEOUT_S
+        while time.time() < deadline and any(map(self.cluster.is_running, names)):
+            time.sleep(0.02)
 
     def probe_minority(self):
         """Submit a job while a majority of stores is down."""
@@ -91,20 +110,23 @@ class FaultInjector:
             self.damaged_stores -= cluster.list_ready_stores()
         targets = self.choose_targets()
         is_total = len(targets) == len(cluster.read_nodes())
-        choices = ["kill", "wipe", "roll_back"] + ([] if is_total else ["pause", "pause"])
+        choices = ["kill", "wipe", "roll_back"] + ([] if is_total else ["pause", "pause", "stop"])
         actions = {name: rng.choice(choices) for name in targets}
         paused = [name for name in targets if actions[name] == "pause"]
         killed = [name for name in targets if name not in paused]
         for name in paused:
             cluster.signal_node(name, signal.SIGSTOP)
+        stopped = [name for name in targets if actions[name] == "stop"]
+        self.stop_nodes(stopped)
         self.kill_nodes(killed)
         start = time.time()
         has_majority = len(set(targets) & set(self.stores)) <= self.minority_count
         if not has_majority and rng.random() < 0.4 * self.time_scale:
             self.probe_minority()
         time.sleep(self.time_scale * rng.choice([0.3, 0.3, 1, 1, 3, 3, 6, 14]))
-        for name in killed:
-            actions[name] = self.damage_data(name, actions[name])
+        actions |= {name: self.damage_data(name, actions[name]) for name in killed if name not in stopped}
+        if rng.random() < 0.4:
+            self.damage_store_files()
         cluster.record_event("fault", start=start, actions=actions, has_majority=has_majority, is_total=is_total)
         for name in paused:
             cluster.signal_node(name, signal.SIGCONT)
