@@ -165,6 +165,7 @@ class Hello(Message):
     memory_mb: int
     blob_address: str
     kernel_id: str = ""
+    disk_mb: int = 0  # The budget of its cache, in MiB. 0 means no limit.
 
 
 class Result(Struct, array_like=True, gc=False):
@@ -217,7 +218,8 @@ class Report(Message):
     returned: list[int] = []
     started_count: int = 0
     ended_count: int = 0
-    busy_s: float = 0  # Total duration of the ended executions.
+    busy_s: float = 0  # Total time of the ended executions in their slots, without transfers.
+    transferred_bytes: int = 0  # Size of the blobs that the worker has fetched for the partition.
 
 
 class InventoryEntry(Struct, array_like=True, gc=False):

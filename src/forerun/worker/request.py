@@ -27,6 +27,16 @@ class ExecutionError(Exception):
         self.unreachable_sources = unreachable_sources or []
 
 
+class Slot:
+    """An execution's claim on the worker's cpus and memory. This base class grants it at once."""
+
+    async def acquire(self) -> None:
+        """Call this once everything is prepared. Returns when the task may run; at once on a later call."""
+
+    def release(self) -> None:
+        """Call this once the task's last process has ended. The end of the execution implies it."""
+
+
 class ExecutionRequest(Struct):
     """One execution. Its blobs stay pinned under (job_key, partition, task index, output digest) until released."""
 
@@ -41,6 +51,7 @@ class ExecutionRequest(Struct):
     memory_mb: int  # 0 means no limit.
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
     mount_fingerprints: dict[str, bytes] = {}  # What each path of settings.mounts must hold.
+    slot: Slot = Slot()
 
 
 class ExecutionResult(Struct):
