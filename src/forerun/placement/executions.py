@@ -155,7 +155,7 @@ class ExecutionTable:
             else:
                 self._remove_execution(execution)
                 if isinstance(outcome, Result):
-                    self._cancel_executions(list(_iterate_duplicates(same_role.get(execution.attempt))))
+                    self._cancel_executions(list(iterate_duplicates(same_role.get(execution.attempt))))
         self._loads.remove_load(worker, cpus, memory_mb)
         return ended
 
@@ -232,7 +232,7 @@ class ExecutionTable:
         """Cancel the duplicates that have run for less than progress_s. The others may still finish first."""
         if execution.is_suspect:
             execution.is_suspect = False
-            duplicates = _iterate_duplicates(self.find_latest(execution.attempt, execution.role))
+            duplicates = iterate_duplicates(self.find_latest(execution.attempt, execution.role))
             running = [each for each in duplicates if each is not execution and each.cpus]
             self._cancel_executions(
                 [each for each in running if now - each.changed_at < progress_s or not execution.cpus]
@@ -250,7 +250,7 @@ class ExecutionTable:
 
     def _remove_execution(self, execution: Execution) -> None:
         latest = self._latest[execution.role == AUDIT]
-        for duplicate in list(_iterate_duplicates(latest.pop(execution.attempt)))[::-1]:
+        for duplicate in list(iterate_duplicates(latest.pop(execution.attempt)))[::-1]:
             if duplicate is not execution:
                 duplicate.original = latest.get(execution.attempt)
                 latest[execution.attempt] = duplicate
@@ -258,7 +258,7 @@ class ExecutionTable:
         self._loads.remove_load(execution.site.worker, execution.cpus, execution.memory_mb)
 
 
-def _iterate_duplicates(latest: Execution | None) -> Iterator[Execution]:
+def iterate_duplicates(latest: Execution | None) -> Iterator[Execution]:
     while latest is not None:
         yield latest
         latest = latest.original

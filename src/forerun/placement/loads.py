@@ -56,6 +56,8 @@ class LoadTable:
         self.idle: dict[WorkerLoad, None] = {}  # Ordered set of the workers with a free slot in this scheduler's share.
         self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with room in their window.
         self.share_version = 0
+        self.mean_duration_s = 0.0  # This and the next are over all workers.
+        self.longest_duration_s = 0.0
         self.occupancy_version = 0
         self._shared: list[WorkerLoad] = []
 
@@ -94,6 +96,8 @@ class LoadTable:
         load.execution_count += count
         load.progress_at = now
         mean_s = max(total_s / count, 1e-6)
+        self.longest_duration_s = max(self.longest_duration_s, mean_s)
+        self.mean_duration_s += (mean_s - self.mean_duration_s) * (count / (count + 64) if self.mean_duration_s else 1)
         previous_s = mean_s if load.mean_duration_s == inf else load.mean_duration_s
         load.mean_duration_s = previous_s + (mean_s - previous_s) * count / (count + 16)
         self._update_window(load)

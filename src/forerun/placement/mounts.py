@@ -1,7 +1,7 @@
 """What each worker has at one job's mounts, and what the job has pinned."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from hashlib import sha256
 from math import inf
 
@@ -42,7 +42,7 @@ class JobMounts:
         self._reported.pop(worker, None)
         self._queried.discard(worker)
 
-    def take_proposal(self, now: float) -> dict[str, bytes] | None:
+    def take_proposal(self, is_responsive: Callable[[str], bool], now: float) -> dict[str, bytes] | None:
         """Return, once, the complete set of fingerprints that most domains have, if at least two do."""
         if self.pinned or self._is_proposed:
             return None
@@ -58,7 +58,7 @@ class JobMounts:
             return None
         self._agreed_at = min(self._agreed_at, now)
         has_waited = now >= self._agreed_at + AGREEMENT_DELAY_S and EMPTY_FINGERPRINT not in best
-        self._is_proposed = has_waited or self._queried <= self._reported.keys()
+        self._is_proposed = has_waited or not any(map(is_responsive, self._queried - self._reported.keys()))
         return dict(zip(self.paths, best, strict=True)) if self._is_proposed else None
 
     def describe_differences(self) -> Iterator[str]:

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from itertools import islice
 
 from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Recall
-from forerun.placement.executions import Execution
+from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import SAMPLE_SIZE, Candidates
 from forerun.placement.tables import Partition, PlacementTables
@@ -13,6 +13,7 @@ IDLE_RECALL_DELAY_S = 0.15  # Longer than a worker delays a report.
 BUSY_RECALL_DELAY_S = 0.5
 STRAGGLER_FACTOR = 4
 MIN_STRAGGLER_S = 0.5
+MIN_UNPAIRED_STRAGGLER_S = 10.0
 
 
 class Rebalancer:
@@ -81,8 +82,14 @@ class Rebalancer:
 
     def _is_straggling(self, execution: Execution, elapsed_s: float) -> bool:
         attempt = execution.attempt
-        if execution.is_suspect or execution.original or execution.role > AUDIT:
+        if execution.is_suspect:
             return False
+        # Each slow predecessor multiplies the timeout, in case the task itself is what takes long.
+        workers = self._tables.registry.workers
+        slow_count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
+        elapsed_s /= int(STRAGGLER_FACTOR**slow_count)
+        if execution.role > AUDIT:
+            return elapsed_s > max(MIN_UNPAIRED_STRAGGLER_S, STRAGGLER_FACTOR * self._tables.loads.longest_duration_s)
         partner = self._executions.find_latest(attempt, PRIMARY if execution.role == AUDIT else AUDIT)
         ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
         return ended_at > 0 and elapsed_s > max(MIN_STRAGGLER_S, STRAGGLER_FACTOR * (ended_at - attempt.launched_at))

@@ -65,10 +65,11 @@ class WorkerRegistry:
         self.mounts: dict[int, JobMounts] = {}  # By job key, for the jobs that have mounts.
         self.version = 0  # Grows whenever is_eligible or the quarantines may have changed.
         self.responsive_count = 0
+        self.erring_domains: set[str] = set()  # Their latest outcome was an error.
         self._outbox = outbox
         self._get_time = get_time
         self._get_wall_time = get_wall_time
-        self._domains_by_kernel: dict[str, str] = {}
+        self._domains: dict[str, str] = {}  # By kernel id and by host name.
         self._reconnecting_until = -inf
         self._has_had_outage = False
         self._check_count = 0
@@ -100,7 +101,7 @@ class WorkerRegistry:
     # Membership
 
     def connect_worker(self, hello: Hello) -> Worker:
-        domain = self._domains_by_kernel.setdefault(hello.kernel_id, hello.host) if hello.kernel_id else hello.host
+        domain = self._find_domain(hello)
         worker = self.workers.setdefault(hello.name, Worker(hello, domain))
         self._forget_address(worker)
         worker.hello, worker.site, worker.size = hello, Site(hello.name, domain), Size(hello.slots, hello.memory_mb)
@@ -111,6 +112,14 @@ class WorkerRegistry:
         self._outbox.queue_message(worker.name, Ping(self._get_time()))
         self._query_mounts([worker])
         return worker
+
+    def _find_domain(self, hello: Hello) -> str:
+        """Workers that share a kernel or a host name share a domain, so a reboot does not change it."""
+        if not hello.kernel_id:
+            return hello.host
+        domain = self._domains.get(hello.kernel_id) or self._domains.get(hello.host, hello.host)
+        self._domains[hello.kernel_id] = self._domains[hello.host] = domain
+        return domain
 
     def disconnect_worker(self, worker: Worker) -> None:
         worker.is_connected = False
@@ -149,7 +158,8 @@ class WorkerRegistry:
         for worker in expired:
             self._forget_address(self.workers.pop(worker.name))
         if expired:
-            self._domains_by_kernel = {each.hello.kernel_id: each.site.domain for each in self.workers.values()}
+            names = {name for each in self.workers.values() for name in (each.hello.kernel_id, each.hello.host)}
+            self._domains = {name: domain for name, domain in self._domains.items() if name in names}
             self.version += 1
         return expired
 
@@ -212,6 +222,12 @@ class WorkerRegistry:
             worker.fault, worker.backoff_until = fault, now + worker.backoff_s
             self.version += 1
 
+    def record_outcome(self, worker: Worker, is_error: bool) -> None:
+        if is_error:
+            self.erring_domains.add(worker.site.domain)
+        else:
+            self.erring_domains.discard(worker.site.domain)
+
     def record_verdicts(self, attempts: list[Any]) -> None:
         counts = self._verdict_counts
         for attempt in attempts:
@@ -246,6 +262,10 @@ class WorkerRegistry:
         if paths and self.mounts[job_key].pinned != pinned:
             self.mounts[job_key].set_pinned(pinned)
             self.version += 1
+
+    def take_mount_proposal(self, job_key: int) -> dict[str, bytes] | None:
+        mounts = self.mounts.get(job_key)
+        return mounts.take_proposal(lambda name: self.workers[name].is_responsive, self._get_time()) if mounts else None
 
     def forget_mounts(self, job_key: int) -> None:
         self.mounts.pop(job_key, None)

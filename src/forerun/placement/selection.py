@@ -1,7 +1,7 @@
 """Chooses the worker for an execution."""
 
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -74,14 +74,20 @@ class WorkerSelector:
         """excluded_domain is never used. Avoided ones are, the least recent first, if no other is healthy."""
         shared, healthy, eligible = self.get_tiers(job_key, size)
         for tiers in (shared, healthy), (eligible,):
-            for start in range(len(avoided) + 1):
-                blocked = (
-                    {excluded_domain, *[site.domain for site in avoided[start:]]} if avoided else {excluded_domain}
-                )
+            for blocked in self._relax_blocked_domains(excluded_domain, avoided):
                 for tier in tiers:
                     if not tier.domain_sizes.keys() <= blocked:
                         return Candidates(tier, healthy, blocked, avoided)
         return None
+
+    def _relax_blocked_domains(self, excluded_domain: str, avoided: tuple[Site, ...]) -> Iterator[set[str]]:
+        domains = [site.domain for site in avoided]
+        if domains:
+            # A host that fails quickly is always idle, and would otherwise get every retry.
+            yield {excluded_domain, *domains, *self._registry.erring_domains}
+        for start in range(len(domains)):
+            yield {excluded_domain, *domains[start:]}
+        yield {excluded_domain}
 
     def choose_worker(
         self, candidates: Candidates, cpus: int, memory_mb: int, local_bytes: Counter[str]

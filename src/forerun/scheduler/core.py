@@ -299,8 +299,7 @@ class Scheduler:
             self._offer_partition(now)
         for reactor, _ in self._active.values():
             reactor.run_tick(now, self._peers.reachable)
-            mounts = self.tables.registry.mounts.get(reactor.key.job_key)
-            if mounts and (fingerprints := mounts.take_proposal(now)):
+            if fingerprints := self.tables.registry.take_mount_proposal(reactor.key.job_key):
                 self.effects.pin_mounts(reactor.claim, fingerprints)
         if is_check_due or self.tables.registry.health.has_new_evidence:
             self._update_quarantines()

@@ -3,6 +3,7 @@
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
 from forerun.net.messages import AUDIT, PRIMARY, Cancel, ErrorKind, Failure, Inventory, Report, Result
 from forerun.partition.attempts import Attempt
+from forerun.partition.retries import ATTEMPT_LIMITS
 from forerun.placement.registry import Worker
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.takeover import Takeover
@@ -17,6 +18,7 @@ def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, 
     if report.returned:
         executions.reissue_executions(name, report.returned)
     if report.results:
+        tables.registry.record_outcome(worker, is_error=False)
         ended = executions.end_executions(name, reactor.key, report.results)
         if refused := reactor.accept_results(worker.site, ended, report.results, now):
             tables.outbox.discard_executions(name, refused)
@@ -33,7 +35,9 @@ def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, 
 
 
 def _record_worker_fault(tables: PlacementTables, worker: Worker, attempt: Attempt, failure: Failure) -> None:
-    if failure.kind is ErrorKind.MOUNT_CHANGED:
+    if failure.kind in ATTEMPT_LIMITS:
+        tables.registry.record_outcome(worker, is_error=True)
+    elif failure.kind is ErrorKind.MOUNT_CHANGED:
         tables.registry.doubt_mounts(worker, attempt.partition_key.job_key)
     elif any(site.domain != worker.site.domain for site in attempt.requirements.avoided):
         return  # The task has failed elsewhere too, and must not take one worker after another out of use.

@@ -1,0 +1,87 @@
+"""Faults that meet the response to another fault."""
+
+from dataclasses import replace
+
+import pytest
+from msgspec import structs
+
+from forerun.net.messages import RECOMPUTE, ErrorKind
+from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
+from tests.simulation.scenarios import lose_all_blobs, make_workers, start_cluster, wait_for_dispatch
+
+
+@pytest.mark.parametrize(("kind", "damaged_count"), [(ErrorKind.TASK_FAILED, 6), (ErrorKind.BAD_IN_PLACE_FILE, 6)])
+def test_hosts_that_fail_quickly_do_not_use_up_the_retries(kind, damaged_count):
+    cluster = start_cluster(make_workers(60, slots=1), tick_interval_s=0.1)
+    for worker in cluster.list_workers()[::10][:damaged_count]:
+        worker.executor.error_kind, worker.options = kind, replace(worker.options, slowdown=0.001)
+    job = cluster.submit_job([make_command(f"a-{n}", [], Program(duration_s=30)) for n in range(300)])
+    cluster.run_until(lambda: not job.is_running, timeout_s=2000)
+    assert len(job.get_failures()) == 0
+
+
+def test_job_with_an_empty_mount_starts_while_a_worker_is_paused():
+    from forerun.placement.mounts import EMPTY_FINGERPRINT
+
+    cluster = start_cluster(tick_interval_s=0.1)
+    for worker in cluster.list_workers():
+        worker.executor.mount_fingerprint = EMPTY_FINGERPRINT
+    cluster.nodes["worker-0"].pause()
+    cluster.submit_job([make_command("a", [], Program())], mounts=["/opt/empty"])
+    cluster.wait_for_jobs()
+
+
+def hang_next_execution(cluster, is_selected):
+    """The first worker that starts a selected execution hangs in every execution from then on."""
+    hanging = []
+    for worker in cluster.list_workers():
+
+        def run_request(request, role, slowdown, name=worker.name, original=worker.executor.run_request):
+            if not hanging and is_selected(role):
+                hanging.append(name)
+            return original(request, role, 1e9 if name in hanging else slowdown)
+
+        worker.executor.run_request = run_request
+    return hanging
+
+
+def test_recomputation_on_a_hanging_worker_is_duplicated():
+    cluster = start_cluster(make_workers(6), tick_interval_s=0.1)
+    lines = [
+        make_command("lost", [], Program(output_bytes=BLOB_BYTES)),
+        make_synthetic("slow", sleep_ms=3000),
+        make_synthetic("last", ["lost", "slow"]),
+    ]
+    cluster.submit_job(lines)
+    cluster.run_for(2)
+    lose_all_blobs(cluster)
+    hanging = hang_next_execution(cluster, lambda role: role == RECOMPUTE)
+    cluster.wait_for_jobs()
+    assert hanging
+
+
+def test_duplicate_on_a_hanging_worker_is_duplicated_again():
+    cluster = start_cluster(make_workers(6), tick_interval_s=0.1)
+    job = cluster.submit_job([make_command("a", [], Program(duration_s=2))])
+    worker, _ = wait_for_dispatch(cluster, job["a"])
+    cluster.run_for(1)
+    hanging = hang_next_execution(cluster, lambda role: True)
+    cluster.kill_node(worker)
+    cluster.wait_for_jobs()
+    assert hanging
+
+
+def test_containers_of_a_rebooted_host_stay_one_domain():
+    cluster = start_cluster(make_workers(3), tick_interval_s=0.1)
+
+    def boot(name, kernel_id):
+        cluster.restart_node(name)
+        cluster.nodes[name].hello = structs.replace(cluster.nodes[name].hello, kernel_id=kernel_id)
+        cluster.run_for(1)
+
+    boot("worker-0", "boot-1"), boot("worker-1", "boot-1")
+    workers = cluster.nodes["scheduler-0"].core.tables.registry.workers
+    domain = workers["worker-0"].site.domain  # A primary's result is recorded under it.
+    cluster.kill_node("worker-0")
+    boot("worker-1", "boot-2")
+    assert workers["worker-1"].site.domain == domain
