@@ -8,6 +8,7 @@ from msgspec import Struct
 DIGEST_BYTES = 32
 MAX_INLINE_BYTES = 4096
 SYNTHETIC_FILE_NAME = "output"
+OMITTED_DIGEST = bytes(DIGEST_BYTES)  # Stands for an omitted input in the input digest of a commit record.
 
 
 class OutputFile(Struct, array_like=True, frozen=True, gc=False):

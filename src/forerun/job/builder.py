@@ -111,6 +111,7 @@ class TaskGroup:
         timeout_s: float | None = None,
         audit_delay_ms: float = 0,
         corrupt_attempts: int = 0,
+        max_failed_inputs: int = 0,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -145,6 +146,7 @@ class TaskGroup:
             timeout_s=timeout_s,
             audit_delay_ms=audit_delay_ms,
             corrupt_attempts=corrupt_attempts,
+            max_failed_inputs=max_failed_inputs,
         )
         self._add_line(line)
         return _create_handle(task_id, output_entries)
@@ -161,6 +163,7 @@ class TaskGroup:
         publish: bool | None = None,
         audit_delay_ms: float = 0,
         corrupt_attempts: int = 0,
+        max_failed_inputs: int = 0,
     ) -> Task:
         """Add a task whose output is a hash of its id and its inputs."""
         line = TaskLine(
@@ -171,6 +174,7 @@ class TaskGroup:
             Synthetic(sleep_ms, cpu_ms, output_bytes),
             audit_delay_ms=audit_delay_ms,
             corrupt_attempts=corrupt_attempts,
+            max_failed_inputs=max_failed_inputs,
         )
         self._add_line(line)
         return Task(line.id, (SYNTHETIC_FILE_NAME,))

@@ -41,6 +41,7 @@ class StoredGraph(Struct):
     memory_mb: Column
     spec_sizes: Column
     specs: bytes  # zlib-compressed.
+    max_failed_inputs: dict[int, int] = {}
 
 
 class StoredNames(Struct):
@@ -98,6 +99,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         memory_mb=_unpack_column(stored.memory_mb, np.uint32),
         spec_offsets=spec_offsets,
         specs=zlib.decompress(stored.specs, bufsize=spec_offsets[-1]),
+        max_failed_inputs=stored.max_failed_inputs,
     )
 
 

@@ -170,6 +170,8 @@ def _compute_content_digest(name: str, settings: bytes, table: TaskTable) -> byt
     """Return a digest that depends on neither the JSON formatting nor the partition count."""
     columns: list[Array] = [table.specs.values, table.inputs.lengths, table.inputs.values, table.groups]
     columns += [table.group_names.values, table.publish, table.cpus, table.memory_mb]
+    if table.max_failed_inputs.any():  # A job without the field keeps the digest that it is stored under.
+        columns.append(table.max_failed_inputs)
     digest = sha256(msgpack.encode((name, settings, list(map(len, columns)))))
     for column in columns:
         digest.update(column.data)

@@ -51,6 +51,7 @@ class PartitionEncoder:
         export_nodes, export_partitions = sort_pairs(
             np.concatenate(exports) - start, np.arange(len(exports)).repeat(list(map(len, exports)))
         )
+        tolerant = table.max_failed_inputs[rows].nonzero()[0]
         stored = StoredGraph(
             index=partition,
             first_task=start,
@@ -66,6 +67,9 @@ class PartitionEncoder:
             memory_mb=pack_column(table.memory_mb[rows]),
             spec_sizes=pack_column(specs.lengths),
             specs=compress_rows(specs),
+            max_failed_inputs=dict(
+                zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
+            ),
         )
         return GRAPH_FORMAT.encode(stored)
 

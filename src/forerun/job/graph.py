@@ -36,6 +36,7 @@ class PartitionGraph:
     memory_mb: NDArray[np.uint32]  # 0 if the task declares none.
     spec_offsets: NDArray[np.int64]
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec.
+    max_failed_inputs: dict[int, int]  # By node, for the tasks that have it above 0.
 
 
 class PartitionNames(Struct):

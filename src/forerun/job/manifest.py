@@ -16,6 +16,7 @@ class JobManifest(Struct, frozen=True):
     file_digests: list[bytes]  # External files that are stored with the job.
     settings: bytes  # MessagePack encoding of JobSettings.
     level_count: int
+    reuse_digests: list[bytes] = []  # One encoded ReusePlan per partition, if the job reuses results.
 
     @property
     def task_count(self) -> int:
@@ -25,5 +26,8 @@ class JobManifest(Struct, frozen=True):
     def partition_count(self) -> int:
         return len(self.graph_digests)
 
+    def list_blob_digests(self) -> list[bytes]:
+        return list(dict.fromkeys(self.graph_digests + self.names_digests + self.file_digests + self.reuse_digests))
 
-MANIFEST_FORMAT = StoredFormat("job-manifest", 1, JobManifest)
+
+MANIFEST_FORMAT = StoredFormat("job-manifest", 2, JobManifest, oldest_version=1)

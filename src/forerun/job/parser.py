@@ -64,6 +64,7 @@ class ParsedChunk(Struct):
     is_command: bytes  # bool.
     cpus: bytes  # uint16.
     memory_mb: bytes  # uint32.
+    max_failed_inputs: bytes  # int32.
     spec_sizes: bytes  # int32.
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec, without external files.
     file_declarations: list[tuple[FileDeclaration, list[int]]]  # Each with the indices of the tasks that have it.
@@ -97,6 +98,7 @@ class _Columns:
         self._is_command = bytearray()
         self._cpus = array("H")
         self._memory_mb = array("I")
+        self._max_failed_inputs = array("i")
         self._spec_sizes = array("i")
         self._specs: list[bytes] = []  # One item per batch.
         self._file_declarations: dict[FileDeclaration, list[int]] = {}
@@ -111,6 +113,7 @@ class _Columns:
         self._is_command.extend([task.synthetic is None for task in tasks])
         self._cpus.fromlist([task.cpus for task in tasks])
         self._memory_mb.fromlist([task.memory_mb or 0 for task in tasks])
+        self._max_failed_inputs.fromlist([task.max_failed_inputs for task in tasks])
         self._add_file_declarations(tasks, first_index=len(self._ids))
         self._id_indices.update(zip(ids, count(len(self._ids))))
         self._ids += ids
@@ -131,6 +134,7 @@ class _Columns:
             is_command=bytes(self._is_command),
             cpus=self._cpus.tobytes(),
             memory_mb=self._memory_mb.tobytes(),
+            max_failed_inputs=self._max_failed_inputs.tobytes(),
             spec_sizes=self._spec_sizes.tobytes(),
             specs=b"".join(self._specs),
             file_declarations=list(self._file_declarations.items()),

@@ -72,6 +72,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     timeout_s: Annotated[float, Meta(gt=0, le=limits.MAX_DURATION_S)] | None = None
     audit_delay_ms: Milliseconds = 0
     corrupt_attempts: Annotated[int, Meta(ge=0, le=2**31 - 1)] = 0
+    max_failed_inputs: Annotated[int, Meta(ge=0, le=2**31 - 1)] = 0
 
 
 class LineError(InvalidInputError):

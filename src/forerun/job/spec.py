@@ -4,6 +4,11 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
+# Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
+SANDBOX_VERSION = 1
+# Stands for the host's programs among the paths whose fingerprints a worker is asked for. Mounts are absolute paths.
+HOST_PROGRAMS = "host programs"
+
 
 class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
     """A task whose output is a hash of its id and its inputs."""

@@ -35,6 +35,7 @@ class TaskTable:
     is_command: NDArray[np.bool_]
     cpus: NDArray[np.uint16]
     memory_mb: NDArray[np.uint32]
+    max_failed_inputs: NDArray[np.int32]
     specs: RaggedArray
     file_declarations: dict[FileDeclaration, list[int]]  # The rows that have each declaration.
 
@@ -70,6 +71,7 @@ def build_table(parsed_chunks: Iterable[ParsedChunk]) -> TaskTable:
         is_command=join_buffers([chunk.is_command for chunk in chunks], np.bool_),
         cpus=join_buffers([chunk.cpus for chunk in chunks], np.uint16),
         memory_mb=join_buffers([chunk.memory_mb for chunk in chunks], np.uint32),
+        max_failed_inputs=join_buffers([chunk.max_failed_inputs for chunk in chunks], np.int32),
         specs=RaggedArray(join_buffers([chunk.spec_sizes for chunk in chunks], np.int32), specs),
         file_declarations=_merge_file_declarations(chunks),
     )

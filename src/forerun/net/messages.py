@@ -12,6 +12,7 @@ from msgspec import Meta, Struct
 
 from forerun.lineage.tags import TASK_MASK
 from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.sink.records import CommandRecord
 
 MAX_FRAME_BYTES = 1 << 30  # The widest join with the largest inline inputs fits.
 
@@ -174,6 +175,7 @@ class Result(Struct, array_like=True, gc=False):
     hubs: bytes
     input_digest: bytes
     output: Output
+    command: CommandRecord | None = None
 
 
 def list_replicas(results: Iterable[Result]) -> list[tuple[int, bytes]]:
@@ -206,6 +208,7 @@ class Failure(Struct, array_like=True):
     message: str
     failed_sources: dict[int, list[str]]  # Input index -> the blob addresses that did not supply it.
     unreachable_sources: list[str] = []  # Those of the addresses that did not answer.
+    command: CommandRecord | None = None
 
 
 class Report(Message):
@@ -235,6 +238,7 @@ class InventoryEntry(Struct, array_like=True, gc=False):
     cpus: int = 0  # 0 once it has left its slot.
     memory_mb: int = 0
     output: Output | None = None  # None until the result is due.
+    command: CommandRecord | None = None
 
 
 class Inventory(Message):

@@ -19,6 +19,7 @@ from forerun.lineage.tasks import TaskTable, copy_to_array
 from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Result
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.partition.retries import Site, TaskHistory
+from forerun.sink.records import CommandRecord
 
 # Phases. The low bits say which results are outstanding.
 REPORTED = 0
@@ -61,6 +62,7 @@ class Attempt(Struct, gc=False, eq=False):
     audit_digest: bytes = b""
     input_digest: bytes = b""  # Empty if the two executions read different inputs.
     audit_files: FileSet | None = None
+    command: CommandRecord | None = None
 
     def awaits_result(self, role: int) -> bool:
         return bool(self.phase & PHASE_BITS[role])
@@ -129,7 +131,7 @@ class AttemptTable:
                 attempt.audit_files = output
         else:
             attempt.phase -= AWAITS_PRIMARY
-            attempt.worker, attempt.primary_execution = site, result.execution
+            attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
             attempt.digest = attempt.audit_digest if digest == attempt.audit_digest else digest
         return True
 

@@ -141,6 +141,7 @@ class CommitPipeline:
             superseded=[attempt.id for attempt in self._superseded],
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
+            commands={first_task + attempt.vertex: attempt.command for attempt in attempts if attempt.command},
         )
         self._logged_attempts = attempts + self._superseded
         self._failures, self._superseded, self._adopted_ids, self._is_urgent = [], [], None, False

@@ -96,7 +96,7 @@ class BackupDirectory:
     def list_indirect_digests(self, job: JobRecord, entries: list[LogEntry]) -> set[bytes]:
         """Return the digests in the job's manifest and published lists, which must be present."""
         manifest = MANIFEST_FORMAT.decode(self._read_blob(job.manifest_digest))
-        digests = {*manifest.graph_digests, *manifest.names_digests, *manifest.file_digests}
+        digests = set(manifest.list_blob_digests())
         for entry in entries:
             if entry.published_list_digest:
                 digests.update(PUBLISHED_LIST_FORMAT.decode(self._read_blob(entry.published_list_digest)))

@@ -54,12 +54,14 @@ class SinkClient:
         self.blobs.close()
         await asyncio.sleep(0)  # Lets the cancelled tasks end.
 
-    async def submit_job(self, job_id: str, compiled: "CompiledJob", speculation: bool, started_at: float) -> JobRecord:
+    async def submit_job(
+        self, job_id: str, compiled: "CompiledJob", speculation: bool, started_at: float, priority: int = 0
+    ) -> JobRecord:
         """Return once a majority has recorded the job. started_at is the time.time() at which submit_s begins."""
 
         def build_request(staged: BlobSet, deletion_revision: int) -> protocol.SubmitJob:
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
-            return protocol.SubmitJob(draft, staged, deletion_revision)
+            return protocol.SubmitJob(replace(draft, priority=priority), staged, deletion_revision)
 
         job = await self._create_job(
             job_id, compiled.manifest_digest, {**compiled.files, **compiled.blobs}, build_request

@@ -34,6 +34,19 @@ class Counters(Struct):
     rollbacks: list[RollbackStats] = []  # The largest few.
     adopted_count: int = 0
     transferred_bytes: int = 0
+    reused_count: int = 0  # Committed results that another job executed.
+
+
+class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
+    """What a worker observed of one execution of a command. The audit compares none of it."""
+
+    duration_s: float
+    cpu_s: float
+    peak_memory_mb: float
+    stdout: bytes  # The end of each stream.
+    stderr: bytes
+    tools: bytes  # The image's digest, or the fingerprint of the host's programs. Empty if that changed meanwhile.
+    sandbox_version: int
 
 
 class TaskFailure(Struct, frozen=True):
@@ -43,6 +56,8 @@ class TaskFailure(Struct, frozen=True):
     attempt: int
     worker: str
     message: str
+    is_omissible: bool = False  # The task itself is at fault, so max_failed_inputs applies.
+    command: CommandRecord | None = None  # Of the last execution.
 
 
 class CommitBatch(Struct):
@@ -63,6 +78,10 @@ class CommitBatch(Struct):
     superseded: list[int] = []  # Attempt ids that can never commit.
     adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
     adopted: list[int] = []  # Attempt ids.
+    commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
+    reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
+    omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
+    omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
 
 
 class PartitionSummary(Struct):
@@ -74,6 +93,7 @@ class PartitionSummary(Struct):
     settled: bool = False  # Every task is committed, failed or blocked.
     committed_at: float = 0
     counters: Counters = field(default_factory=Counters)
+    omitting_entries: list[int] = []  # The log indices of the entries that have omitted_inputs.
 
 
 class JobRecord(Struct, frozen=True):
@@ -91,6 +111,7 @@ class JobRecord(Struct, frozen=True):
     run: int  # 1 at submission; each retry adds 1.
     submit_s: float
     submitted_at: float
+    priority: int = 0  # A job with a higher priority gets free slots first.
 
 
 class Ownership(Struct, frozen=True):

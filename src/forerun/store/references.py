@@ -48,7 +48,7 @@ class ReferenceCursor:
         group, digest = get_parent_group(get_result_group(job)), job.manifest_digest
         if not await visit(group, [digest]):
             manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
-            await visit(group, manifest.graph_digests + manifest.names_digests + manifest.file_digests)
+            await visit(group, manifest.list_blob_digests())
 
     async def _visit_entries(self, group: str, entries: list[LogEntry], visit: Visitor) -> None:
         list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]

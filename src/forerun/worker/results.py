@@ -36,6 +36,7 @@ class _RetainedResult(Struct, gc=False):
             result.input_digest,
             age_s=now - self.started_at,
             output=result.output if is_due else None,
+            command=result.command if is_due else None,
         )
 
 
