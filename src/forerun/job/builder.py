@@ -9,9 +9,9 @@ from functools import lru_cache
 from inspect import GEN_CLOSED, getgeneratorstate
 from pathlib import Path
 from types import GeneratorType
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
-from msgspec import Struct, ValidationError, convert, json
+from msgspec import UNSET, Struct, ValidationError, convert, json
 
 from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
@@ -112,6 +112,9 @@ class TaskGroup:
         audit_delay_ms: float = 0,
         corrupt_attempts: int = 0,
         max_failed_inputs: int = 0,
+        image: str | os.PathLike[str] | None = None,
+        mounts: Sequence[str | os.PathLike[str]] | None = None,
+        environment: Mapping[str, str] | None = None,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -120,15 +123,21 @@ class TaskGroup:
         values becomes an input, and a File or a path object becomes an external file. inputs and files add those that
         the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
-        {"path": "cnv.txt", "optional": True}.
+        {"path": "cnv.txt", "optional": True}. image, mounts and environment are like those of Job, for this task,
+        unless command has a placeholder of that name.
         """
         task_id = self._prefix + id
+        tools: dict[str, Any] = {}
+        if image is not None or mounts is not None or environment is not None:
+            tools = {"image": image, "mounts": mounts, "environment": environment}
         script = _Script(
             self._state,
             dict.fromkeys(_list_ids(inputs)) if inputs else {},
             {name: _create_source(file) for name, file in files.items()} if files else {},
         )
         try:
+            if tools:
+                values |= {name: tools.pop(name) for name in tools.keys() & parse_template(command).names}
             command = script.render_command(command, values, cpus)
             output_entries = _convert_outputs(outputs)
         except ValueError as error:
@@ -148,6 +157,8 @@ class TaskGroup:
             corrupt_attempts=corrupt_attempts,
             max_failed_inputs=max_failed_inputs,
         )
+        if tools:
+            _set_tools(line, **tools)
         self._add_line(line)
         return _create_handle(task_id, output_entries)
 
@@ -201,15 +212,15 @@ class Job(TaskGroup):
         confined: bool = True,
         audit_failure_rate: float = 0,
         seed: int = 0,
+        image: str | os.PathLike[str] | None = None,
     ) -> None:
-        if isinstance(mounts, (str, os.PathLike)):
-            mounts = [mounts]
         header = Header(
             name=name,
             inject=Injection(audit_failure_rate, seed),
-            mounts=[os.path.abspath(mount) for mount in mounts],
+            mounts=_convert_mounts(mounts),
             environment=dict(environment or {}),
             confined=confined,
+            image=UNSET if image is None else _create_source(image).path,
         )
         super().__init__(_JobState(header), None)
 
@@ -312,6 +323,21 @@ class _Script(Struct):
         if is_finished or any(iterator is other for other in self.state.latest_iterators.values()):
             raise ValueError(f"{name}: the iterator is already exhausted; convert it to a list to use it twice")
         self.state.latest_iterators[name] = iterator
+
+
+def _set_tools(
+    line: TaskLine,
+    image: str | os.PathLike[str] | None = None,
+    mounts: Sequence[str | os.PathLike[str]] | None = None,
+    environment: Mapping[str, str] | None = None,
+) -> None:
+    line.image = None if image is None else _create_source(image).path
+    line.mounts = _convert_mounts(mounts) if mounts else None
+    line.environment = dict(environment) if environment else None
+
+
+def _convert_mounts(mounts: Sequence[str | os.PathLike[str]]) -> list[str]:
+    return [os.path.abspath(mount) for mount in ([mounts] if isinstance(mounts, (str, os.PathLike)) else mounts)]
 
 
 def _describe_pattern_use(pattern: str) -> str:

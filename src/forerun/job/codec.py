@@ -42,6 +42,7 @@ class StoredGraph(Struct):
     spec_sizes: Column
     specs: bytes  # zlib-compressed.
     max_failed_inputs: dict[int, int] = {}
+    mount_sets: list[tuple[list[str], Column]] = []  # Each with the nodes that have it.
 
 
 class StoredNames(Struct):
@@ -81,6 +82,9 @@ def decode_graph(data: bytes) -> PartitionGraph:
     inputs = RaggedArray(_unpack_column(stored.input_counts), _unpack_column(stored.inputs))
     consumers = inputs.transpose(len(inputs) + len(remote_tasks))
     spec_offsets = compute_offsets(_unpack_column(stored.spec_sizes))
+    mount_set_indices = np.zeros(len(inputs) if stored.mount_sets else 0, np.int32)
+    for index, (_, nodes) in enumerate(stored.mount_sets, 1):
+        mount_set_indices[_unpack_column(nodes)] = index
     return PartitionGraph(
         index=stored.index,
         first_task=stored.first_task,
@@ -100,6 +104,8 @@ def decode_graph(data: bytes) -> PartitionGraph:
         spec_offsets=spec_offsets,
         specs=zlib.decompress(stored.specs, bufsize=spec_offsets[-1]),
         max_failed_inputs=stored.max_failed_inputs,
+        mount_sets=[[], *(mounts for mounts, _ in stored.mount_sets)],
+        mount_set_indices=mount_set_indices,
     )
 
 

@@ -14,9 +14,10 @@ from msgspec import json, msgpack
 
 from forerun.errors import InvalidInputError
 from forerun.job.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
-from forerun.job.arrays import Array
+from forerun.job.arrays import Array, RaggedArray
 from forerun.job.encoder import PartitionEncoder
 from forerun.job.graph import COMMAND_FLAG, HUB_FLAG, PUBLISH_FLAG
+from forerun.job.images import ImagePinner
 from forerun.job.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.parser import PUBLISH_UNSET
 from forerun.job.parser_pool import parse_chunks
@@ -24,7 +25,7 @@ from forerun.job.partitioning import choose_partition_count, create_layout, part
 from forerun.job.pinning import pin_files
 from forerun.job.reader import read_blocks, read_job, split_blocks
 from forerun.job.schema import Header
-from forerun.job.spec import JobSettings
+from forerun.job.spec import ExternalFile, JobSettings, encode_settings
 from forerun.job.table import TaskTable, build_table
 from forerun.machine import get_core_count
 
@@ -99,12 +100,9 @@ def _compile_table(
     header: Header, table: TaskTable, base_directory: Path, partitions: int | Sequence[int], hub_reach: int
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
-    settings = msgpack.encode(
-        JobSettings(
-            header.inject.audit_failure_rate, header.inject.seed, header.mounts, header.environment, header.confined
-        ),
-        order="deterministic",
-    )
+    images = ImagePinner(header, base_directory)
+    images.pin_task_images(table)
+    settings = _encode_settings(header, table, images.pin_default_image())
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
     try:
@@ -114,8 +112,9 @@ def _compile_table(
         flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
         if table.file_declarations:
             forward.result()  # Report a cycle before the files are read.
-        files = pin_files(table, base_directory, executor)
-        content_digest = executor.submit(_compute_content_digest, header.name, settings, table)
+        files, specs = pin_files(table, base_directory, executor)
+        files |= images.paths
+        content_digest = executor.submit(_compute_content_digest, header.name, settings, table, specs)
         if isinstance(partitions, int):
             layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions)
         else:
@@ -143,6 +142,20 @@ def _compile_table(
     return CompiledJob(manifest, manifest_digest, {**graphs, **names, manifest_digest: manifest_blob}, files)
 
 
+def _encode_settings(header: Header, table: TaskTable, image: ExternalFile | None) -> bytes:
+    task_mounts = {path for _, mounts in table.tool_declarations for path in mounts}
+    settings = JobSettings(
+        header.inject.audit_failure_rate,
+        header.inject.seed,
+        header.mounts,
+        header.environment,
+        header.confined,
+        sorted(task_mounts.difference(header.mounts)),
+        image,
+    )
+    return encode_settings(settings)
+
+
 def _address_blob(blob: bytes) -> tuple[bytes, bytes]:
     return sha256(blob).digest(), blob
 
@@ -166,9 +179,9 @@ def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Arr
     return flags
 
 
-def _compute_content_digest(name: str, settings: bytes, table: TaskTable) -> bytes:
+def _compute_content_digest(name: str, settings: bytes, table: TaskTable, specs: RaggedArray) -> bytes:
     """Return a digest that depends on neither the JSON formatting nor the partition count."""
-    columns: list[Array] = [table.specs.values, table.inputs.lengths, table.inputs.values, table.groups]
+    columns: list[Array] = [specs.values, table.inputs.lengths, table.inputs.values, table.groups]
     columns += [table.group_names.values, table.publish, table.cpus, table.memory_mb]
     if table.max_failed_inputs.any():  # A job without the field keeps the digest that it is stored under.
         columns.append(table.max_failed_inputs)

@@ -6,7 +6,7 @@ import numpy as np
 
 from forerun.job import limits
 from forerun.job.arrays import Array, invert_permutation, mark_run_starts, sort_pairs
-from forerun.job.codec import GRAPH_FORMAT, NAMES_FORMAT, StoredGraph, StoredNames, compress_rows, pack_column
+from forerun.job.codec import GRAPH_FORMAT, NAMES_FORMAT, Column, StoredGraph, StoredNames, compress_rows, pack_column
 from forerun.job.partitioning import Layout
 from forerun.job.table import TaskTable
 
@@ -28,6 +28,11 @@ class PartitionEncoder:
         self._heights = heights
         self._flags = flags
         self._task_indices = invert_permutation(layout.rows)
+        rows_by_mounts: dict[tuple[str, ...], list[int]] = {}
+        for (_, mounts), rows in table.tool_declarations.items():
+            if mounts:
+                rows_by_mounts.setdefault(tuple(sorted(set(mounts))), []).extend(rows)
+        self._tasks_by_mounts = {mounts: np.sort(self._task_indices[rows]) for mounts, rows in rows_by_mounts.items()}
 
     def resolve_inputs(self, partition: int) -> PartitionInputs:
         """Translate the inputs of the partition's tasks from rows to nodes."""
@@ -70,6 +75,7 @@ class PartitionEncoder:
             max_failed_inputs=dict(
                 zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
             ),
+            mount_sets=self._list_mount_sets(start, end),
         )
         return GRAPH_FORMAT.encode(stored)
 
@@ -83,6 +89,13 @@ class PartitionEncoder:
         ids = self._table.ids.rows.take_rows(rows)
         stored = StoredNames(compress_rows(ids), compress_rows(group_names), pack_column(local_groups))
         return NAMES_FORMAT.encode(stored)
+
+    def _list_mount_sets(self, start: int, end: int) -> list[tuple[list[str], Column]]:
+        return [
+            (list(mounts), pack_column(own_tasks - start))
+            for mounts, tasks in self._tasks_by_mounts.items()
+            if len(own_tasks := tasks[slice(*tasks.searchsorted([start, end]))])
+        ]
 
     def _get_rows(self, partition: int) -> Array:
         start, end = self._layout.starts[partition : partition + 2]

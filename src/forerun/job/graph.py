@@ -37,6 +37,8 @@ class PartitionGraph:
     spec_offsets: NDArray[np.int64]
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec.
     max_failed_inputs: dict[int, int]  # By node, for the tasks that have it above 0.
+    mount_sets: list[list[str]]  # The distinct values of the tasks' own mounts. The first is empty.
+    mount_set_indices: NDArray[np.int32]  # Into mount_sets, by own task. Empty if no task has mounts of its own.
 
 
 class PartitionNames(Struct):

@@ -21,13 +21,23 @@ from forerun.job.paths import (
     find_path_violation,
     normalize_output,
 )
-from forerun.job.schema import DECODE_ERRORS, FileSource, LineError, OutputEntry, TaskLine, decode_line, quote_value
-from forerun.job.spec import CommandSpec, OutputRule, SyntheticSpec, list_output_rules
+from forerun.job.schema import (
+    DECODE_ERRORS,
+    FileSource,
+    LineError,
+    OutputEntry,
+    TaskLine,
+    decode_line,
+    quote_value,
+    validate_mounts_and_environment,
+)
+from forerun.job.spec import CommandSpec, OutputRule, SyntheticSpec, encode_command, list_output_rules
 
 PUBLISH_UNSET = 2
 LINES_PER_BATCH = 256  # The objects of a batch stay in the L2 cache while each column makes its pass over them.
 
 FileDeclaration = tuple[tuple[str, FileSource], ...]  # The items of a task's "files" field.
+ToolDeclaration = tuple[str | None, tuple[str, ...]]  # A task's "image" and "mounts" fields.
 
 # What bash would expand: braces, extglob and character classes. An optional pattern would silently match nothing.
 _UNSUPPORTED_PATTERN_SYNTAX = re.compile(r"\{(?!])|[?*+@!]\(|\[:[a-z]+:]|/\Z")
@@ -68,6 +78,7 @@ class ParsedChunk(Struct):
     spec_sizes: bytes  # int32.
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec, without external files.
     file_declarations: list[tuple[FileDeclaration, list[int]]]  # Each with the indices of the tasks that have it.
+    tool_declarations: list[tuple[ToolDeclaration, list[int]]]  # Likewise.
 
 
 def parse_chunk(chunk: Chunk) -> ParsedChunk:
@@ -102,6 +113,7 @@ class _Columns:
         self._spec_sizes = array("i")
         self._specs: list[bytes] = []  # One item per batch.
         self._file_declarations: dict[FileDeclaration, list[int]] = {}
+        self._tool_declarations: dict[ToolDeclaration, list[int]] = {}
 
     def add_tasks(self, tasks: list[TaskLine], line_numbers: list[int]) -> None:
         ids = [task.id for task in tasks]
@@ -114,7 +126,7 @@ class _Columns:
         self._cpus.fromlist([task.cpus for task in tasks])
         self._memory_mb.fromlist([task.memory_mb or 0 for task in tasks])
         self._max_failed_inputs.fromlist([task.max_failed_inputs for task in tasks])
-        self._add_file_declarations(tasks, first_index=len(self._ids))
+        self._add_declarations(tasks, first_index=len(self._ids))
         self._id_indices.update(zip(ids, count(len(self._ids))))
         self._ids += ids
         self._add_groups([task.group for task in tasks], line_numbers)
@@ -138,10 +150,15 @@ class _Columns:
             spec_sizes=self._spec_sizes.tobytes(),
             specs=b"".join(self._specs),
             file_declarations=list(self._file_declarations.items()),
+            tool_declarations=list(self._tool_declarations.items()),
         )
 
-    def _add_file_declarations(self, tasks: list[TaskLine], first_index: int) -> None:
+    def _add_declarations(self, tasks: list[TaskLine], first_index: int) -> None:
         for index, task in enumerate(tasks, first_index):
+            if task.command is None:
+                continue
+            if task.image is not None or task.mounts:
+                self._tool_declarations.setdefault((task.image, tuple(task.mounts or ())), []).append(index)
             if task.files:
                 declaration = tuple(
                     (name, FileSource(source) if isinstance(source, str) else source)
@@ -210,15 +227,22 @@ def _list_directories(ids: Collection[str]) -> list[str]:
 
 def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[bytes]:
     specs: list[bytes] = []
-    spec: SyntheticSpec | CommandSpec
     try:
         for task in tasks:
             inputs, work = task.inputs, task.synthetic
             if len(inputs) > 1 and len(set(inputs)) < len(inputs):
                 raise ValueError(f"input {quote_value(Counter(inputs).most_common(1)[0][0])} is repeated")
             if work is None:
-                spec = _create_command_spec(task)
-            elif task.command is None and task.outputs is None and task.files is None and task.timeout_s is None:
+                specs.append(encode_command(_create_command_spec(task)))
+            elif (
+                task.command is None
+                and task.outputs is None
+                and task.files is None
+                and task.timeout_s is None
+                and task.image is None
+                and task.mounts is None
+                and task.environment is None
+            ):
                 # "or 0" gives an explicit 0.0 the encoding of the default.
                 spec = SyntheticSpec(
                     task.id,
@@ -228,11 +252,11 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                     work.cpu_ms or 0,
                     work.output_bytes,
                 )
+                specs.append(_encode_spec(spec))
             else:
-                names = ("command", "outputs", "files", "timeout_s")
+                names = ("command", "outputs", "files", "timeout_s", "image", "mounts", "environment")
                 name = next(name for name in names if getattr(task, name) is not None)
                 raise ValueError(f"a synthetic task cannot have `{name}`; found {quote_value(getattr(task, name))}")
-            specs.append(_encode_spec(spec))
     except ValueError as error:
         raise LineError(line_numbers[len(specs)], f"task {quote_value(task.id)}: {error}") from None
     return specs
@@ -248,7 +272,11 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
         raise ValueError(f"command has {size:,} bytes; the limit is {limits.MAX_COMMAND_BYTES:,}")
     outputs = list(map(_parse_output, task.outputs or ()))
     _validate_working_directory(tuple(outputs), tuple(task.files or ()))
-    return CommandSpec(task.id, task.audit_delay_ms or 0, task.corrupt_attempts, command, outputs, [], task.timeout_s)
+    spec = CommandSpec(task.id, task.audit_delay_ms or 0, task.corrupt_attempts, command, outputs, [], task.timeout_s)
+    if task.mounts or task.environment:
+        spec.mounts, spec.environment = sorted(set(task.mounts or ())), dict(sorted((task.environment or {}).items()))
+        validate_mounts_and_environment(spec.mounts, spec.environment)
+    return spec
 
 
 def _parse_output(entry: str | OutputEntry) -> str | OutputRule:

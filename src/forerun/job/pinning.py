@@ -9,38 +9,39 @@ from concurrent.futures import CancelledError, Executor
 from itertools import islice
 from pathlib import Path
 
-import numpy as np
-from msgspec import msgpack
-
 from forerun.job import limits
 from forerun.job.arrays import RaggedArray
 from forerun.job.paths import find_path_violation
 from forerun.job.schema import LineError, quote_value
-from forerun.job.spec import CommandSpec, ExternalFile
+from forerun.job.spec import CommandSpec, ExternalFile, encode_command
 from forerun.job.table import TaskTable
 
 # For each regular file of a source: the suffix of its name, and its real path. A suffix that ends in "/" comes with
 # nothing for an empty directory, and with the target for a link to a directory.
 Listing = list[tuple[str, str]]
-FileContent = tuple[bytes, int, bool]  # SHA-256, size, and whether the file is executable.
+FileContent = tuple[bytes, int, bool, int]  # SHA-256, size, whether the file is executable, and mtime_ns.
 
 HASH_BLOCK_BYTES = 1 << 20
 _MIN_THREADED_HASH_BYTES = 256 << 10  # With smaller files, threads lose more time to the GIL than they gain.
 _REMEDY = "list a large directory in `mounts`, or pass an archive"
 
 
-def pin_files(table: TaskTable, base_directory: Path, executor: Executor) -> dict[bytes, Path]:
-    """Write the external files into table.specs, and return the paths of those that the stores must hold."""
+def pin_files(table: TaskTable, base_directory: Path, executor: Executor) -> tuple[dict[bytes, Path], RaggedArray]:
+    """Write the external files into table.specs.
+
+    Return the paths of those that the stores must hold, and the specs without mtime_ranks, which identify the job.
+    """
     if not table.file_declarations:
-        return {}
+        return {}, table.specs
     # Every source is listed before any is hashed, so that a missing file is reported at once.
     listings, first_rows = _list_sources(table, base_directory)
     contents = _hash_files(table, first_rows, executor)
     stored_paths: dict[bytes, str] = {}
-    pinned_rows: list[int] = []
-    specs: list[bytes] = []
+    specs: dict[int, bytes] = {}
+    ranked_specs: dict[int, bytes] = {}
     for declaration, rows in table.file_declarations.items():
         files = []
+        mtimes: dict[str, int] = {}
         for name, source in declaration:
             for suffix, path in listings[source.path]:
                 if suffix and (violation := find_path_violation(name + suffix.removesuffix("/"))):
@@ -48,23 +49,30 @@ def pin_files(table: TaskTable, base_directory: Path, executor: Executor) -> dic
                 if suffix.endswith("/"):
                     files.append(ExternalFile(name + suffix, path.encode(), 0))
                     continue
-                digest, size, executable = contents[path]
+                digest, size, executable, mtimes[name + suffix] = contents[path]
                 files.append(ExternalFile(name + suffix, digest, size, executable, path if source.in_place else None))
                 if not source.in_place:
                     stored_paths.setdefault(digest, path)
         files.sort(key=lambda file: file.name)
+        ranks_by_mtime = {mtime: rank for rank, mtime in enumerate(sorted(set(mtimes.values())), 1)}
+        ranks = [0 if file.is_directory else ranks_by_mtime[mtimes[file.name]] for file in files]
         for row in rows:
             spec = table.decode_spec(row)
             assert isinstance(spec, CommandSpec)
             spec.files = files
-            specs.append(msgpack.encode(spec))
-        pinned_rows += rows
+            specs[row] = encode_command(spec)
+            if len(mtimes) > 1:
+                spec.mtime_ranks = ranks
+                ranked_specs[row] = encode_command(spec)
+    unranked_specs = table.specs = table.replace_specs(specs)
+    table.specs = table.replace_specs(ranked_specs)
+    return {digest: Path(path) for digest, path in stored_paths.items()}, unranked_specs
 
-    pinned = RaggedArray(np.array(list(map(len, specs)), np.int32), np.frombuffer(b"".join(specs), np.uint8))
-    sources = np.arange(len(table))
-    sources[pinned_rows] = np.arange(len(table), len(table) + len(specs))
-    table.specs = RaggedArray.concatenate([table.specs, pinned]).take_rows(sources)
-    return {digest: Path(path) for digest, path in stored_paths.items()}
+
+def pin_file(name: str, path: Path) -> ExternalFile:
+    """Describe one stored file, or raise OSError or ValueError."""
+    digest, size, _, _ = _hash_file(str(path), threading.Event())
+    return ExternalFile(name, digest, size)
 
 
 def _list_sources(table: TaskTable, base_directory: Path) -> tuple[dict[str, Listing], dict[str, int]]:
@@ -167,7 +175,7 @@ def _hash_file(path: str, cancelled: threading.Event) -> FileContent:
             digest.update(block)
         if (file.tell(), os.fstat(file.fileno()).st_mtime_ns) != (before.st_size, before.st_mtime_ns):
             raise ValueError("the file changed while it was read")
-    return digest.digest(), before.st_size, bool(before.st_mode & stat.S_IXUSR)
+    return digest.digest(), before.st_size, bool(before.st_mode & stat.S_IXUSR), before.st_mtime_ns
 
 
 def _create_file_error(table: TaskTable, row: int, path: str, error: Exception) -> LineError:

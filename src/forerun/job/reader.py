@@ -1,7 +1,6 @@
 """Reads a job file as a header and a stream of chunks."""
 
 import gzip
-import re
 import zlib
 from codecs import BOM_UTF8
 from collections.abc import Iterable, Iterator
@@ -14,7 +13,15 @@ from msgspec import Raw, Struct, json
 from forerun.errors import InvalidInputError
 from forerun.job.limits import MAX_LINE_BYTES
 from forerun.job.parser import Chunk
-from forerun.job.schema import DECODE_ERRORS, FORMAT_VERSION, Header, HeaderLine, LineError, decode_line, quote_value
+from forerun.job.schema import (
+    DECODE_ERRORS,
+    FORMAT_VERSION,
+    Header,
+    HeaderLine,
+    LineError,
+    decode_line,
+    validate_mounts_and_environment,
+)
 
 CHUNK_BYTES = 1 << 20
 
@@ -93,12 +100,8 @@ def _parse_header(line: bytes, line_number: int) -> Header:
     if version != FORMAT_VERSION:
         raise LineError(line_number, f"found format_version {version}; this release reads version {FORMAT_VERSION}")
     header = decode_line(line, line_number, HeaderLine).job
-    for mount in header.mounts:
-        if not mount.startswith("/") or "\0" in mount or ".." in mount.split("/"):
-            raise LineError(line_number, f"mounts: {quote_value(mount)} must be an absolute path without '..' or NUL")
-    for name, value in header.environment.items():
-        if not re.fullmatch(r"[A-Za-z_][A-Za-z0-9_]*", name):
-            raise LineError(line_number, f"environment: {quote_value(name)} is not a valid variable name")
-        if "\0" in value:
-            raise LineError(line_number, f"environment: {name} contains a NUL character: {quote_value(value)}")
+    try:
+        validate_mounts_and_environment(header.mounts, header.environment)
+    except ValueError as error:
+        raise LineError(line_number, str(error)) from None
     return header

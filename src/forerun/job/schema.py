@@ -1,10 +1,10 @@
 """The JSON objects of a job file, and the errors that name a line of it."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Annotated, Any, TypeVar
 
-from msgspec import DecodeError, Meta, Struct, ValidationError, json
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, ValidationError, json
 
 from forerun.errors import InvalidInputError
 from forerun.job import limits
@@ -31,6 +31,7 @@ class Header(Struct, forbid_unknown_fields=True):
     mounts: list[str] = []
     environment: dict[str, str] = {}
     confined: bool = True
+    image: str | UnsetType = UNSET
 
 
 class HeaderLine(Struct, forbid_unknown_fields=True):
@@ -73,6 +74,9 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     audit_delay_ms: Milliseconds = 0
     corrupt_attempts: Annotated[int, Meta(ge=0, le=2**31 - 1)] = 0
     max_failed_inputs: Annotated[int, Meta(ge=0, le=2**31 - 1)] = 0
+    image: str | None = None
+    mounts: list[str] | None = None
+    environment: dict[str, str] | None = None
 
 
 class LineError(InvalidInputError):
@@ -91,6 +95,18 @@ def quote_value(value: object) -> str:
     """Return the repr of value for an error message, truncated to MAX_QUOTED_LENGTH characters."""
     text = repr(value)
     return text if len(text) <= MAX_QUOTED_LENGTH else f"{text[:MAX_QUOTED_LENGTH]}..."
+
+
+def validate_mounts_and_environment(mounts: Iterable[str], environment: Mapping[str, str]) -> None:
+    """Raise ValueError for an invalid item of these fields of a header or a task."""
+    for mount in mounts:
+        if not mount.startswith("/") or "\0" in mount or ".." in mount.split("/"):
+            raise ValueError(f"mounts: {quote_value(mount)} must be an absolute path without '..' or NUL")
+    for name, value in environment.items():
+        if not (name.isascii() and name.isidentifier()):
+            raise ValueError(f"environment: {quote_value(name)} is not a valid variable name")
+        if "\0" in value:
+            raise ValueError(f"environment: {name} contains a NUL character: {quote_value(value)}")
 
 
 def decode_line(line: bytes, line_number: int, line_type: type[T]) -> T:

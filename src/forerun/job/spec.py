@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable
 
-from msgspec import Struct
+from msgspec import Struct, msgpack, structs
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
 SANDBOX_VERSION = 1
@@ -70,6 +70,20 @@ class CommandSpec(Struct, array_like=True, tag=1):
     outputs: list[str | OutputRule]
     files: list[ExternalFile]
     timeout_s: float | None
+    # For each of files, the rank of its modification time, from 1; 0 for a directory. Empty for fewer than two files.
+    mtime_ranks: list[int] = []
+    mounts: list[str] = []  # In addition to the job's.
+    environment: dict[str, str] = {}  # Overrides the job's.
+    image: ExternalFile | None = None  # Overrides the job's.
+
+
+def encode_command(spec: CommandSpec) -> bytes:
+    """Encode spec without its optional fields if all are empty: a job's content digest covers these bytes."""
+    if spec.mtime_ranks or spec.mounts or spec.environment or spec.image:
+        return msgpack.encode(spec)
+    return msgpack.encode(
+        (1, spec.id, spec.audit_delay_ms, spec.corrupt_attempts, spec.command, spec.outputs, spec.files, spec.timeout_s)
+    )
 
 
 TaskSpec = SyntheticSpec | CommandSpec
@@ -83,3 +97,25 @@ class JobSettings(Struct, frozen=True):
     mounts: list[str] = []  # Absolute paths that commands may read.
     environment: dict[str, str] = {}
     confined: bool = True
+    task_mounts: list[str] = []  # The mounts of single tasks, sorted, without those in mounts.
+    image: ExternalFile | None = None  # The stored archive of the commands' root directory.
+
+
+def encode_settings(settings: JobSettings) -> bytes:
+    """Encode settings without an empty task_mounts or image: a job's content digest covers these bytes."""
+    fields = structs.asdict(settings) | {"environment": dict(sorted(settings.environment.items()))}
+    optional_names = ("task_mounts", "image")
+    used_fields = {name: value for name, value in fields.items() if value or name not in optional_names}
+    return msgpack.encode(used_fields)
+
+
+def get_task_settings(settings: JobSettings, spec: CommandSpec) -> JobSettings:
+    """Return settings with the mounts, environment and image that apply to the task."""
+    if not (spec.mounts or spec.environment or spec.image):
+        return settings
+    return structs.replace(
+        settings,
+        mounts=list(dict.fromkeys(settings.mounts + spec.mounts)),
+        environment=settings.environment | spec.environment,
+        image=spec.image or settings.image,
+    )

@@ -1,8 +1,9 @@
 """Merges parsed chunks into one table of tasks, with the checks that span lines."""
 
 from bisect import bisect_left
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 from msgspec import msgpack
@@ -11,13 +12,15 @@ from numpy.typing import NDArray
 from forerun.errors import InvalidInputError
 from forerun.job import limits
 from forerun.job.arrays import Array, RaggedArray, join_buffers, rank_representatives
-from forerun.job.parser import FileDeclaration, PackedStrings, ParsedChunk, pack_strings
+from forerun.job.parser import FileDeclaration, PackedStrings, ParsedChunk, ToolDeclaration, pack_strings
 from forerun.job.paths import iterate_ancestors
 from forerun.job.patterns import PathPattern
 from forerun.job.schema import LineError, quote_value
 from forerun.job.spec import CommandSpec, TaskSpec, list_output_rules
 from forerun.job.strings import StringColumn, count_strings, unpack_strings
 from forerun.outputs import SYNTHETIC_FILE_NAME
+
+T = TypeVar("T")
 
 _SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
@@ -38,12 +41,23 @@ class TaskTable:
     max_failed_inputs: NDArray[np.int32]
     specs: RaggedArray
     file_declarations: dict[FileDeclaration, list[int]]  # The rows that have each declaration.
+    tool_declarations: dict[ToolDeclaration, list[int]]
 
     def __len__(self) -> int:
         return len(self.line_numbers)
 
     def decode_spec(self, row: int) -> TaskSpec:
         return _SPEC_DECODER.decode(self.specs.get_row(row).data)
+
+    def replace_specs(self, specs: dict[int, bytes]) -> RaggedArray:
+        """Return the column of specs with those of some rows replaced."""
+        if not specs:
+            return self.specs
+        sizes = np.array(list(map(len, specs.values())), np.int32)
+        replacements = RaggedArray(sizes, np.frombuffer(b"".join(specs.values()), np.uint8))
+        sources = np.arange(len(self))
+        sources[list(specs)] = np.arange(len(self), len(self) + len(specs))
+        return RaggedArray.concatenate([self.specs, replacements]).take_rows(sources)
 
     def quote_id(self, row: int) -> str:
         return quote_value(self.ids.get_string(row))
@@ -73,7 +87,8 @@ def build_table(parsed_chunks: Iterable[ParsedChunk]) -> TaskTable:
         memory_mb=join_buffers([chunk.memory_mb for chunk in chunks], np.uint32),
         max_failed_inputs=join_buffers([chunk.max_failed_inputs for chunk in chunks], np.int32),
         specs=RaggedArray(join_buffers([chunk.spec_sizes for chunk in chunks], np.int32), specs),
-        file_declarations=_merge_file_declarations(chunks),
+        file_declarations=_merge_declarations(chunks, lambda chunk: chunk.file_declarations),
+        tool_declarations=_merge_declarations(chunks, lambda chunk: chunk.tool_declarations),
     )
     _validate_references(table, first_indices)
     directory_indices = first_indices[sum(map(count_strings, ids + external_ids)) :]
@@ -134,11 +149,13 @@ def _merge_groups(chunks: list[ParsedChunk]) -> tuple[NDArray[np.int32], RaggedA
     return np.concatenate(parts), names.rows.take_rows(is_first.nonzero()[0])
 
 
-def _merge_file_declarations(chunks: list[ParsedChunk]) -> dict[FileDeclaration, list[int]]:
-    declarations: dict[FileDeclaration, list[int]] = {}
+def _merge_declarations(
+    chunks: list[ParsedChunk], get_declarations: Callable[[ParsedChunk], list[tuple[T, list[int]]]]
+) -> dict[T, list[int]]:
+    declarations: dict[T, list[int]] = {}
     first_row = 0
     for chunk in chunks:
-        for declaration, indices in chunk.file_declarations:
+        for declaration, indices in get_declarations(chunk):
             declarations.setdefault(declaration, []).extend([first_row + index for index in indices])
         first_row += count_strings(chunk.ids)
     return declarations

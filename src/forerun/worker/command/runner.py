@@ -42,10 +42,12 @@ class CommandRunner:
             while True:
                 async with launcher.start_supervisor() as supervisor:
                     staged, launch = await run_blocking(execution.prepare_launch, self._cache, in_place_files)
+                    await request.slot.acquire()
                     result = await supervisor.run_command(launch)
                 if not execution.advance_staging_mode(result):
                     break
                 await run_blocking(remove_tree, directory.root)
+            request.slot.release()
             try:
                 files = await run_blocking(execution.collect_result, staged, launch, result)
             except (ExecutionError, OSError):  # A changed file is the cause of whatever else went wrong.

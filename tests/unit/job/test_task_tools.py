@@ -1,0 +1,94 @@
+"""The fields that choose a task's tools: image, mounts and environment."""
+
+import io
+import os
+import tarfile
+from hashlib import sha256
+
+import pytest
+from msgspec import msgpack
+
+from forerun.errors import InvalidInputError
+from forerun.job.builder import Job
+from forerun.job.codec import decode_graph
+from forerun.job.compiler import compile_tasks
+from forerun.job.spec import CommandSpec, JobSettings, get_task_settings
+
+
+def write_archive(path, member_name="manifest.json"):
+    with tarfile.open(path, "w") as archive:
+        archive.addfile(tarfile.TarInfo(member_name), io.BytesIO())
+    return sha256(path.read_bytes()).digest()
+
+
+def decode_tasks(job):
+    """Return the spec and the mount set of each task by id."""
+    tasks = {}
+    for digest in job.manifest.graph_digests:
+        graph = decode_graph(job.blobs[digest])
+        for node in range(graph.task_count):
+            spec = msgpack.decode(graph.specs[slice(*graph.spec_offsets[node : node + 2])], type=CommandSpec)
+            index = graph.mount_set_indices[node] if len(graph.mount_set_indices) else 0
+            tasks[spec.id] = spec, graph.mount_sets[index]
+    return tasks
+
+
+def test_task_fields_extend_the_header(tmp_path):
+    digests = write_archive(tmp_path / "a.tar"), write_archive(tmp_path / "b.tar", "./index.json")
+    builder = Job(image=tmp_path / "a.tar", mounts=["/opt/a"], environment={"A": "1", "B": "1"})
+    builder.add_command("default", "true")
+    builder.add_command("own", "true", image=tmp_path / "b.tar", mounts=["/opt/b", "/opt/a"], environment={"B": "2"})
+    job = builder.compile()
+    settings = msgpack.decode(job.manifest.settings, type=JobSettings)
+    default, own = (get_task_settings(settings, decode_tasks(job)[name][0]) for name in ("default", "own"))
+    assert (default.image.digest, default.mounts, default.environment) == (digests[0], ["/opt/a"], {"A": "1", "B": "1"})
+    assert (own.image.digest, own.mounts, own.environment) == (digests[1], ["/opt/a", "/opt/b"], {"A": "1", "B": "2"})
+    assert settings.task_mounts == ["/opt/b"]
+    assert job.manifest.file_digests == sorted(digests) == sorted(job.files)
+
+
+def test_each_partition_has_the_mount_sets_of_its_tasks():
+    expected = {str(index): [f"/opt/{index % 3}"] if index % 3 else [] for index in range(30)}
+    job = compile_tasks([{"id": name, "command": "true", "mounts": mounts} for name, mounts in expected.items()], 4)
+    assert {name: mounts for name, (_, mounts) in decode_tasks(job).items()} == expected
+
+
+def test_keyword_that_names_a_placeholder_is_a_value():
+    builder = Job()
+    builder.add_command("a", "convert {image}", image="scan.png", environment={"A": "1"})
+    spec, _ = decode_tasks(builder.compile())["a"]
+    assert (spec.command.replace("'", ""), spec.image, spec.environment) == ("convert scan.png", None, {"A": "1"})
+
+
+def test_order_of_modification_times_is_pinned_outside_the_content_digest(tmp_path):
+    def compile_with_times(*times):
+        for name, mtime in zip("abc", times, strict=True):
+            (tmp_path / name).write_text(name)
+            os.utime(tmp_path / name, (mtime, mtime))
+        task = {"id": "t", "command": "true", "files": {name: name for name in "abc"}}
+        return compile_tasks([task], base_directory=tmp_path)
+
+    first, second = compile_with_times(70, 5, 70), compile_with_times(1, 2, 3)
+    assert [decode_tasks(job)["t"][0].mtime_ranks for job in (first, second)] == [[2, 1, 2], [1, 2, 3]]
+    assert first.manifest.content_digest == second.manifest.content_digest
+
+
+@pytest.mark.parametrize(
+    ("header", "fields", "message"),
+    [
+        ({}, {"image": "ubuntu:24.04"}, "line 2: task 'a': image: cannot read 'ubuntu:24.04'.*docker save"),
+        ({"image": "other.tar"}, {}, "header: image: .* neither index.json nor manifest.json"),
+        ({"image": "text"}, {}, "not a complete tar archive"),
+        ({"image": ""}, {}, "not a regular file"),
+        ({"confined": False}, {"image": "image.tar"}, "needs the sandbox"),
+        ({}, {"mounts": ["opt"]}, "line 2: task 'a': mounts: 'opt' must be an absolute path"),
+        ({}, {"environment": {"A=": "1"}}, "'A=' is not a valid variable name"),
+        ({}, {"command": None, "synthetic": {}, "mounts": []}, "a synthetic task cannot have `mounts`"),
+    ],
+)
+def test_invalid_field_is_refused(tmp_path, header, fields, message):
+    write_archive(tmp_path / "image.tar")
+    write_archive(tmp_path / "other.tar", "data")
+    (tmp_path / "text").write_text("text")
+    with pytest.raises(InvalidInputError, match=message):
+        compile_tasks([{"id": "a", "command": "true", **fields}], header=header, base_directory=tmp_path)
