@@ -1,5 +1,8 @@
 # Starting etcd on disks that may be old or empty
 
+This describes the procedure up to db27b0b, which could lose results. [cold-start.md](cold-start.md) replaces its cold start; the joins
+and the stalls remain.
+
 Figures are from a shared, noisy 32-core machine with a load average of 5 to 90, and etcd 3.4.16 unless stated.
 
 ## The problem

@@ -11,15 +11,18 @@ import random
 import shutil
 import sys
 import tempfile
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
 
+from forerun.blobs.client import BlobClient
+from forerun.errors import BlobUnavailableError
+from forerun.net.tls import Role
 from forerun.store.ordering.files import RecordFile
 from tests.cluster.disk_damage import damage_file, flip_bits_at
 from tests.cluster.faulty_store import FAULTY_LOG_INDEX, MEMORY_FAULTS, RECOVERY_STEPS
-from tests.cluster.store_harness import run_async, run_load, run_stores, wait_for_appends, wait_until
+from tests.cluster.store_harness import TIMEOUT_S, run_async, run_load, run_stores, wait_for_appends, wait_until
 
 DAMAGE_KINDS = ("flip", "truncate", "delete", "roll back")
 STOPPED_SETS = ("none", "victims", "all")
@@ -144,10 +147,24 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
                 if (kind, stopped_set) != ("roll back", "all"):  # That looks like a store that was behind.
                     assert count_damage_notices(cluster, name) > notice_counts[name], (kind, stopped_set)
             await cluster.wait_until_ready()
+        digests = [digest for writer in writers for digest in await writer.read_digests()]
+        for name in victims:
+            await wait_until_blobs_are_served(cluster, name, digests)
+
+
+async def wait_until_blobs_are_served(cluster, name, digests):
+    config = cluster.get_config(Role.CLIENT)
+
+    async def read_blobs():
+        with suppress(BlobUnavailableError):
+            return await client.read_blobs(digests, [config.get_member(name).address])
+
+    with closing(BlobClient(config.credentials, Role.STORE, TIMEOUT_S)) as client:
+        await wait_until(read_blobs)
 
 
 def count_damage_notices(cluster, name):
-    return (cluster.directory / f"{name}.log").read_text().count("found damage")
+    return (cluster.directory / f"{name}.log").read_text().count("found damage to the records")
 
 
 def damage_disk(data_dir, image, kind, generator):

@@ -172,7 +172,7 @@ class _Store:
         return StoreStatus(self._node.name, self._node.address, *self._get_state(), is_leader, etcd_bytes)
 
     def _exclude_stores(self, request: protocol.ExcludeStores) -> None:
-        if not self._is_ready():  # The override applies to the present outage only.
+        if not (self._ordering.has_majority and self._blobs.has_caught_up):  # It applies to the present outage only.
             self._ordering.exchange.excluded_stores.update(request.names)
 
     async def _get_job(self, request: protocol.GetJob) -> protocol.JobProgress:

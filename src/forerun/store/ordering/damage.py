@@ -16,7 +16,7 @@ class DamageLog:
         self._loaded_revision: int | None = None
 
     def record_damage(self, description: str) -> None:
-        logger.warning("found damage: %s", description)
+        logger.warning("found damage to the records: %s", description)
         self.count += 1
         self._description, self._expires_at = description, time.monotonic() + _NOTICE_DURATION_S
         self._loaded_revision = None

@@ -48,6 +48,10 @@ class RecordFile:
         self._content_hash = sha256()
 
     @property
+    def written_bytes(self) -> int:
+        return self._length
+
+    @property
     def is_compaction_due(self) -> bool:
         return self._length > self._compaction_length
 

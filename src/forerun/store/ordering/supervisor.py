@@ -138,6 +138,8 @@ class Supervisor:
             had_majority = self.has_majority
             self.has_majority = await self._probe_quorum() and await self._probe_majority()
             if self.has_majority:
+                if majority_reached.is_set() and not had_majority:
+                    exchange.excluded_stores.clear()  # The outage has ended without a cold start.
                 if not self._records.last_error:  # This store has flushed the generation too.
                     majority_reached.set()
                 exchange.set_wait_reason("reached a majority of stores")

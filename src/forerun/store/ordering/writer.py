@@ -20,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_S = 0.5
 _MIN_SCRUB_INTERVAL_S = 2.0
-_SCRUB_DUTY_CYCLE = 0.005
+_SCRUB_BYTES_PER_S = 1e6
 _STALL_TIMEOUT_S = 10.0
 
 
@@ -82,10 +82,10 @@ class RecordWriter:
                     await self._access_file(self._file.write_snapshot, copy.take_applied_snapshot())
                 except OSError as error:
                     logger.warning("cannot compact the record file: %s", error)
-            if (started_at := time.monotonic()) >= scrub_at:
+            if time.monotonic() >= scrub_at:
                 await run_blocking(copy.take_applied_snapshot().verify_records)
                 await self._access_file(self._file.verify_content)
-                scrub_at = started_at + max(_MIN_SCRUB_INTERVAL_S, (time.monotonic() - started_at) / _SCRUB_DUTY_CYCLE)
+                scrub_at = time.monotonic() + _MIN_SCRUB_INTERVAL_S + self._file.written_bytes / _SCRUB_BYTES_PER_S
 
     async def _access_file(self, function: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
         self._stall_deadline = time.monotonic() + _STALL_TIMEOUT_S

@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 60.0
-_QUORUM_TIMEOUT_S = 20.0
+_QUORUM_TIMEOUT_S = 60.0
 _READ_ERRORS = (EtcdError, InvalidInputError, UnicodeDecodeError, OSError)
 
 
@@ -48,6 +48,8 @@ async def load_legacy_copy(
     snapshot, has_same_address, directory = max(readings, key=lambda reading: _get_revision(reading[0]))
     if has_same_address and (joint_snapshot := await reader.read_with_others(directory)):
         snapshot = max(snapshot, joint_snapshot, key=_get_revision)
+    else:
+        logger.warning("read %s without the other stores; it may lack the last writes before a crash", directory)
     return StoredCopy(snapshot)
 
 

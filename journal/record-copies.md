@@ -1,0 +1,93 @@
+# Each store keeps its own copy of the records
+
+## The problem
+
+Until db27b0b, etcd held the only copy of the jobs and their logs. Three ways to lose committed results were reproduced on it:
+
+| Fault | Cause |
+| --- | --- |
+| One flipped bit in the leader's `snap/db` made a job unknown on every store, and its blobs were deleted | etcd's database has no checksums on keys or values, and each restarting member received the leader's database |
+| One old disk beat two current ones | Each interrupted recovery raised the term in that disk's WAL |
+| Two of five stores acknowledged writes | Stores that crashed while rejoining had left three voters, and the stores trusted etcd's quorum |
+
+All three have one root: a store could not check what etcd told it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Checksums inside etcd's values, and etcd's `hashkv` between members | Not built. It finds an altered record but not a missing one until two members compare, and it leaves the cold start reading etcd's files. |
+| Keep the fenced transactions in etcd, and mirror the keys into SQLite through a watch | The first design; not built. A member with a damaged database evaluates fences differently, so the mirror would also have to check each outcome. A cold start must load every key into the new cluster, which adds a half-loaded state. Job keys were etcd's create revisions, which a reload changes. |
+| Use etcd only to order commands, and execute them on each store | Chosen. etcd holds one key. A new cluster starts empty, so a generation is complete as soon as its founder has renamed one file. The fences are plain Python without I/O. |
+| Replace etcd with a consensus protocol of our own | Not built. Elections and log repair are the part that etcd does well. |
+
+The copy is an append-only file and not SQLite. All records fit in memory, so the file needs no index. Scrubbing it is one hash of
+its bytes, a damaged file still yields its intact prefix as an older copy, and its first frame is what stores send one another.
+It reserves 12 MiB, because etcd's preallocated WAL had been what let `delete` work on full disks.
+
+## What it costs
+
+`python -m benchmarks.store --only small-job appends failover` on a dedicated 32-core machine, three alternating runs of
+50d6231 and e560fdc. Each cell is the range of the three medians.
+
+| | etcd holds the records | Own copy | Own copy, `--unsafe-no-fsync` |
+| --- | --- | --- | --- |
+| The sink's share of a small job | 50-54 ms | 49-52 ms | 44-49 ms |
+| Appends of 16 writers | 306-345/s | 250-278/s | 252-270/s |
+| Each etcd meanwhile, share of a core | 60-67% | 48-49% | 39-42% |
+| Commits resume after the leader is killed | 0.84-0.88 s | not measured | 0.92-0.99 s |
+| After it is paused | 0.75-0.86 s | not measured | 0.92-1.30 s |
+| `cluster up`: first, second | 1.7-2.1 s, 2.4-2.8 s | not measured | 1.9-2.4 s, 1.9-2.4 s |
+
+We guessed that the second flush would dominate, and first ran etcd without its own, which is safe because nothing reads its files
+after a crash. That saved about 3 ms, so etcd flushes again. On a disk with slow flushes it would be worth more.
+
+Peak throughput fell by a fifth. The stores are CPU-bound there, and each now executes every command and answers two position polls
+for each flush. A profile shows no hot spot: appending to the file takes 3.6% of the samples, applying commands 3.5% and the polls 2.9%.
+Schedulers batch their commits, so a slower append makes batches larger and does not queue them.
+
+## Details that were not obvious
+
+- **Which copy a joining store takes.** Not the sponsor's latest: if that is wrong, copying it makes a majority of two. It takes the
+  durable one, and replays the rest from etcd. That may be older than its own file, so it keeps the file until it has applied an entry
+  that it wrote itself after loading.
+- **A member can number entries wrongly** after it receives a damaged database, with no gap to show it. Each watch therefore starts at
+  the last applied entry, which must match.
+- **The longest copy may be the wrong one.** A store with bad memory can misapply a command and run ahead. Each copy carries its last
+  256 digests, and a cold start ignores a copy that conflicts with more copies than its opponent does. With only two copies that
+  disagree, either may win; the command was then never acknowledged.
+- **The position needs a checksum of its own.** The first version had none, and reading it again showed that a flipped revision would
+  reach the disk, win the next cold start, and stall the other stores' reads.
+- **A damaged leader fails every join**, because learners receive its database. A store whose join fails asks the leader to hand over.
+- **Reads do not use etcd.** They ask a majority of stores for their revisions, which also removed the workaround for etcd 3.4's blocked reads.
+- **The scrub interval followed the last scrub's duration** at first. Under a load average of about 100, one slow scrub delayed the next
+  by 34 s, and a paused process would have delayed it for hours. It now follows the file's size.
+
+## Sealing
+
+Records in memory cannot grow with the logs, so entries move into blobs of 1,024. We planned to seal ended jobs whole as well, and
+did not: `status` and `retry` would then depend on blobs, and a partition's remaining records are small.
+
+`python -m benchmarks.store_history` retains 365 jobs of 32 partitions, 14.6 million entries in all. On a shared machine with a load
+average above 30, the records took 16 MiB and a store 115 MiB. One store was ready after 8.4, 3.0 and 2.5 s, the first time directly
+after the last job was written, and all three after 3.2, 4.3 and 3.8 s.
+
+The first version sealed entries before blob repair knew about segments. The fault test that replaces each disk in turn lost them within seconds.
+
+## Backup
+
+Restoring through the cold start would have reused code, but it needs files placed on a store's machine, and it brings back old job
+keys and revisions under running schedulers. A backup is instead made of ordinary reads, and a restored job is a submission that
+already has logs. It gets a new key, works across store counts, and can be repeated job by job.
+
+A mirror that dropped deleted jobs was rejected: one backup of a new, empty cluster would have emptied it.
+
+## Upgrading old data directories
+
+The records had to come out of etcd through its API. `--force-new-cluster` on a copy of one directory is simple, and immune to an old
+disk elsewhere, but it drops entries after the commit index on disk. In the committed fixture, whose stores were killed just after they
+acknowledged a submission, all three directories read this way lacked that job. So the old members also run together once, on copies,
+and each store keeps its newer reading. If they reach no quorum, or their addresses have changed, only the first reading remains,
+and the store logs a warning.
+
+A directory with 104,000 log entries, far above the old 4 MiB limit, was upgraded and ready in 17 s.
