@@ -6,14 +6,17 @@ import os
 import shutil
 import signal
 import socket
+import stat
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import psutil
 import pytest
 
 from forerun.cluster.local import LocalCluster
+from forerun.cluster.locks import lock_directory
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.readiness import wait_for_stores
@@ -170,3 +173,15 @@ def test_deployment_works_with_only_each_roles_files_and_partly_renewed_certific
         check_results(connection_file, tmp_path)
         worker.terminate()
         assert worker.wait(TIMEOUT_S) == 0
+
+
+def test_directory_lock_waits_and_is_on_a_writable_regular_file_as_nfs_requires(tmp_path):
+    cluster = LocalCluster(tmp_path / "cluster")
+    cluster.directory.mkdir()
+    with ThreadPoolExecutor(1) as executor:
+        with lock_directory(cluster.directory) as file:
+            assert file.writable() and stat.S_ISREG(os.fstat(file.fileno()).st_mode)
+            creation = executor.submit(cluster.create, ClusterOptions(workers=2, disk_mb=100))
+            with pytest.raises(TimeoutError):
+                creation.result(timeout=0.5)
+        assert creation.result().disk_mb == 100

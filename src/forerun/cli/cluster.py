@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from forerun.cli.options import DiskOption
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
@@ -35,6 +36,7 @@ def start_cluster(
     schedulers: SchedulersOption = None,
     stores: StoresOption = None,
     memory_mb: Annotated[int | None, typer.Option(help="Memory for tasks, per worker.")] = None,
+    disk_mb: DiskOption = None,
     corrupt_rate: Annotated[
         list[str] | None, typer.Option(metavar="WORKER=RATE", help="Stand-in: corrupt this share of its executions.")
     ] = None,
@@ -50,6 +52,7 @@ def start_cluster(
         schedulers=schedulers,
         stores=stores,
         memory_mb=memory_mb,
+        disk_mb=disk_mb,
         corrupt_rates=_parse_worker_values("--corrupt-rate", corrupt_rate),
         slowdowns=_parse_worker_values("--slowdown", slowdown),
     )

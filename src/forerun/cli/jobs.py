@@ -31,6 +31,7 @@ def submit_job(
     cluster: ClusterOption,
     job_id: Annotated[str | None, typer.Option(metavar="ID", help="Makes the command safe to repeat.")] = None,
     speculation: SpeculationOption = Switch.ON,
+    priority: Annotated[int, typer.Option(metavar="N", help="A job with a higher priority gets free slots first.")] = 0,
 ) -> None:
     """Submit a job, and print its id once a majority of stores has recorded it."""
     job_id = generate_job_id() if job_id is None else job_id
@@ -39,7 +40,7 @@ def submit_job(
         warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught,
     ):
         try:
-            print(client.submit(job_file, job_id=job_id, speculation=speculation is Switch.ON))
+            print(client.submit(job_file, job_id=job_id, speculation=speculation is Switch.ON, priority=priority))
         except ClusterUnavailableError as error:
             raise ClusterUnavailableError(
                 f"{error}\nThe job may still be recorded. Submitting it again with --job-id {job_id!r} is safe."

@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from forerun.cli.options import DiskOption
 from forerun.cluster.node import run_node
 from forerun.cluster.options import MAX_SLOTS
 from forerun.config import ClusterConfig, NodeConfig, check_stand_ins, load_cluster_config
@@ -63,6 +64,7 @@ def run_worker(
     name: Annotated[str | None, typer.Option(help="A unique name. Default: from the hostname and --data-dir.")] = None,
     slots: Annotated[int | None, typer.Option(min=1, max=MAX_SLOTS, help="Default: the usable cores.")] = None,
     memory_mb: Annotated[int | None, typer.Option(min=1, help="Default: 80% of the usable memory.")] = None,
+    disk_mb: DiskOption = None,
     port: Annotated[
         int, typer.Option(min=0, max=65535, help="Port that serves outputs; 0 selects a free one.")
     ] = DEFAULT_WORKER_PORT,
@@ -91,6 +93,7 @@ def run_worker(
         listen_host=listen_host or _get_wildcard_host(address),
         slots=slots or get_core_count(),
         memory_mb=memory_mb or get_task_memory_mb(),
+        disk_mb=disk_mb,
         host=failure_domain or socket.gethostname(),
         kernel_id="" if failure_domain else _read_kernel_id(),
         corrupt_rate=corrupt_rate,

@@ -23,4 +23,8 @@ LedgerOption = Annotated[Path | None, typer.Option(metavar="FILE", help="Write o
 OutputDirectoryOption = Annotated[
     Path | None, typer.Option("--output-dir", metavar="DIR", help="Write published files to DIR/<task id>/.")
 ]
+DiskOption = Annotated[
+    int | None,
+    typer.Option(min=1, max=1 << 40, help="Budget of a worker's cache in MiB. Default: follows the free space."),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON object.")]

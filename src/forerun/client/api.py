@@ -33,6 +33,7 @@ if TYPE_CHECKING:
 StrPath = str | os.PathLike[str]
 
 PROGRESS_INTERVAL_S = 0.5
+MAX_PRIORITY = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -117,7 +118,14 @@ class Client:
             self._loop.run(self._monitor.close())
             self._loop.stop()
 
-    def submit(self, job: "Job | StrPath | PreparedJob", *, job_id: str | None = None, speculation: bool = True) -> str:
+    def submit(
+        self,
+        job: "Job | StrPath | PreparedJob",
+        *,
+        job_id: str | None = None,
+        speculation: bool = True,
+        priority: int = 0,
+    ) -> str:
         """Submit a Job or a job file, and return its id once a majority of stores has recorded it.
 
         Repeating the call with the same job_id and content changes nothing, so it is safe after an unknown outcome.
@@ -125,16 +133,22 @@ class Client:
         """
         job_id = generate_job_id() if job_id is None else job_id
         check_job_id(job_id)
+        if type(priority) is not int or abs(priority) > MAX_PRIORITY:
+            raise InvalidInputError(
+                f"priority must be an integer from {-MAX_PRIORITY:,} to {MAX_PRIORITY:,}; found {priority!r}"
+            )
         prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
         started_at = time.time() - prepared.compile_s
         if self._local_size:
             from forerun.client.requirements import JobRequirements
 
             JobRequirements.compute(prepared.compiled).check_local_cluster(self._local_size)
-        record = self._loop.run(self._sink.submit_job(job_id, prepared.compiled, speculation, started_at))
+        record = self._loop.run(self._sink.submit_job(job_id, prepared.compiled, speculation, started_at, priority))
         prefix = f"the submission changed nothing: job {job_id!r} already exists"
         if record.speculation != speculation:
             warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)
+        if record.priority != priority:
+            warnings.warn(f"{prefix}, with priority {record.priority}", stacklevel=2)
         if record.state in ("failed", "cancelled"):
             warnings.warn(f"{prefix}, in the state {record.state!r}; `retry` resumes it", stacklevel=2)
         return job_id

@@ -37,6 +37,7 @@ class Report(Struct, kw_only=True):
     name: str
     state: JobState
     speculation: bool
+    priority: int
     task_count: int
     committed_count: int
     failed_count: int
@@ -56,6 +57,8 @@ class Report(Struct, kw_only=True):
     stale_result_count: int
     recomputed_count: int
     adopted_count: int
+    reused_count: int
+    transferred_bytes: int
     input_mismatch_count: int
     tag_bytes: TagBytes
     largest_rollback: Rollback
@@ -82,6 +85,7 @@ def build_report(
         name=job.name,
         state=job.state,
         speculation=job.speculation,
+        priority=job.priority,
         task_count=job.task_count,
         committed_count=sum(summary.committed_count for summary in summaries),
         failed_count=sum(summary.failed_count for summary in summaries),
@@ -100,6 +104,8 @@ def build_report(
         stale_result_count=sum(part.stale_result_count for part in counters),
         recomputed_count=sum(part.recomputed_count for part in counters),
         adopted_count=sum(part.adopted_count for part in counters),
+        reused_count=sum(summary.counters.reused_count for summary in summaries),
+        transferred_bytes=sum(part.transferred_bytes for part in counters),
         input_mismatch_count=sum(part.input_mismatch_count for part in counters),
         tag_bytes=summarize_tag_sizes(counters),
         largest_rollback=max(

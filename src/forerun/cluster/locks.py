@@ -3,16 +3,27 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
 from forerun.errors import InvalidInputError
 
+CLUSTER_LOCK_NAME = "cluster.lock"
+
+
+def lock_directory(directory: Path) -> AbstractContextManager[BinaryIO]:
+    """Wait for and exclude other processes that change a local cluster's state file or start and stop its nodes."""
+    if not directory.is_dir():
+        raise InvalidInputError(f"cannot open the cluster directory {directory}: no such directory")
+    return hold_lock_file(directory / CLUSTER_LOCK_NAME, None)
+
 
 @contextmanager
-def hold_lock_file(path: Path, conflict_message: str) -> Iterator[BinaryIO]:
+def hold_lock_file(path: Path, conflict_message: str | None) -> Iterator[BinaryIO]:
     """Create, lock and yield the file at path, and delete it afterwards unless it was renamed.
+
+    If it is locked, raise InvalidInputError with conflict_message, or wait if that is None.
 
     NFS sends an exclusive lock to the server only for a regular file that is open for writing. The kernel releases it
     when the process dies, so a file that was left behind blocks nobody.
@@ -20,7 +31,7 @@ def hold_lock_file(path: Path, conflict_message: str) -> Iterator[BinaryIO]:
     while True:
         with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666), "r+b") as file:
             try:
-                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(file, fcntl.LOCK_EX | (fcntl.LOCK_NB if conflict_message else 0))
             except BlockingIOError:
                 raise InvalidInputError(conflict_message) from None
             except OSError as error:

@@ -28,6 +28,7 @@ class ClusterSize(Struct, frozen=True, kw_only=True):
     schedulers: int
     stores: int
     memory_mb: int
+    disk_mb: int | None = None  # None follows the free space.
     corrupt_rates: dict[str, float]
     slowdowns: dict[str, float]
 
@@ -40,6 +41,7 @@ class ClusterOptions(Struct, frozen=True, kw_only=True):
     schedulers: int | None = None
     stores: int | None = None
     memory_mb: int | None = None  # Per worker.
+    disk_mb: int | None = None  # Per worker.
     corrupt_rates: Mapping[str, float] | None = None  # Worker name -> NodeConfig.corrupt_rate.
     slowdowns: Mapping[str, float] | None = None  # Worker name -> NodeConfig.slowdown.
 
@@ -60,6 +62,7 @@ class ClusterOptions(Struct, frozen=True, kw_only=True):
             schedulers=schedulers,
             stores=3 if self.stores is None else self.stores,
             memory_mb=_resolve_count("memory_mb", self.memory_mb, default_mb, 1, 1 << 30),
+            disk_mb=None if self.disk_mb is None else _resolve_count("disk_mb", self.disk_mb, 1, 1, 1 << 40),
             corrupt_rates=dict(self.corrupt_rates or {}),
             slowdowns=dict(self.slowdowns or {}),
         )

@@ -7,6 +7,7 @@ from msgspec import Struct, json
 
 from forerun.atomic import open_atomically
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS, Authority, create_authority, issue_credentials
+from forerun.cluster.locks import CLUSTER_LOCK_NAME
 from forerun.config import (
     FORMAT_VERSION,
     ClusterConfig,
@@ -61,7 +62,7 @@ def create_cluster_files(
     _check_ports(definition.stores + definition.schedulers)
     try:
         directory.mkdir(parents=True, exist_ok=True)
-        if any(directory.iterdir()):
+        if any(path.name != CLUSTER_LOCK_NAME for path in directory.iterdir()):
             raise InvalidInputError(f"cannot create a cluster in {directory}: the directory is not empty")
         directory.chmod(0o700)
         write_json_file(directory / AUTHORITY_FILE_NAME, definition)

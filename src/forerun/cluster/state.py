@@ -1,9 +1,5 @@
 """DIR/cluster.json, the record of a local cluster's nodes."""
 
-import fcntl
-import os
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec import Struct
@@ -58,17 +54,3 @@ def read_state(directory: Path) -> ClusterState:
 def get_node_paths(directory: Path, name: str) -> tuple[Path, Path]:
     """Return the data directory and the log file of a node."""
     return directory / "data" / name, directory / "logs" / f"{name}.log"
-
-
-@contextmanager
-def lock_directory(directory: Path) -> Iterator[None]:
-    """Exclude other processes that change the cluster's state file or start and stop its nodes."""
-    try:
-        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    except OSError as error:
-        raise InvalidInputError(f"cannot open the cluster directory {directory}: {error.strerror}") from error
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        os.close(descriptor)
