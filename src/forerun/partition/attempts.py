@@ -3,6 +3,7 @@
 | From                 | To             | Method                       |
 | (new)                | AWAITS_BOTH    | open_attempts                |
 | (new)                | AWAITS_PRIMARY | open_auxiliary               |
+| (new)                | REPORTED       | add_reused                   |
 | AWAITS_BOTH          | AWAITS_AUDIT   | record_result of the primary |
 | AWAITS_BOTH          | AWAITS_PRIMARY | record_result of the audit   |
 | AWAITS_AUDIT/PRIMARY | REPORTED       | record_result of the other   |
@@ -38,6 +39,7 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     preferred_memory_mb: int = 0  # Granted as far as two failure domains have it.
     urgent: bool = False
     avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
+    mounts: tuple[str, ...] = ()  # Besides the job's.
 
 
 DEFAULT_REQUIREMENTS = Requirements()
@@ -63,6 +65,7 @@ class Attempt(Struct, gc=False, eq=False):
     input_digest: bytes = b""  # Empty if the two executions read different inputs.
     audit_files: FileSet | None = None
     command: CommandRecord | None = None
+    reused_from: str = ""  # The job that ran the two executions, if it is another one.
 
     def awaits_result(self, role: int) -> bool:
         return bool(self.phase & PHASE_BITS[role])
@@ -79,7 +82,14 @@ class AttemptTable:
         self._tasks = tasks
         self._cpus = copy_to_array(graph.cpus)
         self._memory_mb = copy_to_array(graph.memory_mb)
-        self._has_requirements = ((graph.flags & HUB_FLAG > 0) | (graph.cpus > 1) | (graph.memory_mb > 0)).tobytes()
+        vertices = graph.mount_set_indices.nonzero()[0]
+        mount_sets = map(
+            [tuple(each) for each in graph.mount_sets].__getitem__, graph.mount_set_indices[vertices].tolist()
+        )
+        self._mounts = dict(zip(vertices.tolist(), mount_sets, strict=True))
+        has_requirements = (graph.flags & HUB_FLAG > 0) | (graph.cpus > 1) | (graph.memory_mb > 0)
+        has_requirements[vertices] = True
+        self._has_requirements = has_requirements.tobytes()
 
     def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
         """Create the attempts that the TaskTable has just opened or adopted."""
@@ -95,6 +105,9 @@ class AttemptTable:
             opened.append(attempt)
         return opened
 
+    def add_reused(self, attempt: Attempt) -> None:
+        self.live[attempt.vertex] = attempt
+
     def open_auxiliary(self, vertex: int, role: int) -> Attempt:
         attempt = Attempt(vertex, self._tasks.get_attempt_id(vertex), self._key, phase=AWAITS_PRIMARY, role=role)
         self.update_requirements(attempt)
@@ -104,12 +117,16 @@ class AttemptTable:
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""
         vertex = attempt.vertex
-        cpus, memory_mb = self._cpus[vertex], self._memory_mb[vertex]
+        cpus, memory_mb, mounts = self._cpus[vertex], self._memory_mb[vertex], self._mounts.get(vertex, ())
         if history := self.histories.get(vertex):
             preferred_memory_mb = memory_mb << history.memory_doubling_count
-            attempt.requirements = Requirements(cpus, memory_mb, preferred_memory_mb, True, history.list_avoided())
+            attempt.requirements = Requirements(
+                cpus, memory_mb, preferred_memory_mb, True, history.list_avoided(), mounts
+            )
         else:
-            attempt.requirements = Requirements(cpus, memory_mb, urgent=bool(self._tasks.flags[vertex] & HUB_FLAG))
+            attempt.requirements = Requirements(
+                cpus, memory_mb, urgent=bool(self._tasks.flags[vertex] & HUB_FLAG), mounts=mounts
+            )
 
     def record_result(self, attempt: Attempt, role: int, site: Site, result: Result, now: float) -> bool:
         """Record an awaited result. Returns False, having changed nothing, if its domain has supplied the other."""
