@@ -90,4 +90,7 @@ acknowledged a submission, all three directories read this way lacked that job. 
 and each store keeps its newer reading. If they reach no quorum, or their addresses have changed, only the first reading remains,
 and the store logs a warning.
 
+Readings are ranked by their greatest revision, which the old database does not protect. One flipped bit in it made an incomplete reading
+the newest, and lost the fixture's last job. A reading is now refused if a revision exceeds etcd's own or the length of its Raft log.
+
 A directory with 104,000 log entries, far above the old 4 MiB limit, was upgraded and ready in 17 s.

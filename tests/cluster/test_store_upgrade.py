@@ -1,6 +1,7 @@
 """The data directories of the release db27b0b open whole. fixtures/write_released_stores.py describes them."""
 
 import fcntl
+import re
 import shutil
 import subprocess
 import tarfile
@@ -79,13 +80,17 @@ async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, ports):
         assert (await cluster.submit_job("new")).key > jobs[-1].key
 
 
-@pytest.mark.parametrize("damage", ["bit in a key", "unreadable log", "empty disk"])
+@pytest.mark.parametrize("damage", ["bit in a key", "bit in a revision", "unreadable log", "empty disk"])
 @run_async
 async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, ports, damage):
     async with run_stores(tmp_path, start=False, ports=ports) as cluster:
         member_directory = cluster.get_data_dir("store-0") / "etcd" / "1" / "member"
         if damage == "bit in a key":
             assert flip_bits_at(member_directory / "snap" / "db", b"jobs/finished")
+        elif damage == "bit in a revision":  # store-0, which lacks the last job, then seems to be the newest.
+            data = bytearray((member_directory / "snap" / "db").read_bytes())
+            data[re.search(rb"logs/cancelled/0/0{10}\x10.\x18", data, re.DOTALL).end()] ^= 0x40
+            (member_directory / "snap" / "db").write_bytes(data)
         elif damage == "unreadable log":
             next(member_directory.glob("wal/*.wal")).write_bytes(b"not a log")
         else:

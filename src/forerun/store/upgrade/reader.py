@@ -124,8 +124,14 @@ class _LegacyReader:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _read_snapshot(self) -> Snapshot:
-        cluster_id = (await self._etcd.get_status()).header.cluster_id
-        return await run_blocking(convert_keys, cluster_id, await self._etcd.read_all_keys())
+        items = await self._etcd.read_all_keys()
+        status = await self._etcd.get_status()
+        # The greatest mod_revision ranks this reading, and etcd's database has no checksums. Its Raft log has them,
+        # and has an entry for each revision.
+        max_revision = min(status.header.revision, status.raft_index)
+        if damaged := [item for item in items if not item.create_revision <= item.mod_revision <= max_revision]:
+            raise InvalidInputError(f"key {damaged[0].key!r} has impossible revisions; etcd's last is {max_revision}")
+        return await run_blocking(convert_keys, status.header.cluster_id, items)
 
 
 def _get_revision(snapshot: Snapshot) -> int:
