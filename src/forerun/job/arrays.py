@@ -13,6 +13,7 @@ Array = NDArray[Any]
 
 MIN_MEAN_RUN_LENGTH = 64  # From this many values per run, copying slices is faster than indexing each value.
 MIN_WINDOWED_VALUE_COUNT = 4096
+COMPARISON_BLOCK_SIZE = 16_384  # Keeps the temporary arrays in the CPU cache.
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,16 @@ class RaggedArray:
         indices = (ends - lengths.cumsum()).repeat(lengths)
         indices += np.arange(value_count)
         return RaggedArray(lengths, self.values.take(indices))
+
+    def compare_rows(self, rows: Array, other: "RaggedArray", other_rows: Array) -> NDArray[np.bool_]:
+        """Return whether each of rows equals the corresponding one of other_rows in other."""
+        is_equal: NDArray[np.bool_] = self.lengths[rows] == other.lengths[other_rows]
+        for start in range(0, len(rows), COMPARISON_BLOCK_SIZE):
+            pairs = start + is_equal[start : start + COMPARISON_BLOCK_SIZE].nonzero()[0]
+            left, right = self.take_rows(rows[pairs]), other.take_rows(other_rows[pairs])
+            differences = (left.values != right.values).nonzero()[0]
+            is_equal[pairs[left.offsets.searchsorted(differences, "right") - 1]] = False
+        return is_equal
 
     def transpose(self, column_count: int) -> "RaggedArray":
         """Return, for each value below column_count, the ascending rows that contain it."""

@@ -62,7 +62,7 @@ def pack_column(values: Array) -> Column:
     return Column(item_size, values.astype(f"<u{item_size}").view(np.uint8).data)
 
 
-def _unpack_column(column: Column, dtype: type[np.integer[Any]] = np.int32) -> Array:
+def unpack_column(column: Column, dtype: type[np.integer[Any]] = np.int32) -> Array:
     return np.frombuffer(column.data, f"<u{column.item_size}").astype(dtype)
 
 
@@ -78,13 +78,13 @@ def decode_manifest(data: bytes) -> JobManifest:
 def decode_graph(data: bytes) -> PartitionGraph:
     """Decode a graph blob. The result holds no reference to data."""
     stored = GRAPH_FORMAT.decode(data)
-    remote_tasks = _unpack_column(stored.remote_tasks)
-    inputs = RaggedArray(_unpack_column(stored.input_counts), _unpack_column(stored.inputs))
+    remote_tasks = unpack_column(stored.remote_tasks)
+    inputs = RaggedArray(unpack_column(stored.input_counts), unpack_column(stored.inputs))
     consumers = inputs.transpose(len(inputs) + len(remote_tasks))
-    spec_offsets = compute_offsets(_unpack_column(stored.spec_sizes))
+    spec_offsets = compute_offsets(unpack_column(stored.spec_sizes))
     mount_set_indices = np.zeros(len(inputs) if stored.mount_sets else 0, np.int32)
     for index, (_, nodes) in enumerate(stored.mount_sets, 1):
-        mount_set_indices[_unpack_column(nodes)] = index
+        mount_set_indices[unpack_column(nodes)] = index
     return PartitionGraph(
         index=stored.index,
         first_task=stored.first_task,
@@ -94,13 +94,13 @@ def decode_graph(data: bytes) -> PartitionGraph:
         inputs=inputs.values,
         consumer_offsets=compute_offsets(consumers.lengths, np.int32),
         consumers=consumers.values,
-        export_offsets=compute_offsets(_unpack_column(stored.export_counts), np.int32),
-        export_partitions=_unpack_column(stored.export_partitions),
-        heights=_unpack_column(stored.heights),
-        levels=_unpack_column(stored.levels),
-        flags=_unpack_column(stored.flags, np.uint8),
-        cpus=_unpack_column(stored.cpus, np.uint16),
-        memory_mb=_unpack_column(stored.memory_mb, np.uint32),
+        export_offsets=compute_offsets(unpack_column(stored.export_counts), np.int32),
+        export_partitions=unpack_column(stored.export_partitions),
+        heights=unpack_column(stored.heights),
+        levels=unpack_column(stored.levels),
+        flags=unpack_column(stored.flags, np.uint8),
+        cpus=unpack_column(stored.cpus, np.uint16),
+        memory_mb=unpack_column(stored.memory_mb, np.uint32),
         spec_offsets=spec_offsets,
         specs=zlib.decompress(stored.specs, bufsize=spec_offsets[-1]),
         max_failed_inputs=stored.max_failed_inputs,
@@ -112,5 +112,5 @@ def decode_graph(data: bytes) -> PartitionGraph:
 def decode_names(data: bytes) -> PartitionNames:
     stored = NAMES_FORMAT.decode(data)
     group_names = [None, *unpack_strings(zlib.decompress(stored.group_names))]
-    groups = [group_names[index] for index in _unpack_column(stored.groups).tolist()]
+    groups = [group_names[index] for index in unpack_column(stored.groups).tolist()]
     return PartitionNames(unpack_strings(zlib.decompress(stored.ids)), groups)

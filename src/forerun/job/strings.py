@@ -7,11 +7,10 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from forerun.job.arrays import Array, RaggedArray, join_buffers, mark_run_starts, sort_pairs
+from forerun.job.arrays import RaggedArray, join_buffers, mark_run_starts, sort_pairs
 from forerun.job.parser import PackedStrings
 
 MIN_VECTORIZED_COUNT = 500
-COMPARISON_BLOCK_SIZE = 16_384  # Keeps the temporary arrays in the CPU cache.
 
 
 @dataclass(frozen=True)
@@ -41,21 +40,12 @@ class StringColumn:
             run_starts = np.maximum.accumulate(np.where(mark_run_starts(hashes[positions]), positions - 1, 0))
             repeats, candidates = sort_pairs(indices[positions], indices[run_starts])
             first_indices[repeats] = candidates
-            unresolved = repeats[~self._compare_rows(repeats, candidates)].astype(np.int32)
+            unresolved = repeats[~self.rows.compare_rows(repeats, self.rows, candidates)].astype(np.int32)
         # A string that differs from the first with its hash can only equal another such string.
         seen: dict[str, int] = {}
         strings = unpack_strings(self.rows.take_rows(unresolved).values.tobytes())
         first_indices[unresolved] = list(map(seen.setdefault, strings, unresolved.tolist()))
         return first_indices
-
-    def _compare_rows(self, left: Array, right: Array) -> NDArray[np.bool_]:
-        is_equal: NDArray[np.bool_] = self.rows.lengths[left] == self.rows.lengths[right]
-        for start in range(0, len(left), COMPARISON_BLOCK_SIZE):
-            pairs = start + is_equal[start : start + COMPARISON_BLOCK_SIZE].nonzero()[0]
-            left_rows, right_rows = self.rows.take_rows(left[pairs]), self.rows.take_rows(right[pairs])
-            differences = (left_rows.values != right_rows.values).nonzero()[0]
-            is_equal[pairs[left_rows.offsets.searchsorted(differences, "right") - 1]] = False
-        return is_equal
 
 
 def unpack_strings(data: bytes) -> list[str]:
