@@ -8,6 +8,11 @@ from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs
 
 HANG_DURATION_S = 1e9
+COLLECTION_DURATION_S = 0.0005
+
+
+def list_input_blobs(request):
+    return [digest for value in request.inputs for digest in list_blobs(value)]
 
 
 class Executor:
@@ -51,26 +56,30 @@ class Executor:
         self._cluster.counts["replicated outputs"] += len(request.tasks)
         return list(zip(request.tasks, map(compute_output_digest, request.outputs), strict=True))
 
+    def hold_inputs(self, request):
+        """A routine that may raise ExecutionError. release_inputs must follow its first step."""
+        for input_task, value in zip(request.input_tasks, request.inputs, strict=False):
+            self._pin_output(request.job_key, request.partition, input_task, value)
+        self._held_inputs.append(input_blobs := list_input_blobs(request))
+        if not self.blobs.issuperset(input_blobs):
+            yield 2 * self._cluster.network.draw_delay()
+            self._fetch_inputs(request.job_key, request.inputs)
+
+    def release_inputs(self, request):
+        self._held_inputs.remove(list_input_blobs(request))
+        self.release_pins([])
+
     def run_request(self, request, role, slowdown):
         """A routine that returns (output, input digest) or raises ExecutionError."""
         job = self._cluster.sink.jobs[request.job_key]
         task = job.tasks[request.task]
-        for input_task, value in zip(request.input_tasks, request.inputs, strict=False):
-            self._pin_output(request.job_key, request.partition, input_task, value)
-        input_blobs = [digest for value in request.inputs for digest in list_blobs(value)]
         input_digests = list(map(compute_output_digest, request.inputs))
-        self._held_inputs.append(input_blobs)
-        try:
-            if not self.blobs.issuperset(input_blobs):
-                yield 2 * self._cluster.network.draw_delay()
-                self._fetch_inputs(request.job_key, request.inputs)
-            has_corrupt_input = input_digests != [each.expected_digest for each in task.inputs]
-            hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
-            yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
-            corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
-        finally:
-            self._held_inputs.remove(input_blobs)
-            self.release_pins([])
+        has_corrupt_input = input_digests != [each.expected_digest for each in task.inputs]
+        hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
+        yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
+        request.slot.release()
+        yield COLLECTION_DURATION_S
+        corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
         output = task.program.compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from itertools import count
 from math import inf
 from random import Random
+from types import SimpleNamespace
 
 from msgspec import msgpack
 
@@ -61,6 +62,7 @@ class WorkerProcess(Process):
         self._endpoints = {}
         self._drained_by = set()
         self._routines = {}  # By execution.
+        self._requests = {}  # By execution, while it holds its inputs.
         self._step_at = inf
         for scheduler in cluster.scheduler_names:
             self.start_routine(self._network.dial_node(self, scheduler))
@@ -125,18 +127,40 @@ class WorkerProcess(Process):
         self.slots.end_burn(execution)
         self._run_step()
 
-    def _execute_request(self, execution, request):
-        role = internals.get_execution_role(execution)
+    def _prepare_request(self, execution, request):
         try:
-            if role == COMPARE:
+            if internals.get_execution_role(execution) == COMPARE:
                 raise ExecutionError(ErrorKind.PERMANENT, "the outputs differ at offset 0")
+            self._requests[execution] = request
+            yield from self.executor.hold_inputs(request)
+        except ExecutionError as error:
+            self._release_inputs(execution)
+            self.slots.fail_execution(execution, error)
+        else:
+            self.slots.end_preparation(execution)
+        del self._routines[execution]
+        self._run_step()
+
+    def _execute_request(self, execution):
+        request, role = self._requests[execution], internals.get_execution_role(execution)
+        request.slot = SimpleNamespace(release=lambda: self._release_slot(execution))
+        try:
             output, input_digest = yield from self.executor.run_request(request, role, self.options.slowdown)
         except ExecutionError as error:
             self.slots.fail_execution(execution, error)
         else:
             self.slots.complete_execution(execution, output, input_digest)
+        self._release_inputs(execution)
         del self._routines[execution]
         self._run_step()
+
+    def _release_slot(self, execution):
+        self.slots.release_slot(execution)
+        self._run_step()
+
+    def _release_inputs(self, execution):
+        if request := self._requests.pop(execution, None):
+            self.executor.release_inputs(request)
 
     # WorkerEffects
 
@@ -146,12 +170,16 @@ class WorkerProcess(Process):
     def burn_cpu(self, execution):
         self._routines[execution] = self.start_routine(self._burn_cpu(execution, execution.cpu_s))
 
-    def run_request(self, execution, request):
-        self._routines[execution] = self.start_routine(self._execute_request(execution, request))
+    def prepare_request(self, execution, request):
+        self._routines[execution] = self.start_routine(self._prepare_request(execution, request))
+
+    def run_prepared(self, execution):
+        self._routines[execution] = self.start_routine(self._execute_request(execution))
 
     def abort_execution(self, execution):
         if routine := self._routines.pop(execution, None):
             routine.close()
+        self._release_inputs(execution)
 
     def list_replicas(self, key):
         return self.executor.list_replicas(key)

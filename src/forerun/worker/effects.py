@@ -18,11 +18,14 @@ class WorkerEffects(Protocol):
     def burn_cpu(self, execution: AcceptedExecution) -> None:
         """Spend execution.cpu_s; then WorkerSlots.end_burn."""
 
-    def run_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
-        """Execute a task that involves files; then WorkerSlots.complete_execution or WorkerSlots.fail_execution."""
+    def prepare_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
+        """Fetch and stage a task's files; then WorkerSlots.end_preparation or WorkerSlots.fail_execution."""
+
+    def run_prepared(self, execution: AcceptedExecution) -> None:
+        """Execute the task; then optionally WorkerSlots.release_slot, and complete_execution or fail_execution."""
 
     def abort_execution(self, execution: AcceptedExecution) -> None:
-        """Stop the burn_cpu or run_request of execution, if one is in progress."""
+        """Stop whatever is in progress for execution, and discard what was prepared."""
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         """Return Inventory.replicas."""

@@ -29,7 +29,8 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     sleep_s: float
     cpu_s: float
     started_at: float = 0
-    ended_at: float = 0
+    ended_at: float = 0  # When it left its slot.
+    transfer_s: float = 0  # Time in its slot in which it waited for inputs.
     is_dropped: bool = False
     outcome: Result | Failure | None = None
 
@@ -73,7 +74,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         )
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:
-        """Return the (task index, output digest) that the execution pins when it starts."""
+        """Return the (task index, output digest) that the execution pins when it is prepared."""
         inputs = zip(self.entry.input_tasks or (), self.inputs, strict=False)
         return [(task, compute_output_digest(value)) for task, value in inputs if isinstance(value, FileSet)]
 

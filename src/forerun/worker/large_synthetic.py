@@ -30,10 +30,13 @@ class SyntheticTaskRunner:
     async def run_task(self, request: ExecutionRequest) -> AsyncIterator[ProducedOutput]:
         spec = request.spec
         assert isinstance(spec, SyntheticSpec)
+        await request.slot.acquire()
         self._disk.check_space("the output", spec.output_bytes)
         path = self._cache.directory.temporary_directory / f"output-{next(self._execution_numbers)}"
         try:
-            yield await run_disk_io(self._produce_output, request, spec, path)
+            produced = await run_disk_io(self._produce_output, request, spec, path)
+            request.slot.release()
+            yield produced
         except BaseException as error:
             await run_blocking(lambda: path.unlink(missing_ok=True))
             if isinstance(error, DiskFullError):

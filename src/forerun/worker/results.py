@@ -5,7 +5,7 @@ from heapq import heapify, heappop, heappush
 from itertools import chain, takewhile
 from math import inf
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from forerun.net.messages import AUDIT, Failure, FromWorker, InventoryEntry, Report, Result
 from forerun.outputs import FileSet
@@ -16,6 +16,7 @@ from forerun.worker.partitions import WorkerPartition
 MAX_REPORT_DELAY_S = 0.1
 VERDICT_DELAY_FRACTION = 0.02  # A verdict may wait this fraction of its audit delay for a frame to share.
 RETAINED_END_COUNT = 1024
+MAX_INVENTORY_RESULT_BYTES = 64 << 20
 
 
 class _RetainedResult(Struct, gc=False):
@@ -110,8 +111,18 @@ class ResultTable:
         return unreported
 
     def take_inventory(self, partition: WorkerPartition, now: float) -> tuple[list[InventoryEntry], int]:
-        """Return the partition's results, and Inventory.started_count. Call flush_reports first."""
-        due = [each.build_inventory_entry(now, True) for each in self._retained.values() if each.partition is partition]
+        """Return the partition's results, and Inventory.started_count. Call flush_reports first.
+
+        The newest results beyond MAX_INVENTORY_RESULT_BYTES are discarded, so their executions are repeated.
+        """
+        due, byte_count = [], 0
+        for retained in [each for each in self._retained.values() if each.partition is partition]:
+            entry = retained.build_inventory_entry(now, True)
+            byte_count += len(msgpack.encode(entry))
+            if byte_count <= MAX_INVENTORY_RESULT_BYTES:
+                due.append(entry)
+            else:
+                del self._retained[entry.execution]
         delayed = [each.build_inventory_entry(now, False) for *_, each in self._delayed if each.partition is partition]
         return due + delayed, self._unreported_counts.pop(partition, 0)
 
@@ -159,7 +170,7 @@ class ResultTable:
                 continue
             previous, now = now, get_time()
             report.ended_count += 1
-            report.busy_s += execution.ended_at - execution.started_at + now - previous
+            report.busy_s += execution.ended_at - execution.started_at - execution.transfer_s + now - previous
             retained = _RetainedResult(partition, dispatch.role, entry.remote_attempts, execution.started_at, outcome)
             if dispatch.role == AUDIT and (delay_s := execution.spec.audit_delay_ms / 1000):
                 slack_s = 0 if dispatch.urgent else min(VERDICT_DELAY_FRACTION * delay_s, MAX_REPORT_DELAY_S)

@@ -5,7 +5,7 @@ import itertools
 import logging
 import signal
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from random import Random
 
@@ -32,7 +32,7 @@ from forerun.worker.burner import CpuBurner
 from forerun.worker.execution import AcceptedExecution
 from forerun.worker.executor import Executor
 from forerun.worker.file_requests import FileRequests
-from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.request import ExecutionError, ExecutionRequest, Slot
 from forerun.worker.slots import WorkerSlots
 from forerun.worker.timer import PreciseTimer
 
@@ -43,6 +43,25 @@ DRAIN_POLL_INTERVAL_S = 0.05
 HANDOVER_TIMEOUT_S = 60.0  # After its last execution, for the schedulers to copy what only this worker holds.
 
 _DECODER = msgpack.Decoder(list[ToWorker])
+
+
+class _QueuedSlot(Slot):
+    """Connects an execution's coroutine to the state machine."""
+
+    def __init__(self, slots: WorkerSlots, execution: AcceptedExecution, run_step: Callable[[], None]) -> None:
+        self.granted = asyncio.Event()
+        self._slots = slots
+        self._execution = execution
+        self._run_step = run_step
+
+    async def acquire(self) -> None:
+        self._slots.end_preparation(self._execution)
+        self._run_step()
+        await self.granted.wait()
+
+    def release(self) -> None:
+        self._slots.release_slot(self._execution)
+        self._run_step()
 
 
 class WorkerServer:
@@ -60,7 +79,7 @@ class WorkerServer:
         self._timer = PreciseTimer(self._run_step)
         self._connections: dict[str, Connection] = {}
         self._burner = CpuBurner(self._end_burn)
-        self._requests: dict[AcceptedExecution, asyncio.Task[None]] = {}
+        self._requests: dict[AcceptedExecution, tuple[asyncio.Task[None], _QueuedSlot]] = {}
 
     get_time = staticmethod(time.monotonic)
 
@@ -74,9 +93,14 @@ class WorkerServer:
         self._slots.end_burn(execution)
         self._run_step()
 
-    def run_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
-        task = self._requests[execution] = self._loop.create_task(self._execute_request(execution, request))
+    def prepare_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
+        slot = request.slot = _QueuedSlot(self._slots, execution, self._run_step)
+        task = self._loop.create_task(self._execute_request(execution, request))
+        self._requests[execution] = task, slot
         task.add_done_callback(lambda _: self._requests.pop(execution))
+
+    def run_prepared(self, execution: AcceptedExecution) -> None:
+        self._requests[execution][1].granted.set()
 
     async def _execute_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
         try:
@@ -96,7 +120,7 @@ class WorkerServer:
 
     def abort_execution(self, execution: AcceptedExecution) -> None:
         if execution in self._requests:
-            self._requests[execution].cancel()
+            self._requests[execution][0].cancel()
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         return self._executor.list_replicas(*key)
@@ -156,7 +180,7 @@ class WorkerServer:
     async def close(self) -> None:
         for execution in self._requests:
             self.abort_execution(execution)
-        await asyncio.gather(*self._requests.values(), return_exceptions=True)
+        await asyncio.gather(*(task for task, _ in self._requests.values()), return_exceptions=True)
         await self._file_requests.close()
         self._timer.close()
 

@@ -3,8 +3,7 @@
 The caller delivers any number of events, then calls run_step, and calls it again at the time that it returns.
 """
 
-from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from heapq import heappop, heappush
 from itertools import chain, count, takewhile
 from math import inf
@@ -41,10 +40,12 @@ from forerun.outputs import MAX_INLINE_BYTES, Output
 from forerun.worker.effects import WorkerEffects
 from forerun.worker.execution import AcceptedExecution, Selector
 from forerun.worker.partitions import PartitionTable, WorkerPartition
+from forerun.worker.queue import ExecutionQueue
 from forerun.worker.request import ExecutionError
 from forerun.worker.results import ResultTable
 
 LONG_RUNNING_S = 0.2
+LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 MAX_STARTS_PER_STEP = 256  # Bounds the time for which messages wait behind instant tasks.
 MAX_INLINE_INPUT_BYTES = 64 << 10  # Larger joins are hashed off the event loop.
@@ -53,7 +54,11 @@ _decode_spec = msgpack.Decoder(TaskSpec).decode
 
 
 class WorkerSlots:
-    """Starts executions in order of arrival, urgent ones first. The head of the queue waits until it fits."""
+    """Starts prepared executions in order of arrival, urgent ones first. The first of them waits until it fits.
+
+    An execution is queued while its inputs are fetched and staged, running while it has a slot, and finishing while its
+    outputs are hashed.
+    """
 
     def __init__(
         self,
@@ -70,8 +75,9 @@ class WorkerSlots:
         self._free_slots = slots
         self._free_memory_mb = memory_mb
         self._slowdown = slowdown
-        self._queue: deque[AcceptedExecution] = deque()
+        self._queue = ExecutionQueue(slots)
         self._running: dict[AcceptedExecution, None] = {}  # In order of start.
+        self._finishing: dict[AcceptedExecution, None] = {}
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
         self._results = ResultTable(effects)
         self._sequence = count()
@@ -79,7 +85,10 @@ class WorkerSlots:
 
     @property
     def is_idle(self) -> bool:
-        return not (self._queue or self._running) and self._results.flush_at == inf
+        return not any(self._iterate_accepted()) and self._results.flush_at == inf
+
+    def _iterate_accepted(self) -> Iterator[AcceptedExecution]:
+        return chain(self._finishing, self._running, self._queue.executions)
 
     def list_job_keys(self) -> set[int]:
         return {key.job_key for key in self._partitions.by_key}
@@ -139,7 +148,7 @@ class WorkerSlots:
                     self._effects.handle_cache_message(scheduler, message)
 
     def _answer_ping(self, scheduler: str, sent_at: float) -> None:
-        has_executions = any(each.partition.owner == scheduler for each in chain(self._running, self._queue))
+        has_executions = any(each.partition.owner == scheduler for each in self._iterate_accepted())
         is_idle = not (has_executions or self._results.has_unreported(scheduler))
         self._results.add_message(scheduler, Pong(sent_at, self._effects.get_time(), is_idle))
 
@@ -152,7 +161,7 @@ class WorkerSlots:
         if partitions.define_partition(scheduler, definition):
             partition, now = partitions.by_key[key], self._effects.get_time()
             entries, started_count = self._results.take_inventory(partition, now)
-            accepted = [each for each in chain(self._running, self._queue) if each.partition is partition]
+            accepted = [each for each in self._iterate_accepted() if each.partition is partition]
             entries += [execution.build_inventory_entry(now) for execution in accepted]
             replicas = [(*replica, False) for execution in accepted for replica in execution.list_input_replicas()]
             replicas += self._effects.list_replicas(key)
@@ -196,10 +205,7 @@ class WorkerSlots:
             accepted.append(
                 AcceptedExecution(partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s)
             )
-        if dispatch.urgent:
-            self._queue.extendleft(accepted)
-        else:
-            self._queue.extend(accepted)
+        self._queue.add_executions(accepted, dispatch.urgent)
 
     def _revoke_hub(self, scheduler: str, revoke: Revoke) -> None:
         job_key, hub = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
@@ -233,21 +239,23 @@ class WorkerSlots:
             self._results.add_message(scheduler, Contained(message.partition_key, cause.root, delay_s, start_count))
 
     def _drop_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
-        running = [execution for execution in self._running if execution.matches(is_selected)]
-        for execution in running:
+        started = [execution for execution in chain(self._finishing, self._running) if execution.matches(is_selected)]
+        for execution in started:
             execution.is_dropped = True
             self._end_execution(execution, self._effects.get_time())
             self._effects.abort_execution(execution)
-        return running + self._dequeue_executions(is_selected)
+        return started + self._dequeue_executions(is_selected)
 
     def _dequeue_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
-        queue, self._queue = self._queue, deque()
-        selected: list[AcceptedExecution] = []
-        for execution in queue:
-            (selected if execution.matches(is_selected) else self._queue).append(execution)
+        selected = self._queue.remove_selected(is_selected)
+        for execution in selected:
+            execution.is_dropped = True
+            self._effects.abort_execution(execution)
         return selected
 
     def _return_queued(self, scheduler: str, ids: set[int]) -> None:
+        """An execution that has a free slot stays, because its transfer would only start again elsewhere."""
+        ids -= {execution.id for execution in self._queue.list_transfer_waits(self._free_slots)}
         for execution in self._dequeue_executions(
             lambda partition, each, _: each in ids and partition.owner == scheduler
         ):
@@ -260,21 +268,27 @@ class WorkerSlots:
         while sleeping and sleeping[0][0] <= now:
             self._advance_execution(heappop(sleeping)[2], now)
         has_startable = self._start_queued(now)
+        self._prepare_queued(now)
         if self._occupancy_at <= now:
             self._report_occupancy(now)
         # Reporting when half of the prefetched work is done lets the refill arrive before the queue is empty.
-        if has_startable or results.flush_at <= now or len(results.ended) > len(self._queue):
+        if has_startable or results.flush_at <= now or len(results.ended) > len(self._queue.executions):
             results.flush_reports()
         return now if has_startable else min(self._occupancy_at, results.flush_at, sleeping[0][0] if sleeping else inf)
+
+    def _prepare_queued(self, now: float) -> None:
+        for execution in self._queue.begin_preparations(now):
+            self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
+            self._effects.prepare_request(execution, execution.build_request())
 
     def _start_queued(self, now: float) -> bool:
         """Returns whether more executions could start."""
         queue, start_count = self._queue, 0
-        while queue and self._free_slots and start_count < MAX_STARTS_PER_STEP:
-            dispatch = queue[0].dispatch
+        while self._free_slots and start_count < MAX_STARTS_PER_STEP and (execution := queue.find_next()):
+            dispatch = execution.dispatch
             if dispatch.cpus > self._free_slots or dispatch.memory_mb > self._free_memory_mb:
                 break
-            execution = queue.popleft()
+            queue.remove_execution(execution)
             execution.started_at = now
             start_count += 1
             self._free_slots -= dispatch.cpus
@@ -297,7 +311,13 @@ class WorkerSlots:
         elif execution.is_inline:
             self._end_execution(execution, now)
         else:
-            self._effects.run_request(execution, execution.build_request())
+            self._effects.run_prepared(execution)
+
+    def end_preparation(self, execution: AcceptedExecution) -> None:
+        """If the execution has its slot already, because its inputs had no room earlier, its duration starts again."""
+        self._queue.mark_prepared(execution)
+        if execution in self._running:
+            execution.transfer_s = self._effects.get_time() - execution.started_at - execution.sleep_s
 
     def end_burn(self, execution: AcceptedExecution) -> None:
         execution.cpu_s = 0
@@ -313,20 +333,37 @@ class WorkerSlots:
             execution.outcome = execution.build_failure(error)
             self._end_execution(execution, self._effects.get_time())
 
+    def release_slot(self, execution: AcceptedExecution) -> None:
+        if execution in self._running:
+            self._free_slot(execution, self._effects.get_time())
+            self._finishing[execution] = None
+
     def _end_execution(self, execution: AcceptedExecution, now: float) -> None:
+        if execution in self._running:
+            self._free_slot(execution, now)
+        elif execution in self._finishing:
+            del self._finishing[execution]
+        else:  # Its preparation failed.
+            self._queue.remove_execution(execution)
+            execution.started_at = execution.ended_at = now
+        self._results.add_ended(execution)
+
+    def _free_slot(self, execution: AcceptedExecution, now: float) -> None:
         del self._running[execution]
         self._free_slots += execution.dispatch.cpus
         self._free_memory_mb += execution.dispatch.memory_mb
         execution.ended_at = now
-        self._results.add_ended(execution)
         if now - execution.started_at >= LONG_RUNNING_S:
             self._occupancy_at = min(self._occupancy_at, now + OCCUPANCY_DELAY_PER_EXECUTION_S * len(self._running))
 
     def _report_occupancy(self, now: float) -> None:
-        self._occupancy_at = now + LONG_RUNNING_S if self._running else inf
+        waits = self._queue.list_transfer_waits(self._free_slots)
+        self._occupancy_at = now + LONG_RUNNING_S if self._running or waits else inf
         long_running = list(takewhile(lambda execution: now - execution.started_at >= LONG_RUNNING_S, self._running))
+        start_times = {execution: execution.started_at for execution in long_running}
+        start_times |= {execution: since for execution, since in waits.items() if now - since >= LONG_TRANSFER_S}
         for scheduler, reported_slots in self._foreign_slots.items():
-            elapsed_s = {each.id: now - each.started_at for each in long_running if each.partition.owner == scheduler}
+            elapsed_s = {each.id: now - start_times[each] for each in start_times if each.partition.owner == scheduler}
             foreign_slots = sum([each.dispatch.cpus for each in long_running if each.partition.owner != scheduler])
             if elapsed_s or foreign_slots != reported_slots:
                 self._foreign_slots[scheduler] = foreign_slots

@@ -4,7 +4,7 @@ from unittest.mock import create_autospec
 import pytest
 from msgspec import msgpack
 
-from forerun.job.spec import JobSettings, SyntheticSpec
+from forerun.job.spec import CommandSpec, JobSettings, SyntheticSpec
 from forerun.lineage.tags import encode_hub, make_attempt_id
 from forerun.net.messages import (
     AUDIT,
@@ -16,15 +16,20 @@ from forerun.net.messages import (
     Discard,
     Dispatch,
     DispatchEntry,
+    ErrorKind,
     ForgetPartition,
     Inventory,
+    Occupancy,
     PartitionKey,
     Recall,
     Report,
     Revoke,
 )
+from forerun.worker import results
 from forerun.worker.effects import WorkerEffects
-from forerun.worker.slots import WorkerSlots
+from forerun.worker.queue import EXTRA_PREPARING_COUNT
+from forerun.worker.request import ExecutionError
+from forerun.worker.slots import LONG_TRANSFER_S, WorkerSlots
 from forerun.worker.synthetic import compute_output
 
 PARTITION_KEY = PartitionKey(1, 0)
@@ -38,7 +43,7 @@ class WorkerHarness:
     def __init__(self, slots=1):
         self.now = 0.0
         self.sent = []
-        effects = create_autospec(WorkerEffects, instance=True)
+        effects = self.effects = create_autospec(WorkerEffects, instance=True)
         effects.get_time.side_effect = lambda: self.now
         effects.send_to_scheduler.side_effect = lambda _, messages: self.sent.extend(messages)
         effects.list_replicas.return_value = []
@@ -82,6 +87,17 @@ class WorkerHarness:
             self.now = step_at
         self.now = deadline
         return [result.execution for result in self.list_reported("results")]
+
+    def dispatch_commands(self, count, **options):
+        """Returns the executions whose preparation has begun. Their ids count from 1."""
+        for execution_id in range(1, count + 1):
+            self.dispatch_execution(execution_id, spec=CommandSpec("task", 0, 0, "true", [], [], None), **options)
+        return [call.args[0] for call in self.effects.prepare_request.call_args_list]
+
+    def list_called(self, effect):
+        """Run a step, and return the ids of the executions that effect was called with."""
+        self.slots.run_step()
+        return [call.args[0].id for call in getattr(self.effects, effect).call_args_list]
 
     def list_reported(self, field):
         return [each for message in self.sent if isinstance(message, Report) for each in getattr(message, field)]
@@ -202,3 +218,74 @@ def test_new_run_starts_with_an_empty_inventory():
         worker.dispatch_execution(execution_id)
     worker.run_until(1.5)
     assert worker.define_partition("a", epoch=2, run=2) == []
+
+
+def test_inventory_keeps_the_oldest_results_within_its_byte_limit(monkeypatch):
+    monkeypatch.setattr(results, "MAX_INVENTORY_RESULT_BYTES", 10_000)
+    worker = WorkerHarness()
+    for execution_id in range(1, 6):
+        worker.dispatch_execution(execution_id, spec=SyntheticSpec("task", output_bytes=4096))
+    assert worker.define_partition("b", epoch=2) == [1, 2]
+
+
+def test_prepared_execution_overtakes_only_while_an_earlier_one_is_preparing():
+    worker = WorkerHarness()
+    first, second, third = worker.dispatch_commands(3)
+    worker.slots.end_preparation(second)
+    worker.slots.end_preparation(third)
+    assert worker.list_called("run_prepared") == [2]
+    worker.slots.end_preparation(first)
+    worker.slots.release_slot(second)
+    assert worker.list_called("run_prepared") == [2, 1]
+    assert worker.define_partition("b", epoch=2) == [1, 2, 3]
+
+
+def test_preparations_are_bounded_and_a_failed_one_needs_no_slot():
+    worker = WorkerHarness()
+    preparing = worker.dispatch_commands(30)
+    assert len(preparing) == 1 + EXTRA_PREPARING_COUNT
+    worker.slots.fail_execution(preparing[1], ExecutionError(ErrorKind.INPUT_UNAVAILABLE, "lost"))
+    worker.run_until(1)
+    assert [failure.execution for failure in worker.list_reported("failures")] == [2]
+    assert len(worker.list_called("prepare_request")) == len(preparing) + 1
+    assert worker.list_called("run_prepared") == []
+
+
+def test_reported_duration_excludes_preparation_and_collection():
+    worker = WorkerHarness()
+    (execution,) = worker.dispatch_commands(1)
+    worker.run_until(3)
+    worker.slots.end_preparation(execution)
+    worker.run_until(4)
+    worker.slots.release_slot(execution)
+    worker.run_until(6)
+    worker.slots.complete_execution(execution, b"output", b"input digest")
+    assert worker.run_until(7) == [1]
+    assert sum(message.busy_s for message in worker.sent if isinstance(message, Report)) == 1
+
+
+@pytest.mark.parametrize("message", [REVOKE, Cancel([1, 2, 3, 4])])
+def test_execution_is_aborted_in_every_phase(message):
+    worker = WorkerHarness()
+    executions = worker.dispatch_commands(4, hubs=encode_hub(HUB_ID))
+    for execution in executions[:3]:
+        worker.slots.end_preparation(execution)
+    worker.run_until(1)
+    worker.slots.release_slot(executions[0])
+    worker.run_until(2)
+    worker.send_message(message)
+    worker.slots.complete_execution(executions[0], b"late output", b"input digest")
+    assert worker.list_called("abort_execution") == [1, 2, 3, 4]
+    assert worker.run_until(3) == []
+    assert worker.slots.is_idle
+
+
+def test_transfer_for_a_free_slot_is_not_recalled_but_reported_when_long():
+    worker = WorkerHarness()
+    worker.dispatch_commands(2)
+    worker.send_message(Recall([1, 2]))
+    assert worker.list_reported("returned") == worker.list_called("abort_execution") == [2]
+    worker.run_until(LONG_TRANSFER_S - 1)
+    assert not any(isinstance(message, Occupancy) for message in worker.sent)
+    worker.run_until(LONG_TRANSFER_S + 1)
+    assert worker.sent[-1].elapsed_s.keys() == {1}
