@@ -45,6 +45,7 @@ class WorkerOptions:
     memory_mb: int = 1000
     corrupt_rate: float = 0.0
     slowdown: float = 1.0
+    max_blob_count: float = inf  # The disk budget.
 
 
 class WorkerProcess(Process):
@@ -183,6 +184,12 @@ class WorkerProcess(Process):
 
     def list_replicas(self, key):
         return self.executor.list_replicas(key)
+
+    def get_disk_usage(self):
+        return len(self.executor.blobs) / self.options.max_blob_count
+
+    def take_transferred_bytes(self, key):
+        return 0
 
     def handle_cache_message(self, scheduler, message):
         match message:

@@ -166,7 +166,6 @@ class Hello(Message):
     memory_mb: int
     blob_address: str
     kernel_id: str = ""
-    disk_mb: int = 0  # The budget of its cache, in MiB. 0 means no limit.
 
 
 class Result(Struct, array_like=True, gc=False):
@@ -223,6 +222,7 @@ class Report(Message):
     ended_count: int = 0
     busy_s: float = 0  # Total time of the ended executions in their slots, without transfers.
     transferred_bytes: int = 0  # Size of the blobs that the worker has fetched for the partition.
+    disk_usage: float = 0  # The share of its budget that the worker cannot evict.
 
 
 class InventoryEntry(Struct, array_like=True, gc=False):
@@ -292,6 +292,7 @@ class Pong(Message):
     sent_at: float
     worker_time: float
     is_idle: bool  # It has reported every execution of the partitions that the scheduler owns.
+    disk_usage: float = 0  # As in Report.
 
 
 CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | Drained

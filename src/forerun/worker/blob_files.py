@@ -19,6 +19,8 @@ logger = logging.getLogger(__name__)
 
 # gzip, tar and zip copy an input's modification time into their output, so it must be equal on every worker.
 STAGED_MTIME_S = 946_684_800  # 2000-01-01T00:00:00Z
+MAX_MTIME_OFFSET_S = 30 * 86400  # Staging orders the inputs' times within this distance. A write leaves it.
+_BLOCK_BYTES = 4096
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +34,10 @@ class BlobCopy:
     executable_path: Path | None = None  # A second file with mode 0755.
     executable_lock: threading.Lock = field(default_factory=threading.Lock)
 
+    @property
+    def disk_bytes(self) -> int:
+        return -(-max(self.size, 1) // _BLOCK_BYTES) * _BLOCK_BYTES
+
 
 class BlobFiles(BlobDirectory):
     """A BlobDirectory with an index in memory. Methods that use the disk block, and may run in any thread.
@@ -40,7 +46,9 @@ class BlobFiles(BlobDirectory):
     """
 
     def __init__(self, root: Path) -> None:
+        self.byte_count = 0
         self._copies: dict[bytes, BlobCopy] = {}
+        self._lock = threading.Lock()
         super().__init__(root)
 
     def contains_blobs(self, digests: Iterable[bytes]) -> bool:
@@ -56,24 +64,27 @@ class BlobFiles(BlobDirectory):
     def list_hashed_before(self, cutoff: float) -> list[bytes]:
         return [digest for digest, copy in self._copies.copy().items() if copy.hashed_at < cutoff]
 
-    def restore_files(self, sizes: Mapping[bytes, int]) -> None:
-        """Index the files of a previous process that sizes names, as suspect, and delete the others."""
+    def restore_files(self, sizes: Mapping[bytes, int]) -> list[bytes]:
+        """Index the files of a previous process as suspect. Return their digests, the least recently changed first."""
+        change_times = {}
         for digest in self.list_digests():
             try:
-                size, status = sizes[digest], os.stat(self.get_path(digest))
-            except (KeyError, OSError):
+                status = os.stat(self.get_path(digest))
+            except OSError:
                 self.delete_blob(digest)
                 continue
-            self._copies[digest] = BlobCopy(status.st_ino, status.st_size, -math.inf, time.monotonic())
-            if status.st_size != size:  # Probably truncated by a power loss, so it must not be listed as present.
+            change_times[digest] = status.st_ctime_ns
+            self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, -math.inf, time.monotonic()))
+            if status.st_size != sizes.get(digest, status.st_size):  # Probably truncated by a power loss.
                 self.hash_files([digest])
+        return sorted(change_times, key=change_times.__getitem__)
 
     def register_files(self, digests: Iterable[bytes]) -> None:
         """Index a new copy for each of digests that has a file, which was just hashed."""
         for digest in digests:
             with suppress(FileNotFoundError):
                 status = _set_metadata(self.get_path(digest), 0o644)
-                self._copies[digest] = BlobCopy(status.st_ino, status.st_size, time.monotonic())
+                self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, time.monotonic()))
 
     def get_executable_path(self, digest: bytes) -> Path:
         """Return a file with the blob's content and mode 0755. It is made once, and checked with the blob."""
@@ -115,7 +126,8 @@ class BlobFiles(BlobDirectory):
         except OSError:
             return False
         return (
-            all((status.st_size, status.st_mtime) == (copy.size, STAGED_MTIME_S) for status in statuses)
+            all(abs(status.st_mtime - STAGED_MTIME_S) <= MAX_MTIME_OFFSET_S for status in statuses)
+            and all(status.st_size == copy.size for status in statuses)
             and statuses[0].st_ino == copy.inode
             and self._copies.get(digest) is copy
         )
@@ -128,9 +140,26 @@ class BlobFiles(BlobDirectory):
 
     def delete_blob(self, digest: bytes) -> None:
         """The blob server calls this too, for a blob that a peer found corrupt."""
-        if copy := self._copies.pop(digest, None):
+        if copy := self._replace_copy(digest, None):
             _delete_file(copy.executable_path)
         _delete_file(self.get_path(digest))
+
+    def _install_files(self, paths: Mapping[bytes, Path]) -> None:
+        for digest, path in paths.items():
+            os.replace(path, self.get_path(digest))
+            self.register_files([digest])
+
+    def _replace_copy(self, digest: bytes, copy: BlobCopy | None) -> BlobCopy | None:
+        """Returns the previous copy."""
+        with self._lock:
+            if previous := self._copies.get(digest):
+                self.byte_count -= previous.disk_bytes
+            if copy:
+                self._copies[digest] = copy
+                self.byte_count += copy.disk_bytes
+            else:
+                self._copies.pop(digest, None)
+            return previous
 
 
 def _set_metadata(path: Path, mode: int) -> os.stat_result:

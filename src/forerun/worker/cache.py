@@ -3,37 +3,118 @@
 import asyncio
 import os
 import time
-from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
-from forerun.blobs.client import BlobClient
 from forerun.blobs.files import run_disk_io
 from forerun.blocking import read_chunks, run_blocking
-from forerun.errors import ForerunError
 from forerun.outputs import OutputFile
 from forerun.worker.blob_files import BlobCopy, BlobFiles
+from forerun.worker.disk import Disk
+from forerun.worker.eviction import EvictionQueue
 
 MAX_FILES_ON_LOOP = 32  # Inspecting this many files takes about as long as the switch to a thread.
 SCRUB_INTERVAL_S = 3600.0
 
 _SCRUB_TIME_SHARE = 0.05  # Of one thread.
 _SCRUB_POLLS_PER_INTERVAL = 10
+_FREE_SPACE_POLL_INTERVAL_S = 1.0
+_SHORTAGE_DURATION_S = 15.0
 
 
 class BlobCache:
-    """Keeps each blob for exactly as long as a pin or a running execution refers to it."""
+    """Keeps each blob while a pin or an execution refers to it, and then for as long as the budget has room.
 
-    def __init__(self, root: Path) -> None:
+    Referenced blobs may exceed the budget. The schedulers keep them within it.
+    """
+
+    def __init__(self, root: Path, budget_mb: int | None) -> None:
         self.directory = BlobFiles(root)
-        self._reference_counts: Counter[bytes] = Counter()
+        self.disk = Disk(root, 0, budget_mb)
+        self.evictable = EvictionQueue()
+        self._budget_mb = budget_mb
+        self._budget_bytes = self.disk.compute_limits(0)[1]
+        self._reserved_bytes = 0
+        self._shortage_until = 0.0
+        self._may_evict = asyncio.Event()
+        self._reference_counts: dict[bytes, int] = {}
         self._deletions: dict[bytes, asyncio.Task[None]] = {}
-        self._queued_deletions: list[bytes] = []  # The digests of the deletion task that has not started yet.
         self._operations: dict[bytes, asyncio.Future[None]] = {}  # The one running fetch, installation or hash.
 
+    async def restore_blobs(self, sizes: Mapping[bytes, int], cluster_id: str) -> None:
+        """Index the previous process's blobs, given the sizes of the referenced ones. Another cluster's are deleted."""
+        for digest in await run_blocking(self.directory.restore_files, sizes):
+            if digest not in self._reference_counts:
+                self._release_blob(digest)
+        marker = self.directory.root / f"cluster-{cluster_id}"
+        if not marker.exists():
+            await self.evict_all()
+            with suppress(OSError):
+                for other in self.directory.root.glob("cluster-*"):
+                    other.rmdir()
+                marker.mkdir()
+        self.disk = Disk(self.directory.root, self.byte_count, self._budget_mb)
+
+    @property
+    def byte_count(self) -> int:
+        return self.directory.byte_count
+
+    def get_usage(self, additional_bytes: int = 0) -> float:
+        """Return the share of the budget that would be used after every possible eviction."""
+        used_bytes = self.byte_count + self._reserved_bytes - self.evictable.byte_count + additional_bytes
+        return max(used_bytes, 0) / max(self._budget_bytes, 1)
+
+    def record_shortage(self) -> None:
+        self._shortage_until = time.monotonic() + _SHORTAGE_DURATION_S
+
+    def take_shortage(self) -> bool:
+        """Return whether something has not fit recently, and since the last call."""
+        until, self._shortage_until = self._shortage_until, 0
+        return time.monotonic() < until
+
+    @asynccontextmanager
+    async def reserve_space(self, byte_count: int) -> AsyncIterator[None]:
+        """Evict blobs so that the block can add byte_count bytes within the budget, as far as that is possible."""
+        self._reserved_bytes += byte_count
+        try:
+            await self._evict_excess()
+            yield
+        finally:
+            self._reserved_bytes -= byte_count
+
+    async def evict_all(self) -> None:
+        self._queue_deletions(self.evictable.take_blobs(0, self.evictable.byte_count))
+        await self.wait_for_deletions()
+
+    async def follow_free_space(self) -> None:
+        """Evict as commands and other programs fill the disk, until cancelled."""
+        while True:
+            self._may_evict.clear()
+            await self._evict_excess()
+            timer = asyncio.get_running_loop().call_later(_FREE_SPACE_POLL_INTERVAL_S, self._may_evict.set)
+            await self._may_evict.wait()
+            timer.cancel()
+
+    async def _evict_excess(self) -> None:
+        while True:
+            used_bytes = self.byte_count + self._reserved_bytes
+            released_limit, self._budget_bytes = self.disk.compute_limits(self.byte_count)
+            excess = used_bytes - self._budget_bytes
+            if not self._deletions:
+                self._queue_deletions(self.evictable.take_blobs(used_bytes - released_limit, excess))
+            if excess <= 0:
+                return
+            if not self._deletions:
+                return self.record_shortage()
+            await self.wait_for_deletions()
+
     def add_references(self, digests: Iterable[bytes]) -> None:
-        self._reference_counts.update(iter(digests))
+        counts = self._reference_counts
+        for digest in digests:
+            if digest not in counts:
+                self.evictable.remove_blob(digest)
+            counts[digest] = counts.get(digest, 0) + 1
 
     def remove_references(self, digests: Iterable[bytes]) -> None:
         for digest in digests:
@@ -41,7 +122,13 @@ class BlobCache:
             if self._reference_counts[digest] == 0:
                 del self._reference_counts[digest]
                 if digest not in self._deletions:
-                    self._queue_deletion(digest)
+                    self._release_blob(digest)
+        if self.byte_count > self._budget_bytes:
+            self._may_evict.set()
+
+    def _release_blob(self, digest: bytes) -> None:
+        for copy in self.directory.get_copies([digest]).values():
+            self.evictable.add_blob(digest, copy.disk_bytes)
 
     @asynccontextmanager
     async def hold_blobs(self, digests: Collection[bytes]) -> AsyncIterator[None]:
@@ -57,22 +144,12 @@ class BlobCache:
     def contains_blobs(self, digests: Collection[bytes]) -> bool:
         return self.directory.contains_blobs(digests) and self._deletions.keys().isdisjoint(digests)
 
-    async def fetch_blobs(self, digests: Collection[bytes], sources: Sequence[str], client: BlobClient) -> None:
-        """Fetch those of the held digests that are missing. Raises BlobUnavailableError.
+    async def fetch_blobs(self, digests: Collection[bytes], fetch: Callable[[list[bytes]], Awaitable[None]]) -> None:
+        """Call fetch for those of the held digests that are missing.
 
-        Concurrent calls share the work for a digest. If the other call fails or is cancelled, this one takes over
-        with its own sources.
+        Concurrent calls share the work for a digest. If the other call fails or is cancelled, this one takes over.
         """
-
-        async def fetch_missing_blobs(missing: list[bytes]) -> None:
-            try:
-                await client.fetch_blobs(missing, sources, self.directory, verify_existing=True)
-            except ForerunError:
-                await run_blocking(self.directory.register_files, missing)
-                raise
-            await run_blocking(self.directory.register_files, missing)
-
-        await self._run_exclusively(digests, self.directory.select_missing, fetch_missing_blobs)
+        await self._run_exclusively(digests, self.directory.select_missing, fetch)
 
     async def install_blobs(self, paths: Mapping[bytes, Path], finish: Callable[[], None]) -> None:
         """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists.
@@ -132,6 +209,9 @@ class BlobCache:
         while True:
             cutoff = time.monotonic() - SCRUB_INTERVAL_S
             for digest in self.directory.list_hashed_before(cutoff):
+                if digest not in self._reference_counts:
+                    self.suspect_blobs([digest])
+                    continue
                 started_at = time.monotonic()
                 async with self.hold_blobs([digest]):
                     await self._hash_blobs({digest: cutoff})
@@ -175,14 +255,11 @@ class BlobCache:
             if other_operations:
                 await asyncio.wait(set(other_operations.values()))
 
-    def _queue_deletion(self, digest: bytes) -> None:
-        queued = self._queued_deletions
-        self._deletions[digest] = self._deletions[queued[0]] if queued else asyncio.create_task(self._delete_blobs())
-        queued.append(digest)
+    def _queue_deletions(self, digests: list[bytes]) -> None:
+        if digests:
+            self._deletions.update(dict.fromkeys(digests, asyncio.create_task(self._delete_blobs(digests))))
 
-    async def _delete_blobs(self) -> None:
-        digests, self._queued_deletions = self._queued_deletions, []
-
+    async def _delete_blobs(self, digests: list[bytes]) -> None:
         def unlink_files() -> None:
             for digest in digests:
                 self.directory.delete_blob(digest)

@@ -1,4 +1,4 @@
-"""The free space of a worker's disk, and whether the task or the worker is at fault when it runs out."""
+"""The free space and the budget of a worker's disk, and whether the task or the worker is at fault when it runs out."""
 
 import shutil
 from pathlib import Path
@@ -10,13 +10,30 @@ from forerun.worker.request import ExecutionError
 # A disk has room if it has either of these free.
 MIN_FREE_FRACTION = 0.1
 MIN_FREE_BYTES = 10 << 30
+# Shares of the space that would be free without the cache. The rest is for commands' own files and other programs.
+CACHE_FRACTION = 0.75
+RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
+
+
+class DiskSpaceError(ExecutionError):
+    """An execution's files did not fit on the disk."""
 
 
 class Disk:
-    """The filesystem that holds directory."""
+    """The filesystem that holds directory, which has cached_bytes of blobs."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, cached_bytes: int, budget_mb: int | None) -> None:
         self._directory = directory
+        self._budget_mb = budget_mb
+        self._reserved_bytes = int((1 - RELEASED_FRACTION) * (self.get_free_bytes() + cached_bytes))
+
+    def compute_limits(self, cached_bytes: int) -> tuple[int, int]:
+        """Return the cache size above which released blobs are evicted, and the budget."""
+        available_bytes = self.get_free_bytes() + cached_bytes
+        budget_bytes = int(CACHE_FRACTION * available_bytes)
+        if self._budget_mb is None:
+            return available_bytes - self._reserved_bytes, budget_bytes
+        return budget_bytes, min(budget_bytes, self._budget_mb << 20)
 
     def get_free_bytes(self) -> int:
         try:
@@ -42,7 +59,7 @@ class Disk:
         free_bytes = usage.free + written_bytes
         has_room = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
         reason, separator, details = message.partition("\n")
-        return ExecutionError(
+        return DiskSpaceError(
             ErrorKind.OUT_OF_SPACE if has_room else ErrorKind.WORKER_FAULT,
             f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free{separator}{details}",
         )

@@ -30,5 +30,11 @@ class WorkerEffects(Protocol):
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         """Return Inventory.replicas."""
 
+    def get_disk_usage(self) -> float:
+        """Return Report.disk_usage."""
+
+    def take_transferred_bytes(self, key: PartitionKey) -> int:
+        """Return Report.transferred_bytes."""
+
     def handle_cache_message(self, scheduler: str, message: CacheMessage) -> None:
         """Apply a message that concerns files. An answer goes through WorkerSlots.send_message."""

@@ -10,6 +10,7 @@ from forerun.job.spec import SyntheticSpec, TaskSpec
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.net.messages import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.sink.records import CommandRecord
 from forerun.worker.partitions import WorkerPartition
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic import compute_output, corrupt_output, wrap_as_file
@@ -41,15 +42,17 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         attempt_number = self.entry.attempt_id >> TASK_BITS
         return self.partition.injector.draw_corruption(self.spec, attempt_number, self.dispatch.role == AUDIT)
 
-    def build_result(self, output: Output, input_digest: bytes) -> Result:
+    def build_result(self, output: Output, input_digest: bytes, command: CommandRecord | None = None) -> Result:
         if isinstance(self.spec, SyntheticSpec) and self.spec.as_file and isinstance(output, bytes):
             output = wrap_as_file(self.spec.id, output)
-        return Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output)
+        return Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output, command)
 
     def build_failure(self, error: ExecutionError) -> Failure:
         unavailable = ((index, self.inputs[index]) for index in error.input_indices)
         sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
-        return Failure(self.id, self.entry.attempt_id, error.kind, str(error), sources, error.unreachable_sources)
+        return Failure(
+            self.id, self.entry.attempt_id, error.kind, str(error), sources, error.unreachable_sources, error.command
+        )
 
     def compute_inline_result(self) -> Result:
         assert isinstance(self.spec, SyntheticSpec)

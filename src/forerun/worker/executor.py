@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Coroutine, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,9 +13,9 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
-from forerun.job.spec import CommandSpec, ExternalFile, SyntheticSpec
+from forerun.job.spec import CommandSpec, ExternalFile, SyntheticSpec, get_task_settings
 from forerun.net.listener import Listener
-from forerun.net.messages import ErrorKind
+from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
@@ -24,7 +24,7 @@ from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.command_task import CommandTaskRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
-from forerun.worker.disk import Disk
+from forerun.worker.disk import DiskSpaceError
 from forerun.worker.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.large_synthetic import SyntheticTaskRunner
 from forerun.worker.mounts.table import MountTable
@@ -36,6 +36,7 @@ from forerun.worker.runner import ProducedOutput, TaskRunner
 
 # The output of an execution this long is flushed in the background. Others are left to the kernel's writeback.
 MIN_SYNCED_DURATION_S = 5.0
+MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
 
 _WORKER_ERRORS = (OSError, DiskFullError, BlobUnavailableError)
 
@@ -47,7 +48,6 @@ class Executor:
         self._config = config
         self._node = node
         self._root: Path = node.data_dir.absolute() / "executor"
-        self._disk = Disk(self._root)
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def start(self) -> str:
@@ -56,23 +56,26 @@ class Executor:
         (self._root / CACHE_MARKER).mkdir(exist_ok=True)
         scratch_root = self._root / "executions"
         await run_blocking(remove_tree, scratch_root)
-        self._cache = BlobCache(self._root / "blobs")
+        self._cache = BlobCache(self._root / "blobs", self._node.disk_mb)
         self._pins = PinTable(self._cache, PinLog(self._root / "pins.log", self._config.cluster_id))
-        await self._pins.restore_pins()
+        await self._pins.restore_pins(self._config.cluster_id)
         self._server = RpcServer()
         register_blob_handlers(self._server, self._cache.directory, read_roles=(Role.WORKER, Role.STORE))
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
         self._address = self._node.get_advertised_address(self._listener.port)
-        self._fetcher = InputFetcher(self._config, self._cache, self._disk, self._address)
+        self._fetcher = InputFetcher(self._config, self._cache, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._mounts = MountTable(self._root / "mounts", private_paths)
-        self._command_runner = CommandTaskRunner(CommandRunner(self._cache, private_paths), scratch_root, self._disk)
+        self._command_runner = CommandTaskRunner(
+            CommandRunner(self._cache, private_paths), scratch_root, self._cache.disk
+        )
         self._runners: dict[type, TaskRunner] = {
             CommandSpec: self._command_runner,
-            SyntheticSpec: SyntheticTaskRunner(self._cache, self._disk),
+            SyntheticSpec: SyntheticTaskRunner(self._cache),
         }
         self._start_background_task(self._pins.maintain_log())
         self._start_background_task(self._cache.scrub_blobs())
+        self._start_background_task(self._cache.follow_free_space())
         return self._address
 
     async def run(self, request: ExecutionRequest) -> ExecutionResult:
@@ -82,28 +85,31 @@ class Executor:
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
         """
         spec = request.spec
-        files, fingerprints = (spec.files, request.mount_fingerprints) if isinstance(spec, CommandSpec) else ([], {})
-        plan = await self._pin_inputs(request, [file for file in files if file.is_stored])
-        with _convert_worker_errors():
-            async with (
-                self._fetcher.hold_inputs(plan) as copies,
-                self._mounts.guard_mounts(fingerprints) as mount_states,
-            ):
-                started_at = time.monotonic()
-                async with self._runners[type(spec)].run_task(request) as produced:
-                    await self._mounts.check_mounts(mount_states)
-                    await self._fetcher.check_inputs(plan, copies)
-                    output = await self._pin_output(request, produced)
-        if time.monotonic() - started_at >= MIN_SYNCED_DURATION_S:
+        files, fingerprints = [], {}
+        if isinstance(spec, CommandSpec):
+            settings = request.settings = get_task_settings(request.settings, spec)
+            files = [file for file in (*spec.files, settings.image) if file and file.is_stored]
+            fingerprints = {path: each for path, each in request.mount_fingerprints.items() if path in settings.mounts}
+        plan = await self._pin_inputs(request, files)
+        async with (
+            self._convert_errors(),
+            self._fetcher.hold_inputs(plan, request.slot) as copies,
+            self._mounts.guard_mounts(fingerprints) as mount_states,
+        ):
+            started_at = time.monotonic()
+            async with self._runners[type(spec)].run_task(request) as produced:
+                await self._mounts.check_mounts(mount_states)
+                await self._fetcher.check_inputs(plan, copies)
+                output = await self._pin_output(request, produced)
+        if time.monotonic() - max(started_at, request.slot.acquired_at) >= MIN_SYNCED_DURATION_S:
             self._pins.schedule_sync(produced.blob_paths)
-        return ExecutionResult(output, combine_input_digests(plan.output_digests))
+        return ExecutionResult(output, combine_input_digests(plan.output_digests), produced.command)
 
     async def replicate(self, request: ExecutionRequest) -> None:
         """Only fetch and pin request.inputs, or raise ExecutionError."""
         plan = await self._pin_inputs(request, [])
-        with _convert_worker_errors():
-            async with self._fetcher.hold_inputs(plan):
-                await self._pins.write_pins()
+        async with self._convert_errors(), self._fetcher.hold_inputs(plan):
+            await self._pins.write_pins()
         self._pins.schedule_sync(plan.files)
 
     async def describe_difference(self, request: ExecutionRequest) -> str:
@@ -118,7 +124,7 @@ class Executor:
                 replace(output, files=[file]) if isinstance(output, FileSet) else output
                 for output, file in zip(request.inputs, (left, right), strict=True)
             ]
-            plan = await plan_inputs(compared_outputs)
+            plan = await plan_inputs(request.partition_key, compared_outputs)
             self._cache.suspect_blobs(plan.files)
             with suppress(ExecutionError, *_WORKER_ERRORS):
                 async with self._fetcher.hold_inputs(plan):
@@ -151,13 +157,24 @@ class Executor:
     def release_job(self, job_key: int) -> None:
         """Unpin every output and external file of the job."""
         self._pins.release_job(job_key)
+        for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
+            self.take_transferred_bytes(key)
+
+    def release_job_for_space(self, job_keys: list[int]) -> None:
+        """Release the oldest of the jobs if the budget is nearly used, or something has recently not fit."""
+        if job_keys and (self._cache.take_shortage() or self.get_disk_usage() > MAX_RESUMABLE_DISK_USAGE):
+            self.release_job(min(job_keys))
 
     def list_job_keys(self) -> list[int]:
         """Return the jobs that have pins."""
         return self._pins.list_job_keys()
 
-    def get_free_disk_bytes(self) -> int:
-        return self._disk.get_free_bytes()
+    def get_disk_usage(self) -> float:
+        return self._cache.get_usage()
+
+    def take_transferred_bytes(self, key: PartitionKey) -> int:
+        """Return the size of the blobs that were fetched for the partition since the last call."""
+        return self._fetcher.transferred_bytes.pop(key, 0)
 
     async def get_mount_fingerprints(self, paths: list[str]) -> dict[str, bytes]:
         """Return the current fingerprint of each path, or b"" if it is missing, unreadable or hanging."""
@@ -180,7 +197,7 @@ class Executor:
         task.add_done_callback(self._background_tasks.discard)
 
     async def _pin_inputs(self, request: ExecutionRequest, external_files: list[ExternalFile]) -> InputPlan:
-        plan = await plan_inputs(request.inputs, external_files)
+        plan = await plan_inputs(request.partition_key, request.inputs, external_files)
         self._pins.pin_external_files(request.job_key, external_files)
         for task, value, digest in zip(request.input_tasks, request.inputs, plan.output_digests, strict=False):
             if isinstance(value, FileSet):
@@ -189,20 +206,23 @@ class Executor:
 
     async def _pin_output(self, request: ExecutionRequest, produced: ProducedOutput) -> Output:
         """Move the output's blobs into the cache and add their source. The caller must not suspend afterwards."""
-        output, blob_paths = produced
+        output, blob_paths = produced.output, produced.blob_paths
         if not (blob_paths and isinstance(output, FileSet)):
             return output
         key = PinKey(request.job_key, request.partition, request.task, compute_output_digest(output))
         await self._pins.pin_output(key, output, blob_paths)
         return replace(output, sources=[self._address])
 
-
-@contextmanager
-def _convert_worker_errors() -> Iterator[None]:
-    try:
-        yield
-    except _WORKER_ERRORS as error:
-        raise ExecutionError(ErrorKind.WORKER_FAULT, f"I/O error on the worker: {error}") from error
+    @asynccontextmanager
+    async def _convert_errors(self) -> AsyncIterator[None]:
+        try:
+            yield
+        except _WORKER_ERRORS as error:
+            raise ExecutionError(ErrorKind.WORKER_FAULT, f"I/O error on the worker: {error}") from error
+        except DiskSpaceError:
+            self._cache.record_shortage()
+            await self._cache.evict_all()  # The task's next execution here has all of the space.
+            raise
 
 
 def _list_key_paths(config: ClusterConfig) -> list[Path]:

@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import shutil
 from collections.abc import Callable, Coroutine
-from pathlib import Path
 
 from forerun.job.spec import JobSettings, SyntheticSpec
 from forerun.net.messages import EndedJobs, FromWorker, GetMounts, Mounts, Recheck, Release, Replicate, Replicated
@@ -14,13 +12,10 @@ from forerun.worker.request import ExecutionError, ExecutionRequest
 
 logger = logging.getLogger(__name__)
 
-MIN_FREE_FRACTION = 0.25  # Below this, the outputs of failed and cancelled jobs are deleted, the oldest job first.
-
 
 class FileRequests:
-    def __init__(self, executor: Executor, data_dir: Path, send_reply: Callable[[str, FromWorker], None]) -> None:
+    def __init__(self, executor: Executor, send_reply: Callable[[str, FromWorker], None]) -> None:
         self._executor = executor
-        self._data_dir = data_dir
         self._send_reply = send_reply
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -35,18 +30,14 @@ class FileRequests:
             case GetMounts():
                 self._start_task(self._report_mounts(scheduler, message))
             case EndedJobs(job_keys, resumable_keys):
-                evicted_keys = [min(resumable_keys)] if resumable_keys and self._is_disk_short() else []
-                for job_key in job_keys + evicted_keys:
+                for job_key in job_keys:
                     self._executor.release_job(job_key)
+                self._executor.release_job_for_space(resumable_keys)
 
     async def close(self) -> None:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
-
-    def _is_disk_short(self) -> bool:
-        usage = shutil.disk_usage(self._data_dir)
-        return usage.free < MIN_FREE_FRACTION * (usage.free + usage.used)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         self._tasks.add(task := asyncio.create_task(coroutine))

@@ -1,9 +1,11 @@
 """Brings an execution's inputs and external files into the cache, and checks that they stayed intact."""
 
 import asyncio
+from collections import Counter
 from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from hashlib import sha256
 
 from forerun.blobs.client import BlobClient
@@ -12,13 +14,12 @@ from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError
 from forerun.job.spec import ExternalFile
-from forerun.net.messages import ErrorKind
+from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, compute_output_digest
 from forerun.worker.blob_files import BlobCopy
 from forerun.worker.cache import MAX_FILES_ON_LOOP, BlobCache
-from forerun.worker.disk import Disk
-from forerun.worker.request import ExecutionError
+from forerun.worker.request import ExecutionError, Slot
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
@@ -33,6 +34,7 @@ _Failures = dict[int, tuple[BlobUnavailableError, ...]]
 class InputPlan:
     """The blobs that an execution reads, and their sources."""
 
+    partition_key: PartitionKey
     output_digests: list[bytes]  # Of each input.
     external_digests: list[bytes]
     files: dict[bytes, OutputFile | ExternalFile]  # One file for each blob digest.
@@ -46,19 +48,22 @@ def list_output_files(output: Output) -> list[OutputFile]:
     return [OutputFile(SYNTHETIC_FILE_NAME, sha256(output).digest(), len(output), data=output)]
 
 
-async def plan_inputs(inputs: Sequence[Output], external_files: Sequence[ExternalFile] = ()) -> InputPlan:
+async def plan_inputs(
+    key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile] = ()
+) -> InputPlan:
     file_count = len(external_files) + sum(len(value.files) if isinstance(value, FileSet) else 1 for value in inputs)
     if file_count <= MAX_FILES_ON_LOOP:
-        return _build_plan(inputs, external_files)
-    return await run_blocking(_build_plan, inputs, external_files)
+        return _build_plan(key, inputs, external_files)
+    return await run_blocking(_build_plan, key, inputs, external_files)
 
 
 class InputFetcher:
     """Fetches task outputs from other workers, and external files and published outputs from the stores."""
 
-    def __init__(self, config: ClusterConfig, cache: BlobCache, disk: Disk, own_address: str) -> None:
+    def __init__(self, config: ClusterConfig, cache: BlobCache, own_address: str) -> None:
+        self.transferred_bytes: Counter[PartitionKey] = Counter()
         self._cache = cache
-        self._disk = disk
+        self._deferred_count = 0  # Executions that wait for their slot before they fetch.
         self._own_address = own_address
         self._worker_client = BlobClient(config.credentials, Role.WORKER)
         self._store_client = BlobClient(config.credentials, Role.STORE)
@@ -68,7 +73,7 @@ class InputFetcher:
         )
 
     @asynccontextmanager
-    async def hold_inputs(self, plan: InputPlan) -> AsyncIterator[dict[bytes, BlobCopy]]:
+    async def hold_inputs(self, plan: InputPlan, slot: Slot | None = None) -> AsyncIterator[dict[bytes, BlobCopy]]:
         """Make every blob of plan available and yield the copies, or raise ExecutionError.
 
         After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
@@ -78,7 +83,7 @@ class InputFetcher:
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
             if plan.inline_failures or not cache.contains_blobs(plan.files):
-                await self._fetch_missing_blobs(plan)
+                await self._fetch_missing_blobs(plan, slot)
             copies = cache.directory.get_copies(plan.files)
             _raise_if_damaged(plan, [digest for digest in plan.files if digest not in copies])
             try:
@@ -97,20 +102,33 @@ class InputFetcher:
         self._worker_client.close()
         self._store_client.close()
 
-    async def _fetch_missing_blobs(self, plan: InputPlan) -> None:
+    async def _defer_prefetch(self, missing_bytes: int, slot: Slot) -> None:
+        """Wait for slot if an early fetch could take the space that an earlier execution needs."""
+        if self._deferred_count or self._cache.get_usage(2 * missing_bytes) > 1:
+            self._deferred_count += 1
+            try:
+                await slot.acquire()
+            finally:
+                self._deferred_count -= 1
+
+    async def _fetch_missing_blobs(self, plan: InputPlan, slot: Slot | None) -> None:
         missing = self._cache.directory.select_missing(plan.files)
+        missing_bytes = sum(plan.files[digest].size for digest in missing)
+        if slot is not None:
+            await self._defer_prefetch(missing_bytes, slot)
         try:
             if failures := await self._fetch_groups(plan):
                 raise _build_unavailable_error(failures)
-            await self._cache.fetch_blobs(plan.external_digests, self._store_addresses, self._store_client)
+            await self._cache.fetch_blobs(
+                plan.external_digests, partial(self._copy_blobs, plan, self._store_addresses, self._store_client)
+            )
         except BlobUnavailableError as error:
             raise ExecutionError(
                 ErrorKind.INPUT_UNAVAILABLE, f"an external file is unavailable: {error}", [], _list_unreachable([error])
             ) from error
         except DiskFullError as error:  # Not predicted from the sizes, which a single worker may have reported.
-            missing_bytes = sum(plan.files[digest].size for digest in missing)
             written_bytes = sum(copy.size for copy in self._cache.directory.get_copies(missing).values())
-            raise self._disk.build_size_error("the inputs", missing_bytes, written_bytes) from error
+            raise self._cache.disk.build_size_error("the inputs", missing_bytes, written_bytes) from error
 
     async def _fetch_groups(self, plan: InputPlan) -> _Failures:
         """Fetch every group, even after a failure, so that the scheduler can recompute all lost inputs at once."""
@@ -119,24 +137,30 @@ class InputFetcher:
         try:
             async with asyncio.TaskGroup() as task_group:
                 for _ in range(min(len(plan.groups), _MAX_CONCURRENT_FETCHES)):
-                    task_group.create_task(self._fetch_remaining_groups(remaining_groups, failures))
+                    task_group.create_task(self._fetch_remaining_groups(plan, remaining_groups, failures))
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
         return failures
 
-    async def _fetch_remaining_groups(self, groups: Iterator[_SourceGroup], failures: _Failures) -> None:
+    async def _fetch_remaining_groups(
+        self, plan: InputPlan, groups: Iterator[_SourceGroup], failures: _Failures
+    ) -> None:
         for sources, group in groups:
-            if errors := await self._fetch_outputs([digest for each in group.values() for digest in each], sources):
+            if errors := await self._fetch_outputs(
+                plan, [digest for each in group.values() for digest in each], sources
+            ):
                 failures.update((index, errors) for index in group if not self._cache.contains_blobs(group[index]))
 
-    async def _fetch_outputs(self, digests: list[bytes], sources: Sequence[str]) -> tuple[BlobUnavailableError, ...]:
+    async def _fetch_outputs(
+        self, plan: InputPlan, digests: list[bytes], sources: Sequence[str]
+    ) -> tuple[BlobUnavailableError, ...]:
         """Fetch digests from sources and then from the stores. If some stay missing, return each step's error."""
         peers = [address for address in sources if address != self._own_address]
         errors = []
         for addresses, client in ((peers, self._worker_client), (self._store_addresses, self._store_client)):
             if addresses:
                 try:
-                    await self._cache.fetch_blobs(digests, addresses, client)
+                    await self._cache.fetch_blobs(digests, partial(self._copy_blobs, plan, addresses, client))
                     return ()
                 except BlobUnavailableError as error:
                     errors.append(error)
@@ -144,10 +168,19 @@ class InputFetcher:
             errors.insert(0, BlobUnavailableError(f"worker {self._own_address} (local copy): missing or corrupt"))
         return tuple(errors)
 
+    async def _copy_blobs(self, plan: InputPlan, sources: list[str], client: BlobClient, digests: list[bytes]) -> None:
+        directory = self._cache.directory
+        async with self._cache.reserve_space(sum(plan.files[digest].size for digest in digests)):
+            try:
+                await client.copy_blobs(digests, sources, directory)
+            finally:
+                copies = directory.get_copies(digests).values()
+                self.transferred_bytes[plan.partition_key] += sum(copy.size for copy in copies)
 
-def _build_plan(inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:
+
+def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:
     files: dict[bytes, OutputFile | ExternalFile] = {file.digest: file for file in external_files}
-    plan = InputPlan(list(map(compute_output_digest, inputs)), list(files), files)
+    plan = InputPlan(key, list(map(compute_output_digest, inputs)), list(files), files)
     for index, value in enumerate(inputs):
         if not isinstance(value, FileSet):
             continue

@@ -11,7 +11,6 @@ from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import SyntheticSpec
 from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.worker.cache import BlobCache
-from forerun.worker.disk import Disk
 from forerun.worker.inputs import list_output_files
 from forerun.worker.request import ExecutionRequest
 from forerun.worker.runner import ProducedOutput
@@ -21,9 +20,8 @@ from forerun.worker.synthetic import corrupt_output
 class SyntheticTaskRunner:
     """Implements TaskRunner. The task's sleep_ms and cpu_ms are left to the caller."""
 
-    def __init__(self, cache: BlobCache, disk: Disk) -> None:
+    def __init__(self, cache: BlobCache) -> None:
         self._cache = cache
-        self._disk = disk
         self._execution_numbers = count()
 
     @asynccontextmanager
@@ -31,16 +29,17 @@ class SyntheticTaskRunner:
         spec = request.spec
         assert isinstance(spec, SyntheticSpec)
         await request.slot.acquire()
-        self._disk.check_space("the output", spec.output_bytes)
         path = self._cache.directory.temporary_directory / f"output-{next(self._execution_numbers)}"
         try:
-            produced = await run_disk_io(self._produce_output, request, spec, path)
+            async with self._cache.reserve_space(spec.output_bytes):
+                self._cache.disk.check_space("the output", spec.output_bytes)
+                produced = await run_disk_io(self._produce_output, request, spec, path)
             request.slot.release()
             yield produced
         except BaseException as error:
             await run_blocking(lambda: path.unlink(missing_ok=True))
             if isinstance(error, DiskFullError):
-                raise self._disk.build_size_error("the output", spec.output_bytes) from error
+                raise self._cache.disk.build_size_error("the output", spec.output_bytes) from error
             raise
 
     def _produce_output(self, request: ExecutionRequest, spec: SyntheticSpec, path: Path) -> ProducedOutput:

@@ -78,7 +78,7 @@ class PinLog:
     def compact_records(self) -> list[PinRecord]:
         """Reduce the file to the pins that it does not release, and return them."""
         with self._lock:
-            latest_records = {record.key: record for record in self._read_records()}
+            latest_records = {record.key: record for record in self.read_records()}
             records = [record for record in latest_records.values() if record.blobs]
             data = self._encode_records(records)
             self._compacted_bytes, self._appended_bytes = len(data), 0
@@ -92,7 +92,7 @@ class PinLog:
                 logger.warning("cannot compact %s: %s", self._path, error)
             return records
 
-    def _read_records(self) -> Iterator[PinRecord]:
+    def read_records(self) -> Iterator[PinRecord]:
         with suppress(OSError), open(self._path, "rb") as file:
             for line in file:
                 checksum, _, body = line.rstrip(b"\n\0").partition(b" ")

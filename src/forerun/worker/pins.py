@@ -18,7 +18,10 @@ _PartitionPins = dict[int, dict[bytes, list[bytes]]]
 
 
 class PinTable:
-    """Owns the pins. Each is a reference to its blobs in cache, whether or not they have arrived."""
+    """Owns the pins. An output's pin is a reference to its blobs in cache, whether or not they have arrived.
+
+    An external file can be fetched again, so its pin only makes it the last to be evicted.
+    """
 
     def __init__(self, cache: BlobCache, log: PinLog) -> None:
         self._cache = cache
@@ -27,13 +30,13 @@ class PinTable:
         self._has_unwritten_records = asyncio.Event()
         self._unsynced_digests: list[bytes] = []
 
-    async def restore_pins(self) -> None:
-        """Restore the pins and the blobs of the previous process. Blobs without a pin are deleted."""
+    async def restore_pins(self, cluster_id: str) -> None:
+        """Restore the pins and the blobs of the previous process."""
         records = await run_blocking(self._log.compact_records)
         for record in records:
             self._add_pin(record)
         sizes = {digest: size for record in records for digest, size in record.blobs}
-        await run_blocking(self._cache.directory.restore_files, sizes)
+        await self._cache.restore_blobs(sizes, cluster_id)
 
     def pin_input(self, key: PinKey, file_set: FileSet) -> None:
         if not self._is_pinned(key) and (record := _build_record(key, file_set)).blobs:
@@ -50,7 +53,7 @@ class PinTable:
     async def pin_output(self, key: PinKey, file_set: FileSet, blob_paths: Mapping[bytes, Path]) -> None:
         """Move blob_paths into the cache and pin them so that they survive a kill. A cancellation pins nothing."""
         record = _build_record(key, file_set)
-        async with self._cache.hold_blobs(blob_paths):
+        async with self._cache.hold_blobs(blob_paths), self._cache.reserve_space(sum(size for _, size in record.blobs)):
             self._append_record(record)
             try:
                 await self._cache.install_blobs(blob_paths, self._log.write_records)
@@ -75,7 +78,11 @@ class PinTable:
         tasks = partitions.get(partition, {})
         for task, digest in replicas:
             if digest in tasks.get(task, ()):
-                self._cache.remove_references(tasks[task].pop(digest))
+                blob_digests = tasks[task].pop(digest)
+                if partition == _EXTERNAL:
+                    self._cache.evictable.change_job_count(digest, -1)
+                else:
+                    self._cache.remove_references(blob_digests)
                 self._append_record(PinRecord(PinKey(job_key, partition, task, digest), []))
                 if not tasks[task]:
                     del tasks[task]
@@ -132,7 +139,10 @@ class PinTable:
         digests = [digest for digest, _ in record.blobs]
         tasks = self._pins.setdefault(key.job_key, {}).setdefault(key.partition, {})
         tasks.setdefault(key.task, {})[key.digest] = digests
-        self._cache.add_references(digests)
+        if key.partition == _EXTERNAL:
+            self._cache.evictable.change_job_count(key.digest, 1)
+        else:
+            self._cache.add_references(digests)
 
     def _append_record(self, record: PinRecord) -> None:
         self._log.append_record(record)

@@ -1,7 +1,6 @@
 """The executions that wait for a slot, and the order in which they are prepared and started."""
 
 from collections import deque
-from collections.abc import Iterator
 
 from forerun.worker.execution import AcceptedExecution, Selector
 

@@ -3,8 +3,9 @@
 from msgspec import Struct
 
 from forerun.job.spec import JobSettings, TaskSpec
-from forerun.net.messages import ErrorKind
+from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.outputs import Output
+from forerun.sink.records import CommandRecord
 
 
 class ExecutionError(Exception):
@@ -25,10 +26,13 @@ class ExecutionError(Exception):
         self.kind = kind
         self.input_indices = input_indices or []
         self.unreachable_sources = unreachable_sources or []
+        self.command: CommandRecord | None = None
 
 
 class Slot:
     """An execution's claim on the worker's cpus and memory. This base class grants it at once."""
+
+    acquired_at = 0.0
 
     async def acquire(self) -> None:
         """Call this once everything is prepared. Returns when the task may run; at once on a later call."""
@@ -53,7 +57,12 @@ class ExecutionRequest(Struct):
     mount_fingerprints: dict[str, bytes] = {}  # What each path of settings.mounts must hold.
     slot: Slot = Slot()
 
+    @property
+    def partition_key(self) -> PartitionKey:
+        return PartitionKey(self.job_key, self.partition)
+
 
 class ExecutionResult(Struct):
     output: Output
     input_digest: bytes  # combine_input_digests of what the execution really read.
+    command: CommandRecord | None = None

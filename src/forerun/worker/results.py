@@ -145,6 +145,8 @@ class ResultTable:
             if partition.owner is None:
                 self._unreported_counts[partition] = self._unreported_counts.get(partition, 0) + report.started_count
             else:
+                report.transferred_bytes = self._effects.take_transferred_bytes(partition.key)
+                report.disk_usage = self._effects.get_disk_usage()
                 frames.setdefault(partition.owner, []).append(report)
         self._reports.clear()
         for scheduler, messages in frames.items():

@@ -5,12 +5,14 @@ from pathlib import Path
 from typing import NamedTuple, Protocol
 
 from forerun.outputs import Output
+from forerun.sink.records import CommandRecord
 from forerun.worker.request import ExecutionRequest
 
 
 class ProducedOutput(NamedTuple):
     output: Output
     blob_paths: dict[bytes, Path]  # By digest, the files that are not inline. The caller moves or deletes them.
+    command: CommandRecord | None = None
 
 
 class TaskRunner(Protocol):

@@ -58,6 +58,7 @@ class _QueuedSlot(Slot):
         self._slots.end_preparation(self._execution)
         self._run_step()
         await self.granted.wait()
+        self.acquired_at = self._execution.started_at
 
     def release(self) -> None:
         self._slots.release_slot(self._execution)
@@ -72,7 +73,7 @@ class WorkerServer:
         self._greeting: list[FromWorker] = [
             Hello(node.name, node.host, node.slots, node.memory_mb, blob_address, node.kernel_id)
         ]
-        self._file_requests = FileRequests(executor, node.data_dir, self._send_reply)
+        self._file_requests = FileRequests(executor, self._send_reply)
         self._drained_by: set[str] = set()
         self._slots = WorkerSlots(self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown)
         self._loop = asyncio.get_running_loop()
@@ -115,7 +116,7 @@ class WorkerServer:
             logger.exception("the executor failed on task %s", request.spec.id)
             self._slots.fail_execution(execution, ExecutionError(ErrorKind.TASK_FAILED, f"internal error: {error!r}"))
         else:
-            self._slots.complete_execution(execution, result.output, result.input_digest)
+            self._slots.complete_execution(execution, result.output, result.input_digest, result.command)
         self._run_step()
 
     def abort_execution(self, execution: AcceptedExecution) -> None:
@@ -124,6 +125,12 @@ class WorkerServer:
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         return self._executor.list_replicas(*key)
+
+    def get_disk_usage(self) -> float:
+        return self._executor.get_disk_usage()
+
+    def take_transferred_bytes(self, key: PartitionKey) -> int:
+        return self._executor.take_transferred_bytes(key)
 
     def handle_cache_message(self, scheduler: str, message: CacheMessage) -> None:
         if isinstance(message, Drained):

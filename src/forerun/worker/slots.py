@@ -37,6 +37,7 @@ from forerun.net.messages import (
     list_replicas,
 )
 from forerun.outputs import MAX_INLINE_BYTES, Output
+from forerun.sink.records import CommandRecord
 from forerun.worker.effects import WorkerEffects
 from forerun.worker.execution import AcceptedExecution, Selector
 from forerun.worker.partitions import PartitionTable, WorkerPartition
@@ -150,7 +151,8 @@ class WorkerSlots:
     def _answer_ping(self, scheduler: str, sent_at: float) -> None:
         has_executions = any(each.partition.owner == scheduler for each in self._iterate_accepted())
         is_idle = not (has_executions or self._results.has_unreported(scheduler))
-        self._results.add_message(scheduler, Pong(sent_at, self._effects.get_time(), is_idle))
+        pong = Pong(sent_at, self._effects.get_time(), is_idle, self._effects.get_disk_usage())
+        self._results.add_message(scheduler, pong)
 
     def _define_partition(self, scheduler: str, definition: DefinePartition) -> None:
         key, partitions = definition.partition_key, self._partitions
@@ -323,9 +325,11 @@ class WorkerSlots:
         execution.cpu_s = 0
         self._advance_execution(execution, self._effects.get_time())
 
-    def complete_execution(self, execution: AcceptedExecution, output: Output, input_digest: bytes) -> None:
+    def complete_execution(
+        self, execution: AcceptedExecution, output: Output, input_digest: bytes, command: CommandRecord | None = None
+    ) -> None:
         if not execution.is_dropped:
-            execution.outcome = execution.build_result(output, input_digest)
+            execution.outcome = execution.build_result(output, input_digest, command)
             self._end_execution(execution, self._effects.get_time())
 
     def fail_execution(self, execution: AcceptedExecution, error: ExecutionError) -> None:

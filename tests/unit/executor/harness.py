@@ -53,10 +53,12 @@ def count_processes(command):
 
 
 class Worker:
-    def __init__(self, runner, config, data_dir):
+    def __init__(self, runner, config, data_dir, disk_mb):
         self.runner = runner
         self.data_dir = data_dir
-        node = NodeConfig(name=data_dir.name, role=Role.WORKER, address="127.0.0.1:0", data_dir=data_dir)
+        node = NodeConfig(
+            name=data_dir.name, role=Role.WORKER, address="127.0.0.1:0", data_dir=data_dir, disk_mb=disk_mb
+        )
         self.executor = Executor(config, node)
         self.address = runner.run(self.executor.start())
 
@@ -107,9 +109,10 @@ class Harness:
             stores=[Member("store-0", f"127.0.0.1:{self.store_listener.port}")],
         )
 
-    def start_worker(self, data_dir=None):
+    def start_worker(self, data_dir=None, disk_mb=0):
+        """By default the worker keeps no released blob, so that a leaked reference shows as a file."""
         data_dir = data_dir or self.directory / f"worker-{next(self._worker_numbers)}"
-        self.workers.append(Worker(self.runner, self.config, data_dir))
+        self.workers.append(Worker(self.runner, self.config, data_dir, disk_mb))
         return self.workers[-1]
 
     def store_file(self, name, data, executable=False):

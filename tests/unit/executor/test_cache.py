@@ -42,7 +42,7 @@ def list_replicas(worker):
 
 def restart_worker(harness, worker):
     harness.runner.run(worker.executor.close())
-    return harness.start_worker(worker.data_dir)
+    return harness.start_worker(worker.data_dir, worker.executor._node.disk_mb)
 
 
 def replicate_outputs(worker, outputs):
@@ -67,7 +67,8 @@ def hashed_paths(monkeypatch):
     return paths
 
 
-def test_produced_fetched_and_external_blobs_survive_a_restart(harness, worker, peer):
+def test_produced_fetched_and_external_blobs_survive_a_restart(harness, peer):
+    worker = harness.start_worker(disk_mb=None)
     fetched = peer.run_command(PRODUCER)
     external = harness.store_file("reference", b"ACGT\n")
     produced = worker.run_command("cat inputs/task/out reference > out", inputs=[fetched], files=[external], task=3)
@@ -81,6 +82,7 @@ def test_produced_fetched_and_external_blobs_survive_a_restart(harness, worker, 
     produced = replace(produced, sources=[worker.address])
     assert harness.start_worker().read_stdout(CONSUMER, inputs=[produced]) == "ACGT\n"
     harness.call(worker.executor.release_job, JOB_KEY)
+    harness.runner.run(worker.executor._cache.evict_all())
     harness.wait_until(lambda: worker.list_files() == [])
 
 
@@ -212,7 +214,8 @@ def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker,
     assert list_replicas(worker) == [(FIRST_INPUT_TASK, compute_output_digest(output), is_fetched_again)]
 
 
-def test_recheck_finds_damaged_inputs_and_external_files(harness, worker, peer):
+def test_recheck_finds_damaged_inputs_and_external_files(harness, peer):
+    worker = harness.start_worker(disk_mb=None)
     options = {"inputs": [peer.run_command(PRODUCER)], "files": [harness.store_file("reference", b"ACGT\n")]}
     command = f"{CONSUMER}; cat reference"
     worker.read_stdout(command, **options)

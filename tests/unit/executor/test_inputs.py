@@ -118,13 +118,14 @@ def test_blob_is_deleted_with_its_last_pin(harness, worker, peer):
     harness.wait_until(lambda: worker.list_files() == peer.list_files() == [])
 
 
-def test_external_file_is_cached_until_the_job_is_released(harness, worker, confined):
+def test_external_file_is_cached_until_it_is_evicted(harness, confined):
+    worker = harness.start_worker(disk_mb=None)
     tool = harness.store_file("bin/tool", b"#!/bin/sh\necho ran\n", executable=True)
     assert worker.read_stdout("bin/tool", files=[tool], confined=confined) == "ran\n"
     harness.store_blobs.delete_blob(tool.digest)
     assert worker.read_stdout("bin/tool", files=[tool], confined=confined) == "ran\n"
 
-    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.runner.run(worker.executor._cache.evict_all())
     error = worker.get_error("bin/tool > out", files=[tool], confined=confined)
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
     harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new pin.
