@@ -18,8 +18,6 @@ SMALL_JOB_FRACTION = 0.1
 MAX_LOOKAHEAD_COUNT = 1024
 MAX_AUDIT_BACKLOG_WINDOWS = 2
 
-_NO_LOCAL_BYTES: Counter[str] = Counter()
-
 
 class Dispatcher:
     """Every execution passes through the waiting queue, which is served before anything is launched.
@@ -28,6 +26,7 @@ class Dispatcher:
     """
 
     def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._tables = tables
         self._outbox = tables.outbox
         self._loads = tables.loads
         self._executions = tables.executions
@@ -39,6 +38,7 @@ class Dispatcher:
         # The rest is valid within one call of dispatch_executions.
         self._now = 0.0
         self._even_count = 1  # The batch size that spreads the present demand over the workers with room.
+        self._is_saturated = False
         self._lookahead_counts: dict[GroupKey, int] = {}  # Of the new attempts that wait for room.
         self._audit_backlogs: dict[str, dict[GroupKey, int]] = {}  # By the domain of their primaries.
         self._congested_domains: set[str] = set()  # Their primaries have outrun every worker that could audit them.
@@ -65,7 +65,9 @@ class Dispatcher:
             for reactor, _ in self._partitions.values()
             if (count := reactor.count_launchable()) and self._selector.count_domains(reactor.key.job_key, None) > 1
         }
-        self._even_count = (self._waiting.execution_count + 2 * sum(launchable.values())) // (len(loads.spare) or 1) + 1
+        demand = self._waiting.execution_count + 2 * sum(launchable.values())
+        self._even_count = demand // (len(loads.spare) or 1) + 1
+        self._is_saturated = demand > loads.shared_slot_count
         for key in self._waiting.list_keys():
             self._serve_group(key)
             if not (loads.spare or looks_beyond_share):
@@ -139,17 +141,17 @@ class Dispatcher:
         first = waiting.find_first(key)
         if first is None or (candidates := self._find_candidates(key)) is None:
             return
-        reactor, replicas = self._partitions[key.partition_key]
+        partition = self._partitions[key.partition_key]
         while first is not None:
-            requirements, local_bytes = first.requirements, _NO_LOCAL_BYTES
-            if reactor.has_blobs:
-                local_bytes = replicas.count_local_bytes(reactor.list_blob_inputs(first))
+            requirements, inputs = first.requirements, self._tables.locate_inputs(partition, first)
             if key.priority == NEW and self._congested_domains:
                 candidates = candidates._replace(blocked_domains=self._congested_domains)
-            load = self._selector.choose_worker(candidates, requirements.cpus, requirements.memory_mb, local_bytes)
+            load = self._selector.choose_worker(
+                candidates, requirements.cpus, requirements.memory_mb, inputs, self._is_saturated
+            )
             if load is None:
                 return self._record_backlog(key, candidates)
-            attempts = waiting.take_attempts(key, 1 if local_bytes else self._get_batch_size(load))
+            attempts = waiting.take_attempts(key, 1 if inputs else self._get_batch_size(load))
             self._assign_executions(load, key, attempts, requirements.urgent)
             first = waiting.find_first(key)
 

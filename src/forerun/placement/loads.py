@@ -12,6 +12,7 @@ PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and let
 MAX_PREFETCH_COUNT = 2048
 MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
+UNKNOWN_DURATION_S = 60.0  # Assumed until an execution has ended.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
 
 
@@ -55,6 +56,7 @@ class LoadTable:
         self.by_name: dict[str, WorkerLoad] = {}
         self.idle: dict[WorkerLoad, None] = {}  # Ordered set of the workers with a free slot in this scheduler's share.
         self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with room in their window.
+        self.shared_slot_count = 0
         self.share_version = 0
         self.mean_duration_s = 0.0  # This and the next are over all workers.
         self.longest_duration_s = 0.0
@@ -74,7 +76,18 @@ class LoadTable:
         for load in previous + self._shared:
             load.share, load.prefetch_limit = shares.get(load.worker, 0), prefetch_limit
             self._update_window(load)
+        self.shared_slot_count = sum(shares.values())
         self.share_version += previous != self._shared
+
+    def estimate_wait(self, load: WorkerLoad, cpus: int, memory_mb: int, now: float) -> float:
+        """Return the seconds until the worker would start one more execution."""
+        duration_s = self.mean_duration_s or UNKNOWN_DURATION_S
+        wait_s = 0.0 if load.share else PREFETCH_S + duration_s  # Another scheduler keeps it busy.
+        if load.can_start(cpus, memory_mb):
+            return wait_s
+        # An execution that has run for long is expected to run for as long again.
+        queued_share = max(cpus - load.free_slots, 1) / load.worker.size.slots
+        return wait_s + queued_share * duration_s + (now - load.progress_at if load.cpus else 0)
 
     def add_load(self, load: WorkerLoad, cpus: int, memory_mb: int, now: float) -> None:
         """The worker goes last in `idle` and `spare`, so that pairs keep changing."""

@@ -1,12 +1,11 @@
 """Moves executions that wait on one worker, and duplicates those that run too slowly or on an absent worker."""
 
 from collections.abc import Mapping
-from itertools import islice
 
 from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Recall
 from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.loads import WorkerLoad
-from forerun.placement.selection import SAMPLE_SIZE, Candidates
+from forerun.placement.selection import Candidates
 from forerun.placement.tables import Partition, PlacementTables
 
 IDLE_RECALL_DELAY_S = 0.15  # Longer than a worker delays a report.
@@ -55,13 +54,11 @@ class Rebalancer:
     def _can_move(self, load: WorkerLoad, execution: Execution) -> bool:
         idle = self._tables.loads.idle
         candidates = self._find_candidates(execution) if idle and execution.id not in load.long_running else None
-        return candidates is not None and any(
-            other is not load
-            and other in candidates.tier.loads
-            and other.worker.site.domain not in candidates.blocked_domains
-            and other.can_start(execution.cpus, execution.memory_mb)
-            for other in islice(idle, SAMPLE_SIZE)
-        )
+        if candidates is None:
+            return False
+        inputs = self._tables.locate_inputs(self._partitions[execution.attempt.partition_key], execution.attempt)
+        best = self._tables.selector.choose_worker(candidates, execution.cpus, execution.memory_mb, inputs, False)
+        return best is not None and best is not load and best.can_start(execution.cpus, execution.memory_mb)
 
     def duplicate_stragglers(self, load: WorkerLoad) -> None:
         """Duplicate the worker's long-running executions that lag far behind their partner."""

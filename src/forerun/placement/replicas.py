@@ -1,12 +1,10 @@
 """Which workers hold the outputs that one partition produces or reads."""
 
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 from math import inf
 
 from forerun.net.messages import PartitionKey, Release
-from forerun.partition.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import WorkerRegistry
 
@@ -73,15 +71,9 @@ class ReplicaIndex:
         """Return the blob addresses of list_holders."""
         return [self._registry.workers[name].hello.blob_address for name in self.list_holders(task, digest)]
 
-    def count_local_bytes(self, blobs: list[BlobOutput]) -> Counter[str]:
-        """Return the bytes of blobs that each of their first holders has."""
-        local_bytes: Counter[str] = Counter()
-        for task, digest, size in blobs:
-            states = self._find_states(task, digest)
-            for worker in islice(states, MAX_LISTED_SOURCES):
-                # An input that many workers hold already says little about where the task should run.
-                local_bytes[worker] += size // len(states)
-        return local_bytes
+    def get_workers(self, task: int, digest: bytes) -> Collection[str]:
+        """Return the workers that hold the output or have been sent an execution that fetches it."""
+        return self._find_states(task, digest).keys()
 
     def may_return(self, task: int, digest: bytes) -> bool:
         """Return whether an output without a responsive holder is still worth waiting for."""

@@ -8,12 +8,12 @@ from forerun.net.messages import Drained, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet
 from forerun.placement.registry import Worker
 from forerun.placement.replicas import RETURN_TIMEOUT_S
+from forerun.placement.selection import TRANSFER_BYTES_PER_S
 from forerun.placement.tables import Partition, PlacementTables
 
 MAX_REQUEST_OUTPUTS = 256
 MAX_REQUEST_BYTES = 256 << 20
 MAX_FAILED_REQUESTS = 8  # For one worker's outputs. Whatever is not copied can be recomputed.
-TRANSFER_BYTES_PER_S = 100e6  # Compared with the durations of executions, to decide whether a copy is worthwhile.
 
 
 class Replicator:

@@ -1,7 +1,7 @@
-"""Chooses the worker for an execution."""
+"""Chooses the worker for an execution: the one with the least waiting plus transfer time (journal/locality.md)."""
 
 from collections import Counter
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from itertools import chain, islice
 from typing import NamedTuple
 
@@ -12,6 +12,16 @@ from forerun.placement.sizes import SizeClasses
 from forerun.placement.waiting import WaitingQueue
 
 SAMPLE_SIZE = 8
+TRANSFER_BYTES_PER_S = 50e6
+TRANSFER_LATENCY_S = 0.002
+# While there is more work than room, waiting in a queue wastes no slot. An execution then waits this much longer to
+# avoid a transfer.
+SATURATED_WAIT_S = 0.4
+
+
+class InputLocation(NamedTuple):
+    size: int
+    workers: Collection[str]
 
 
 class Tier(NamedTuple):
@@ -37,7 +47,10 @@ class Candidates(NamedTuple):
 class WorkerSelector:
     """Caches the eligible workers of each job and size class in three tiers: in the share, healthy, and all."""
 
-    def __init__(self, registry: WorkerRegistry, loads: LoadTable, waiting: WaitingQueue) -> None:
+    def __init__(
+        self, registry: WorkerRegistry, loads: LoadTable, waiting: WaitingQueue, get_time: Callable[[], float]
+    ) -> None:
+        self._get_time = get_time
         self._registry = registry
         self._loads = loads
         self._waiting = waiting
@@ -90,34 +103,39 @@ class WorkerSelector:
         yield {excluded_domain}
 
     def choose_worker(
-        self, candidates: Candidates, cpus: int, memory_mb: int, local_bytes: Counter[str]
+        self, candidates: Candidates, cpus: int, memory_mb: int, inputs: list[InputLocation], is_saturated: bool
     ) -> WorkerLoad | None:
-        """Return the best candidate with room: one that can start at once, then the one with most input bytes."""
+        """Return the best of the inputs' holders and a few candidates with room, or None if no candidate has room."""
         tier, healthy, blocked, avoided = candidates
         members = tier.loads
         with_room = chain(self._loads.idle, self._loads.spare) if tier.is_share else filter(_can_queue, members)
         allowed = (load for load in with_room if load in members and load.worker.site.domain not in blocked)
-        if tier.is_share and not (local_bytes or avoided or memory_mb or cpus > 1):
-            return next(allowed, None)  # Idle ones come first, so no later one ranks higher.
-        holders = filter(None, (self._loads.by_name.get(name) for name, _ in local_bytes.most_common(SAMPLE_SIZE)))
-        return min(
-            chain(
-                (
-                    each
-                    for each in holders
-                    if each in healthy.loads and each.worker.site.domain not in blocked and each.can_queue
-                ),
-                islice(allowed, SAMPLE_SIZE if tier.is_share else None),
-            ),
-            key=lambda load: (
-                load.worker.site in avoided,
-                not load.can_start(cpus, memory_mb),
-                -local_bytes[load.worker.name],
-                load.cpus >= load.window,
-                -load.free_slots / load.worker.size.slots,
-            ),
-            default=None,
-        )
+        best = next(allowed, None)
+        if best is None:
+            return None
+        sample = [best]
+        if avoided or not tier.is_share or ((memory_mb or cpus > 1) and not best.can_start(cpus, memory_mb)):
+            sample += islice(allowed, SAMPLE_SIZE if tier.is_share else None)
+        for _, workers in inputs:
+            holders = map(self._loads.by_name.get, islice(workers, 2 * SAMPLE_SIZE // len(inputs) + 1))
+            sample += [
+                each for each in holders if each and each in healthy.loads and each.worker.site.domain not in blocked
+            ]
+        if len(sample) == 1:
+            return best
+
+        fixed_s = TRANSFER_LATENCY_S + is_saturated * SATURATED_WAIT_S / (len(inputs) or 1)
+        transfers = [(fixed_s + size / TRANSFER_BYTES_PER_S, workers) for size, workers in inputs]
+        now, estimate_wait = self._get_time(), self._loads.estimate_wait
+
+        def compute_rank(load: WorkerLoad) -> tuple[bool, float, float]:
+            delay_s, worker = estimate_wait(load, cpus, memory_mb, now), load.worker
+            for transfer_s, workers in transfers:
+                if worker.name not in workers:
+                    delay_s += transfer_s
+            return worker.site in avoided, delay_s, load.cpus / worker.size.slots
+
+        return min(dict.fromkeys(sample), key=compute_rank)
 
 
 def _can_queue(load: WorkerLoad) -> bool:

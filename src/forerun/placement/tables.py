@@ -1,16 +1,19 @@
 """The placement tables of one scheduler, and the partitions that they serve."""
 
 from collections.abc import Callable, Sequence
+from heapq import nlargest
 from typing import NamedTuple
 
 from forerun.net.messages import ToWorker
+from forerun.partition.attempts import Attempt
+from forerun.partition.introspection import find_live_attempt
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.executions import ExecutionTable
 from forerun.placement.loads import LoadTable
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import WorkerRegistry
 from forerun.placement.replicas import ReplicaIndex
-from forerun.placement.selection import WorkerSelector
+from forerun.placement.selection import SAMPLE_SIZE, InputLocation, WorkerSelector
 
 
 class Partition(NamedTuple):
@@ -30,4 +33,20 @@ class PlacementTables:
         self.registry = WorkerRegistry(self.outbox, get_time, get_wall_time)
         self.loads = LoadTable()
         self.executions = ExecutionTable(incarnation, self.loads, self.outbox)
-        self.selector = WorkerSelector(self.registry, self.loads, self.executions.waiting)
+        self.selector = WorkerSelector(self.registry, self.loads, self.executions.waiting, get_time)
+
+    def locate_inputs(self, partition: Partition, attempt: Attempt) -> list[InputLocation]:
+        """Return where the attempt's largest inputs are."""
+        reactor, replicas = partition
+        blobs = reactor.list_blob_inputs(attempt) if reactor.has_blobs else []
+        if len(blobs) > SAMPLE_SIZE:
+            blobs = nlargest(SAMPLE_SIZE, blobs, key=lambda blob: blob.size)
+        locations = []
+        for task, digest, size in blobs:
+            workers = replicas.get_workers(task, digest)
+            if len(workers) < SAMPLE_SIZE and (producer := find_live_attempt(reactor, task)):
+                # Its auditor probably has the same bytes, although the result is not due yet.
+                auditor = self.executions.find_site(producer, is_audit=True)
+                workers = [*workers, auditor.worker] if auditor else workers
+            locations.append(InputLocation(size, workers))
+        return locations
