@@ -1,5 +1,6 @@
 """A partition's ready queue: which task launches next, and which tasks are throttled."""
 
+from array import array
 from collections import deque
 from heapq import heappop, heappush
 from math import inf
@@ -142,8 +143,17 @@ class ReadyQueue:
         min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)
         if self._tasks.task_count < self._wave_count * self._level_count * min_width:
             self._wave_count //= 2
-            self._task_ranks = self._ranking.compute_ranks(self._wave_count)
-            vertices = [vertex for rank in sorted(self._buckets) for vertex in self._buckets[rank]]
-            self._queued, self._buckets, self._bucket_ranks = bytearray(len(self._queued)), {}, []
-            self.ready_count = 0
-            self._enqueue_tasks(vertices)
+            self._set_ranks(self._ranking.compute_ranks(self._wave_count))
+
+    def prefer_depth(self) -> None:
+        """From now on launch the tasks nearest to a final result first, which keeps the fewest outputs alive."""
+        if self._wave_count:
+            self._wave_count = 0
+            self._set_ranks(self._ranking.compute_depth_first_ranks())
+
+    def _set_ranks(self, task_ranks: "array[int]") -> None:
+        self._task_ranks = task_ranks
+        vertices = [vertex for rank in sorted(self._buckets) for vertex in self._buckets[rank]]
+        self._queued, self._buckets, self._bucket_ranks = bytearray(len(self._queued)), {}, []
+        self.ready_count = 0
+        self._enqueue_tasks(vertices)

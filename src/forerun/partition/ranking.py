@@ -52,3 +52,6 @@ class Ranking:
         """Return the rank of each task, given a divisor of MAX_WAVE_COUNT. The lowest rank launches first."""
         waves = self._waves.astype(np.int32) // (MAX_WAVE_COUNT // wave_count)
         return copy_to_array(waves * (self._path_lengths.max() + 1) - self._path_lengths)
+
+    def compute_depth_first_ranks(self) -> "array[int]":
+        return copy_to_array(self._path_lengths)

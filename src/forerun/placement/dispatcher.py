@@ -1,5 +1,6 @@
 """Assigns waiting executions to workers, and launches attempts while workers have room."""
 
+from forerun.placement.disk import DiskPressure
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
@@ -25,7 +26,8 @@ class Dispatcher:
     Idle slots are filled first and prefetch queues second.
     """
 
-    def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
+    def __init__(self, tables: PlacementTables, disks: DiskPressure, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._disks = disks
         self._tables = tables
         self._outbox = tables.outbox
         self._loads = tables.loads
@@ -34,7 +36,8 @@ class Dispatcher:
         self._selector = tables.selector
         self._partitions = partitions
         self._weights: dict[PartitionKey, float] = {}
-        self._small_jobs: set[int] = set()
+        self._overtaking_jobs: set[int] = set()  # The small ones, and those that outrank another.
+        self._has_priorities = False
         # The rest is valid within one call of dispatch_executions.
         self._now = 0.0
         self._even_count = 1  # The batch size that spreads the present demand over the workers with room.
@@ -43,14 +46,20 @@ class Dispatcher:
         self._audit_backlogs: dict[str, dict[GroupKey, int]] = {}  # By the domain of their primaries.
         self._congested_domains: set[str] = set()  # Their primaries have outrun every worker that could audit them.
 
-    def update_weights(self, job_remaining_counts: Counter[int]) -> None:
-        """Weigh each partition by its part of its job's remaining tasks, so that every job weighs the same."""
+    def update_weights(self, job_remaining_counts: Counter[int], job_weights: dict[int, float]) -> None:
+        """Weigh each partition by its part of its job's remaining tasks, times that job's weight."""
         self._weights = {
-            key: (partition.reactor.count_remaining() + 1) / (job_remaining_counts[key.job_key] + 1)
+            key: job_weights.get(key.job_key, 1) * (partition.reactor.count_remaining() + 1) / (job_remaining_counts[key.job_key] + 1)
             for key, partition in self._partitions.items()
         }
         limit = min(SMALL_JOB_TASK_COUNT, SMALL_JOB_FRACTION * max(job_remaining_counts.values(), default=0))
-        self._small_jobs = {job_key for job_key, count in job_remaining_counts.items() if count < limit}
+        lowest, highest = min(job_weights.values(), default=1), max(job_weights.values(), default=1)
+        self._overtaking_jobs = {
+            job_key
+            for job_key, weight in job_weights.items()
+            if weight == highest and (weight > lowest or job_remaining_counts[job_key] < limit)
+        }
+        self._has_priorities = lowest < highest
 
     def dispatch_executions(self, now: float, looks_beyond_share: bool) -> None:
         """Unless looks_beyond_share is set, this stops as soon as this scheduler's own share is full."""
@@ -68,11 +77,19 @@ class Dispatcher:
         demand = self._waiting.execution_count + 2 * sum(launchable.values())
         self._even_count = demand // (len(loads.spare) or 1) + 1
         self._is_saturated = demand > loads.shared_slot_count
-        for key in self._waiting.list_keys():
-            self._serve_group(key)
+        keys = self._waiting.list_keys()
+        if self._has_priorities:
+            first_keys = [key for key in keys if key.partition_key.job_key in self._overtaking_jobs]
+            first_reactors = [each for each in launchable if each.key.job_key in self._overtaking_jobs]
+            self._fill_workers(first_keys, first_reactors, looks_beyond_share)
+        self._fill_workers(keys, list(launchable), looks_beyond_share)
+
+    def _fill_workers(self, keys: list[GroupKey], reactors: list[PartitionReactor], looks_beyond_share: bool) -> None:
+        loads = self._loads
+        for key in keys:
             if not (loads.spare or looks_beyond_share):
                 return
-        reactors = list(launchable)
+            self._serve_group(key)
         while reactors and (self._launch_for(loads.idle, reactors) or self._launch_for(loads.spare, reactors)):
             pass
 
@@ -94,6 +111,8 @@ class Dispatcher:
         has_progress = False
         for load in list(loads):
             if load not in self._loads.spare or load.worker.site.domain in self._congested_domains:
+                continue
+            if load.is_disk_full and (self._waiting.execution_count or not self._disks.is_quiescent()):
                 continue
             usable = [each for each in reactors if self._may_launch(each.key, load)]
             if not usable:
@@ -178,7 +197,7 @@ class Dispatcher:
         requirements = attempts[0].requirements
         cpus, memory_mb = requirements.cpus, self._waiting.size_classes.grant_memory(requirements)
         first_id = self._executions.assign_executions(load, attempts, role, cpus, memory_mb, self._now)
-        is_urgent = is_urgent or reactor.key.job_key in self._small_jobs
+        is_urgent = is_urgent or reactor.key.job_key in self._overtaking_jobs
         self._outbox.define_partition(site.worker, reactor.get_definition())
         self._outbox.queue_message(
             site.worker, Dispatch(reactor.key, role, first_id, entries, is_urgent, cpus, memory_mb)

@@ -12,6 +12,8 @@ PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and let
 MAX_PREFETCH_COUNT = 2048
 MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
+FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker causes no launches and is chosen last.
+FULL_DISK_WAIT_S = 1e6
 UNKNOWN_DURATION_S = 60.0  # Assumed until an execution has ended.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
 
@@ -23,6 +25,7 @@ class WorkerLoad:
         self.memory_mb = 0
         self.foreign_slots = 0
         self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s, in order of start.
+        self.disk_usage = 0.0
         self.execution_count = 0
         self.share = 0  # Slots that this scheduler should keep busy.
         self.prefetch_limit = 0
@@ -37,6 +40,10 @@ class WorkerLoad:
     @property
     def is_overcommitted(self) -> bool:
         return not self.can_start(0, 0)
+
+    @property
+    def is_disk_full(self) -> bool:
+        return self.disk_usage > FULL_DISK_USAGE
 
     @property
     def min_batch_count(self) -> int:
@@ -83,6 +90,8 @@ class LoadTable:
         """Return the seconds until the worker would start one more execution."""
         duration_s = self.mean_duration_s or UNKNOWN_DURATION_S
         wait_s = 0.0 if load.share else PREFETCH_S + duration_s  # Another scheduler keeps it busy.
+        if load.disk_usage > FULL_DISK_USAGE:
+            wait_s += FULL_DISK_WAIT_S * load.disk_usage
         if load.can_start(cpus, memory_mb):
             return wait_s
         # An execution that has run for long is expected to run for as long again.
@@ -114,6 +123,9 @@ class LoadTable:
         previous_s = mean_s if load.mean_duration_s == inf else load.mean_duration_s
         load.mean_duration_s = previous_s + (mean_s - previous_s) * count / (count + 16)
         self._update_window(load)
+
+    def record_disk_usage(self, name: str, disk_usage: float) -> None:
+        self.by_name[name].disk_usage = disk_usage
 
     def record_recall(self, load: WorkerLoad, stops_prefetch: bool, now: float) -> None:
         load.progress_at = now

@@ -28,16 +28,21 @@ class Preemptor:
         self._progress: dict[PartitionKey, tuple[float, float]] = {}  # (time of the last end, longest duration)
         self._next_check_at = 0.0
 
-    def record_progress(self, report: Report, now: float) -> None:
-        _, longest_s = self._progress.get(report.partition_key, (now, 0.0))
-        self._progress[report.partition_key] = now, max(longest_s, report.busy_s / report.ended_count)
+    def record_progress(self, key: PartitionKey, duration_s: float, now: float) -> None:
+        _, longest_s = self._progress.get(key) or (now, self._find_oldest_age(key, now))
+        self._progress[key] = now, max(longest_s, duration_s)
+
+    def _find_oldest_age(self, key: PartitionKey, now: float) -> float:
+        """A new owner knows no durations, but the adopted attempts show how long a task can take."""
+        attempts = self._partitions[key].reactor.parts.attempts.live.values() if key in self._partitions else ()
+        return max((now - attempt.launched_at for attempt in attempts), default=0.0)
 
     def queue_starved_executions(self, now: float) -> list[str]:
         """Queue each starved execution on a worker, however busy. Returns the workers where one waits."""
         if now < self._next_check_at:
             return []
         self._next_check_at = now + PREEMPTION_INTERVAL_S
-        self._progress = {key: self._progress.get(key, (now, 0.0)) for key in self._partitions}
+        self._progress = {key: self._progress.get(key) or (now, self._find_oldest_age(key, now)) for key in self._partitions}
         stalled_keys = {
             key
             for key, (ended_at, longest_s) in self._progress.items()

@@ -70,7 +70,7 @@ class WorkerRegistry:
         self._get_time = get_time
         self._get_wall_time = get_wall_time
         self._domains: dict[str, str] = {}  # By kernel id and by host name.
-        self._reconnecting_until = -inf
+        self.reconnecting_until = -inf
         self._has_had_outage = False
         self._check_count = 0
         self._verdict_counts: defaultdict[str, int] = defaultdict(int)  # Not yet passed to `health`.
@@ -92,7 +92,7 @@ class WorkerRegistry:
 
     def is_reconnecting(self) -> bool:
         """Return whether no worker responds, or the first one has only just returned."""
-        return not self.responsive_count or self._get_time() < self._reconnecting_until
+        return not self.responsive_count or self._get_time() < self.reconnecting_until
 
     def is_recovering(self) -> bool:
         """Like is_reconnecting, but not while the workers connect for the first time."""
@@ -135,7 +135,7 @@ class WorkerRegistry:
     def _mark_present(self, worker: Worker) -> None:
         now = self._get_time()
         if not self.responsive_count:
-            self._reconnecting_until = now + RECONNECTION_S
+            self.reconnecting_until = now + RECONNECTION_S
         worker.returned_at = now if worker.absent_since < inf else -inf
         worker.is_responsive, worker.absent_since, worker.silent_checks = True, inf, 0
         self.responsive_count += 1

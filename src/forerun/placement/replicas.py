@@ -1,5 +1,6 @@
 """Which workers hold the outputs that one partition produces or reads."""
 
+from forerun.partition.outputs import BlobOutput
 from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 from math import inf
@@ -80,7 +81,7 @@ class ReplicaIndex:
         now, workers = self._get_time(), self._registry.workers
         holders = (workers.get(name) for name, state in self._find_states(task, digest).items() if state & _COMPLETE)
         return now < self._incomplete_until or any(
-            now < holder.absent_since + RETURN_TIMEOUT_S or self._registry.is_reconnecting()
+            now < max(holder.absent_since, self._registry.reconnecting_until) + RETURN_TIMEOUT_S or self._registry.is_reconnecting()
             for holder in filter(None, holders)
         )
 
@@ -117,6 +118,12 @@ class ReplicaIndex:
     def take_failed_holders(self, task: int) -> list[str]:
         """Return the holders that record_failed_fetch has removed since the previous call."""
         return self._failed_holders.pop(task, [])
+
+    def release_worker_pins(self, worker: str, blobs: list[BlobOutput]) -> None:
+        for task, digest, _ in blobs:
+            del self._pins_by_worker[worker][task, digest], self._replicas[task][digest][worker]
+        if blobs:
+            self._outbox.queue_message(worker, Release(self._key, [(task, digest) for task, digest, _ in blobs]))
 
     def release_pins(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""

@@ -4,6 +4,7 @@ Every scheduler runs the same computation on gossiped demands. Views that differ
 worker that two schedulers use queues the work of both.
 """
 
+from forerun.sink.records import JobRecord
 from bisect import bisect_right
 from collections import Counter
 from itertools import accumulate
@@ -11,6 +12,15 @@ from itertools import accumulate
 from forerun.net.peer_messages import Demand
 from forerun.placement.loads import LoadTable
 from forerun.placement.registry import Worker, WorkerRegistry
+
+
+PRIORITY_WEIGHT = 1e6  # A job weighs this much more than one of the next lower priority.
+MAX_PRIORITY_LEVELS = 32  # Lower priorities weigh the same.
+
+
+def compute_job_weights(jobs: list[JobRecord]) -> dict[int, float]:
+    descending = sorted({job.priority for job in jobs}, reverse=True)
+    return {job.key: PRIORITY_WEIGHT ** -min(descending.index(job.priority), MAX_PRIORITY_LEVELS) for job in jobs}
 
 
 def sum_remaining_counts(demands: dict[str, Demand]) -> Counter[int]:
@@ -27,23 +37,24 @@ def is_significant_change(previous: Demand | None, current: Demand) -> bool:
     return abs(current.slot_count - previous.slot_count) > max(2, previous.slot_count // 4)
 
 
-def divide_slots(demands: dict[str, Demand], slot_count: int) -> dict[str, float]:
+def divide_slots(demands: dict[str, Demand], slot_count: int, job_weights: dict[int, float]) -> dict[str, float]:
     """Return a weighted max-min fair division of slot_count among the schedulers that have unfinished tasks.
 
-    Every job weighs the same. Its weight is split by remaining tasks, so that its partitions finish together.
+    A job's weight is split by remaining tasks, so that its partitions finish together.
     """
     job_totals = sum_remaining_counts(demands)
     weights = {
-        name: sum(count / job_totals[job_key] for job_key, count in demand.remaining_counts.items())
+        name: sum(job_weights.get(job_key, 1) * count / job_totals[job_key] for job_key, count in demand.remaining_counts.items())
         for name, demand in sorted(demands.items())
         if demand.remaining_counts
     }
     shares = dict.fromkeys(weights, 0.0)
-    free_slots, total_weight = float(slot_count), sum(weights.values())
-    for name in sorted(weights, key=lambda name: demands[name].slot_count / weights[name]):
-        shares[name] = min(demands[name].slot_count, free_slots * weights[name] / max(total_weight, weights[name]))
+    free_slots = float(slot_count)
+    order = sorted(weights, key=lambda name: demands[name].slot_count / weights[name])
+    for index, name in enumerate(order):
+        fraction = weights[name] / sum([weights[each] for each in order[index:]])
+        shares[name] = min(demands[name].slot_count, free_slots * fraction)
         free_slots -= shares[name]
-        total_weight -= weights[name]
     return {name: share + free_slots / len(shares) for name, share in shares.items()}
 
 
@@ -56,6 +67,7 @@ class ShareAllocator:
 
     def __init__(self, name: str, registry: WorkerRegistry, loads: LoadTable) -> None:
         self.demands: dict[str, Demand] = {}
+        self.job_weights: dict[int, float] = {}
         self._name = name
         self._registry = registry
         self._loads = loads
@@ -68,6 +80,9 @@ class ShareAllocator:
     @property
     def slot_count(self) -> int:
         return self._first_slots[-1]
+
+    def set_jobs(self, jobs: list[JobRecord]) -> None:
+        self.job_weights = compute_job_weights(jobs)
 
     def set_demand(self, scheduler: str, demand: Demand) -> None:
         self.demands[scheduler] = demand
@@ -98,7 +113,7 @@ class ShareAllocator:
             self._loads.set_shares(shares)
 
     def _find_interval(self, half_count: int) -> tuple[int, int]:
-        shares = divide_slots(self.demands, 2 * half_count)
+        shares = divide_slots(self.demands, 2 * half_count, self.job_weights)
         if self._name not in shares or not self._workers:
             return 0, 0
         offset = sum(share for name, share in shares.items() if name < self._name)

@@ -4,6 +4,7 @@ The caller delivers any number of events, then calls run_step. It also calls run
 there are running jobs.
 """
 
+from forerun.placement.disk import DiskPressure, DEPTH_FIRST_USAGE
 from collections import Counter
 from collections.abc import Sequence
 from math import inf
@@ -60,7 +61,8 @@ class Scheduler:
         self._ownership = OwnershipTracker(name, incarnation, scheduler_names)
         self.partitions = OwnedPartitions(tables, self._peers, self._ownership.is_own, effects)
         self._active = active = self.partitions.active
-        self._dispatcher = Dispatcher(tables, active)
+        self._disks = DiskPressure(tables, active)
+        self._dispatcher = Dispatcher(tables, self._disks, active)
         self._shares = ShareAllocator(name, tables.registry, tables.loads)
         self._rebalancer = Rebalancer(tables, active)
         self._replicator = Replicator(tables, active)
@@ -98,6 +100,7 @@ class Scheduler:
                     self._accept_report(worker, message, now)
                 case Pong():
                     registry.record_pong(worker, message)
+                    self.tables.loads.record_disk_usage(name, message.disk_usage)
                     if message.is_idle:
                         self.tables.executions.reissue_unreported(name, message.sent_at)
                 case Occupancy():
@@ -127,10 +130,11 @@ class Scheduler:
                 self.tables.outbox.queue_message(
                     worker.name, Release(report.partition_key, list_replicas(report.results))
                 )
+        self.tables.loads.record_disk_usage(worker.name, report.disk_usage)
         if report.ended_count:
             loads = self.tables.loads
             loads.record_durations(loads.by_name[worker.name], report.ended_count, report.busy_s, now)
-            self._preemptor.record_progress(report, now)
+            self._preemptor.record_progress(report.partition_key, report.busy_s / report.ended_count, now)
 
     def _accept_inventory(self, worker: Worker, inventory: Inventory, now: float) -> None:
         key, claim = inventory.partition_key, self.partitions.claims.get(inventory.partition_key)
@@ -224,6 +228,7 @@ class Scheduler:
     def apply_assignments(self, assignments: Assignments) -> None:
         if assignments.revision >= self.partitions.assignments.revision:
             self.partitions.apply_assignments(assignments)
+            self._shares.set_jobs([assignment.job for assignment in assignments.jobs])
             self._claim_partitions()
             self._update_quarantines()
             self._update_demand(force=False)
@@ -309,7 +314,10 @@ class Scheduler:
 
     def _check_workers(self, now: float) -> None:
         tables = self.tables
-        tables.registry.check_liveness(tables.executions.is_busy)
+        # The answers to pings also keep the usage of a filling disk current.
+        loads, is_busy = tables.loads.by_name, tables.executions.is_busy
+        tables.registry.check_liveness(lambda name: is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE)
+        self._disks.relieve_disks(now)
         for worker in tables.registry.expire_workers():
             tables.executions.remove_worker(worker.name)
             tables.loads.remove_worker(worker.name)
@@ -344,7 +352,7 @@ class Scheduler:
         if force or is_significant_change(self._shares.demands.get(self.name), demand):
             self._shares.set_demand(self.name, demand)
             self._peers.broadcast_message(demand)
-            self._dispatcher.update_weights(sum_remaining_counts(self._shares.demands))
+            self._dispatcher.update_weights(sum_remaining_counts(self._shares.demands), self._shares.job_weights)
         self._shares.update_shares()
 
 

@@ -1,0 +1,71 @@
+"""Responds to workers' disks filling up, in steps that each cost more than the previous (journal/disk-pressure.md)."""
+
+from collections.abc import Iterator, Mapping
+
+from forerun.lineage.tasks import COMMITTED
+from forerun.net.messages import PartitionKey
+from forerun.partition.outputs import BlobOutput
+from forerun.placement.loads import WorkerLoad
+from forerun.placement.tables import Partition, PlacementTables
+
+# Shares of a worker's disk budget. loads.FULL_DISK_USAGE, above both, stops launches.
+DEPTH_FIRST_USAGE = 0.4  # On average. Tasks that finish a sample, and so free its files, launch first.
+SURPLUS_USAGE = 0.6  # Third and later copies are released; on a full disk, second ones too.
+EVICTION_FRACTION = 0.2  # Of a full worker's outputs, once nothing that is under way can free any.
+EVICTION_INTERVAL_S = 1.0  # Lets the workers report their usage again.
+
+
+class DiskPressure:
+    def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._tables = tables
+        self._partitions = partitions
+        self._next_eviction_at = 0.0
+
+    def relieve_disks(self, now: float) -> None:
+        loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
+        if sum([load.disk_usage for load in loads]) > DEPTH_FIRST_USAGE * len(loads):
+            for reactor, _ in self._partitions.values():
+                reactor.parts.queue.prefer_depth()
+        if now < self._next_eviction_at:
+            return
+        self._next_eviction_at = now + EVICTION_INTERVAL_S
+        is_stalled = self.is_quiescent() and sum(not load.is_disk_full for load in loads) < 2
+        for load in loads:
+            for partition in self._partitions.values() if load.disk_usage > SURPLUS_USAGE else ():
+                unused = list(self._list_unused_outputs(partition, load))
+                min_holder_count = 2 if load.is_disk_full else 3
+                list_holders = partition.replicas.list_holders
+                evicted = [blob for blob in unused if len(list_holders(blob.task, blob.digest)) >= min_holder_count]
+                if not evicted and is_stalled and load.is_disk_full:
+                    evicted = _select_needed_last(partition, unused)
+                partition.replicas.release_worker_pins(load.worker.name, evicted)
+
+    def is_quiescent(self) -> bool:
+        """Return whether no execution or commit is under way, so that waiting would free nothing."""
+        has_commits = any(reactor.parts.commits.uncommitted_count for reactor, _ in self._partitions.values())
+        return not (has_commits or any(self._tables.executions.by_worker.values()))
+
+    def _list_unused_outputs(self, partition: Partition, load: WorkerLoad) -> Iterator[BlobOutput]:
+        """Yield the outputs that the worker has pinned and that none of its executions reads."""
+        reactor, replicas = partition
+        attempts = [each.attempt for each in self._tables.executions.list_running(load.worker.name)]
+        used = {blob for each in attempts if each.partition_key == reactor.key for blob in reactor.list_blob_inputs(each)}
+        for task, digest in replicas.list_pins(load.worker.name):
+            blob = reactor.parts.outputs.blob_outputs.get(reactor.parts.tasks.get_vertex(task))
+            if blob and blob.digest == digest and blob not in used:
+                yield blob
+
+
+def _select_needed_last(partition: Partition, blobs: list[BlobOutput]) -> list[BlobOutput]:
+    """Return the committed outputs whose consumers launch last. They are recomputed when they are needed."""
+    parts = partition.reactor.parts
+    tasks = parts.tasks
+
+    def is_evictable(vertex: int) -> bool:
+        consumers = tasks.consumers[tasks.consumer_offsets[vertex] : tasks.consumer_offsets[vertex + 1]]
+        is_awaited = any(tasks.is_live(each) or each in parts.attempts.auxiliary for each in consumers)
+        return vertex < tasks.task_count and tasks.states[vertex] == COMMITTED and not is_awaited
+
+    evictable = [blob for blob in blobs if is_evictable(tasks.get_vertex(blob.task))]
+    evictable.sort(key=lambda blob: (parts.levels[tasks.get_vertex(blob.task)], -blob.task))
+    return evictable[: int(EVICTION_FRACTION * len(evictable)) + 1]
