@@ -89,14 +89,21 @@ def convert_task(task):
 def run_variant(arguments, seed):
     with patch.object(lab, "convert_to_command", convert_task):
         lines = list(Workload("lab", arguments.samples, seed=seed).generate_tasks())
-    cluster = start_cluster(make_workers(arguments.workers, slots=1, memory_mb=3000), scheduler_count=arguments.schedulers)
+    cluster = start_cluster(
+        make_workers(arguments.workers, slots=1, memory_mb=3000), scheduler_count=arguments.schedulers
+    )
     job = cluster.submit_job(lines, partition_count=arguments.schedulers, audit_failure_rate=0.005, injection_seed=seed)
     busy_counts = []
     while job.is_running:
         cluster.run_for(0.25)
         busy_counts.append(sum(1 - each.slots._free_slots for each in cluster.list_workers()))
-    pairs = Counter(frozenset(pair) for log in job.logs for each in log for pair in zip(each.workers, each.auditors, strict=True))
-    counts = {name: round(cluster.counts[name] / arguments.workers) for name in ("reference_mb", "other_mb", "recalled executions")}
+    pairs = Counter(
+        frozenset(pair) for log in job.logs for each in log for pair in zip(each.workers, each.auditors, strict=True)
+    )
+    counts = {
+        name: round(cluster.counts[name] / arguments.workers)
+        for name in ("reference_mb", "other_mb", "recalled executions")
+    }
     timeline = [round(sum(busy_counts[start : start + 12]) / 12) for start in range(0, len(busy_counts), 12)]
     return f"{cluster.loop.now:.1f} s; per worker {counts}; {len(pairs)} pairs; busy slots {timeline}"
 

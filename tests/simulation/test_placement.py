@@ -127,3 +127,47 @@ def test_task_gets_more_memory_after_it_runs_out():
     finish_job(cluster, job)
 
     assert count_attempts(job) == {"a": 2}
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 3])
+def test_job_with_a_higher_priority_gets_the_free_slots_first(scheduler_count):
+    cluster = start_cluster(make_workers(4, slots=4), scheduler_count=scheduler_count)
+    routine = cluster.submit_job(make_tasks("routine", 400, sleep_ms=200), partition_count=scheduler_count)
+    cluster.run_for(1)
+    urgent = cluster.submit_job(make_tasks("urgent", 160, sleep_ms=200))
+    cluster.sink._update_job(urgent, state="running", priority=1)
+
+    assert finish_job(cluster, urgent) < 1.25 * (2 * 160 * 0.2 / 16)
+    assert routine.record.state == "succeeded"
+
+
+def test_task_with_its_own_mount_runs_only_where_that_is_and_the_others_run_everywhere():
+    cluster = start_cluster()
+    for name in "worker-0", "worker-1":
+        cluster.nodes[name].executor.mount_fingerprint = b""
+    mounted = [make_command(f"mounted-{n}", [], Program(duration_s=0.1), mounts=["/opt/tool"]) for n in range(10)]
+    job = cluster.submit_job(mounted + make_tasks("plain", 10, sleep_ms=100))
+
+    finish_job(cluster, job)
+
+    used = {(each.attempt.task.id.split("-")[0], each.worker.name) for each in cluster.executions.values()}
+    assert {name for kind, name in used if kind == "mounted"} == {"worker-2", "worker-3"}
+    assert {name for kind, name in used if kind == "plain"} >= {"worker-0", "worker-1"}
+
+
+def test_chains_stay_on_the_workers_that_hold_their_inputs():
+    cluster = start_cluster(make_workers(12, slots=1))
+    lines = [
+        make_synthetic(f"{chain}-{step}", [f"{chain}-{step - 1}"] if step else [], 30 + chain % 5 * 10, output_bytes=1 << 20)
+        for chain in range(60)
+        for step in range(6)
+    ]
+    job = cluster.submit_job(lines)
+
+    assert finish_job(cluster, job) < 1.2 * (2 * 360 * 0.05 / 12)
+
+    def list_workers(task):
+        return {each.worker.name for each in task.committed_attempt.latest_progress.executions.values()}
+
+    transfer_count = sum(len(list_workers(task) - list_workers(task.inputs[0])) for task in job.tasks if task.inputs)
+    assert transfer_count < 0.25 * 2 * 300  # Placement without regard to the inputs transfers five in six.

@@ -49,7 +49,9 @@ class DiskPressure:
         """Yield the outputs that the worker has pinned and that none of its executions reads."""
         reactor, replicas = partition
         attempts = [each.attempt for each in self._tables.executions.list_running(load.worker.name)]
-        used = {blob for each in attempts if each.partition_key == reactor.key for blob in reactor.list_blob_inputs(each)}
+        used = {
+            blob for each in attempts if each.partition_key == reactor.key for blob in reactor.list_blob_inputs(each)
+        }
         for task, digest in replicas.list_pins(load.worker.name):
             blob = reactor.parts.outputs.blob_outputs.get(reactor.parts.tasks.get_vertex(task))
             if blob and blob.digest == digest and blob not in used:

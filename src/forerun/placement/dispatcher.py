@@ -1,12 +1,12 @@
 """Assigns waiting executions to workers, and launches attempts while workers have room."""
 
-from forerun.placement.disk import DiskPressure
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
 from forerun.net.messages import AUDIT, PRIMARY, Dispatch, PartitionKey
 from forerun.partition.attempts import Attempt
 from forerun.partition.reactor import PartitionReactor
+from forerun.placement.disk import DiskPressure
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import Candidates
 from forerun.placement.tables import Partition, PlacementTables
@@ -26,7 +26,9 @@ class Dispatcher:
     Idle slots are filled first and prefetch queues second.
     """
 
-    def __init__(self, tables: PlacementTables, disks: DiskPressure, partitions: Mapping[PartitionKey, Partition]) -> None:
+    def __init__(
+        self, tables: PlacementTables, disks: DiskPressure, partitions: Mapping[PartitionKey, Partition]
+    ) -> None:
         self._disks = disks
         self._tables = tables
         self._outbox = tables.outbox
@@ -49,7 +51,9 @@ class Dispatcher:
     def update_weights(self, job_remaining_counts: Counter[int], job_weights: dict[int, float]) -> None:
         """Weigh each partition by its part of its job's remaining tasks, times that job's weight."""
         self._weights = {
-            key: job_weights.get(key.job_key, 1) * (partition.reactor.count_remaining() + 1) / (job_remaining_counts[key.job_key] + 1)
+            key: job_weights.get(key.job_key, 1)
+            * (partition.reactor.count_remaining() + 1)
+            / (job_remaining_counts[key.job_key] + 1)
             for key, partition in self._partitions.items()
         }
         limit = min(SMALL_JOB_TASK_COUNT, SMALL_JOB_FRACTION * max(job_remaining_counts.values(), default=0))

@@ -1,5 +1,7 @@
 """What each worker has at one job's mounts, and what the job has pinned."""
 
+from collections.abc import Iterable
+from forerun.job.spec import JobSettings
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from hashlib import sha256
@@ -13,70 +15,79 @@ EMPTY_FINGERPRINT = sha256().digest()  # Also what a lost filesystem leaves at i
 
 
 class JobMounts:
-    def __init__(self, paths: list[str]) -> None:
-        self.paths = paths
-        self.pinned: dict[str, bytes] = {}
-        self._reported: dict[str, tuple[Site, dict[str, bytes]]] = {}  # By worker name.
-        self._queried: set[str] = set()  # Workers whose answer is outstanding.
-        self._agreed_at = inf
-        self._is_proposed = False
+    """Each path is pinned by itself, because no worker need have the mounts of every task."""
 
-    def matches_pin(self, worker: str) -> bool:
-        return bool(self.pinned) and worker in self._reported and self._reported[worker][1] == self.pinned
+    def __init__(self, settings: JobSettings) -> None:
+        self.paths = settings.mounts + settings.task_mounts
+        self.pinned: dict[str, bytes] = {}
+        self.reported: dict[str, tuple[Site, dict[str, bytes]]] = {}  # By worker name.
+        self._common_paths = settings.mounts
+        self._queried: set[str] = set()  # Workers whose answer is outstanding.
+        self._agreed_at: dict[str, float] = {}  # By path.
+        self._proposed_paths: set[str] = set()
+
+    def list_matching_paths(self, worker: str) -> set[str]:
+        fingerprints = self.reported[worker][1] if worker in self.reported else {}
+        return {path for path, fingerprint in self.pinned.items() if fingerprints.get(path) == fingerprint}
+
+    def matches_pins(self, worker: str, task_paths: Iterable[str]) -> bool:
+        return self.list_matching_paths(worker).issuperset([*self._common_paths, *task_paths])
 
     def set_pinned(self, fingerprints: dict[str, bytes]) -> None:
         self.pinned = fingerprints
 
     def start_query(self, worker: str) -> bool:
         """Return whether to ask the worker for its fingerprints."""
-        if worker in self._queried or self.matches_pin(worker):
+        if worker in self._queried or self.matches_pins(worker, self.paths):
             return False
         self._queried.add(worker)
         return True
 
     def record_fingerprints(self, site: Site, fingerprints: dict[str, bytes]) -> None:
-        self._reported[site.worker] = site, fingerprints
+        self.reported[site.worker] = site, fingerprints
         self._queried.discard(site.worker)
 
     def forget_worker(self, worker: str) -> None:
-        self._reported.pop(worker, None)
+        self.reported.pop(worker, None)
         self._queried.discard(worker)
 
-    def take_proposal(self, is_responsive: Callable[[str], bool], now: float) -> dict[str, bytes] | None:
-        """Return, once, the complete set of fingerprints that most domains have, if at least two do."""
-        if self.pinned or self._is_proposed:
+    def take_proposal(self, is_responsive: Callable[[str], bool], now: float) -> dict[str, bytes]:
+        """Return, once for each path, the fingerprint that most domains have, if at least two do."""
+        proposal = {}
+        for path in self.paths:
+            if path not in self.pinned and path not in self._proposed_paths and (best := self._find_agreed(path)):
+                has_waited = now >= self._agreed_at.setdefault(path, now) + AGREEMENT_DELAY_S
+                has_all_answers = not any(map(is_responsive, self._queried - self.reported.keys()))
+                if has_all_answers or (has_waited and best != EMPTY_FINGERPRINT):
+                    proposal[path] = best
+                    self._proposed_paths.add(path)
+                    break  # The next path's vote depends on this pin.
+        return proposal
+
+    def _find_agreed(self, path: str) -> bytes | None:
+        """Only workers with the common paths pinned so far vote, so that two domains have the whole set."""
+        if not self._proposed_paths <= self.pinned.keys():
             return None
-        domains: defaultdict[tuple[bytes, ...], set[str]] = defaultdict(set)
-        populated = [
-            path for path in self.paths if any(_has_content(each, path) for _, each in self._reported.values())
-        ]
-        for site, fingerprints in self._reported.values():
-            if all(map(fingerprints.get, self.paths)) and all(_has_content(fingerprints, path) for path in populated):
-                domains[tuple(map(fingerprints.__getitem__, self.paths))].add(site.domain)
-        best = max(domains, key=lambda each: len(domains[each]), default=())
-        if len(domains[best]) < 2:
-            return None
-        self._agreed_at = min(self._agreed_at, now)
-        has_waited = now >= self._agreed_at + AGREEMENT_DELAY_S and EMPTY_FINGERPRINT not in best
-        self._is_proposed = has_waited or not any(map(is_responsive, self._queried - self._reported.keys()))
-        return dict(zip(self.paths, best, strict=True)) if self._is_proposed else None
+        domains: defaultdict[bytes, set[str]] = defaultdict(set)
+        pinned_common_paths = self.pinned.keys() & self._common_paths
+        for name, (site, fingerprints) in self.reported.items():
+            if fingerprints.get(path) and self.list_matching_paths(name) >= pinned_common_paths:
+                domains[fingerprints[path]].add(site.domain)
+        best = max(domains, key=lambda each: (each != EMPTY_FINGERPRINT, len(domains[each])), default=b"")
+        return best if len(domains[best]) > 1 else None
 
     def describe_differences(self) -> Iterator[str]:
-        if not self.pinned:
-            yield f"Tasks wait until two failure domains agree on the content of the mounts {', '.join(self.paths)}."
+        if unpinned := [path for path in self.paths if path not in self.pinned]:
+            yield f"Tasks wait until two failure domains agree on the content of the mounts {join_names(unpinned)}."
         for path in self.paths:
-            found = {name: fingerprints.get(path) for name, (_, fingerprints) in self._reported.items()}
+            found = {name: fingerprints.get(path) for name, (_, fingerprints) in self.reported.items()}
             if lacking := [name for name, fingerprint in found.items() if not fingerprint]:
-                yield f"The mount {path} is missing on {join_names(lacking)}, so no task runs there."
+                yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
             if differing := [name for name, each in found.items() if each and each != self.pinned.get(path, each)]:
                 yield (
-                    f"The mount {path} differs from the job's pinned version on {join_names(differing)}, so no task "
-                    "runs there. Restore it, or run `forerun retry --accept-changed-mounts`."
+                    f"The mount {path} differs from the job's pinned version on {join_names(differing)}, so its "
+                    "tasks do not run there. Restore it, or run `forerun retry --accept-changed-mounts`."
                 )
-
-
-def _has_content(fingerprints: dict[str, bytes], path: str) -> bool:
-    return fingerprints.get(path, b"") not in (b"", EMPTY_FINGERPRINT)
 
 
 def join_names(names: list[str]) -> str:

@@ -6,7 +6,7 @@ ever frees one.
 
 from collections.abc import Mapping
 
-from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, PartitionKey, Report
+from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
 from forerun.partition.attempts import AWAITS_BOTH, Attempt
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.loads import WorkerLoad
@@ -42,7 +42,9 @@ class Preemptor:
         if now < self._next_check_at:
             return []
         self._next_check_at = now + PREEMPTION_INTERVAL_S
-        self._progress = {key: self._progress.get(key) or (now, self._find_oldest_age(key, now)) for key in self._partitions}
+        self._progress = {
+            key: self._progress.get(key) or (now, self._find_oldest_age(key, now)) for key in self._partitions
+        }
         stalled_keys = {
             key
             for key, (ended_at, longest_s) in self._progress.items()

@@ -1,5 +1,6 @@
 """The workers that one scheduler knows: membership, failure domains, capacity, health and eligibility."""
 
+from forerun.job.spec import JobSettings
 import logging
 from collections import defaultdict
 from collections.abc import Callable
@@ -31,8 +32,11 @@ FAULT_MEMORY_S = 60.0  # A fault within this time after a backoff doubles it.
 
 
 class Size(NamedTuple):
+    """What a worker has, or the least that it must have for a class of tasks."""
+
     slots: int
     memory_mb: int
+    mounts: tuple[str, ...] = ()  # Those that the tasks need beyond their job's.
 
 
 class Worker:
@@ -77,11 +81,12 @@ class WorkerRegistry:
 
     def is_eligible(self, worker: Worker, job_key: int | None = None, size: Size | None = None) -> bool:
         """Return whether worker may get executions of that job and size. Quarantine only ranks it last."""
+        mounts = None if job_key is None else self.mounts.get(job_key)
         return (
             worker.is_responsive
             and not (worker.is_draining or worker.fault)
             and (size is None or (worker.size.slots >= size.slots and worker.size.memory_mb >= size.memory_mb))
-            and (job_key is None or job_key not in self.mounts or self.mounts[job_key].matches_pin(worker.name))
+            and (mounts is None or mounts.matches_pins(worker.name, size.mounts if size else ()))
         )
 
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
@@ -254,12 +259,12 @@ class WorkerRegistry:
 
     # Mounts
 
-    def track_mounts(self, job_key: int, paths: list[str], pinned: dict[str, bytes]) -> None:
-        if paths and job_key not in self.mounts:
-            self.mounts[job_key] = JobMounts(paths)
+    def track_mounts(self, job_key: int, settings: JobSettings, pinned: dict[str, bytes]) -> None:
+        if (settings.mounts or settings.task_mounts) and job_key not in self.mounts:
+            self.mounts[job_key] = JobMounts(settings)
             self.version += 1
             self._query_mounts(self.list_connected())
-        if paths and self.mounts[job_key].pinned != pinned:
+        if job_key in self.mounts and self.mounts[job_key].pinned != pinned:
             self.mounts[job_key].set_pinned(pinned)
             self.version += 1
 
@@ -273,9 +278,9 @@ class WorkerRegistry:
 
     def record_mounts(self, worker: Worker, reply: Mounts) -> None:
         if mounts := self.mounts.get(reply.job_key):
-            had_match = mounts.matches_pin(worker.name)
+            previous_paths = mounts.list_matching_paths(worker.name)
             mounts.record_fingerprints(worker.site, reply.fingerprints)
-            self.version += mounts.matches_pin(worker.name) != had_match
+            self.version += mounts.list_matching_paths(worker.name) != previous_paths
 
     def doubt_mounts(self, worker: Worker, job_key: int) -> None:
         if mounts := self.mounts.get(job_key):

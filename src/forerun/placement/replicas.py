@@ -1,11 +1,11 @@
 """Which workers hold the outputs that one partition produces or reads."""
 
-from forerun.partition.outputs import BlobOutput
 from collections.abc import Callable, Collection, Iterable
 from itertools import islice
 from math import inf
 
 from forerun.net.messages import PartitionKey, Release
+from forerun.partition.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import WorkerRegistry
 
@@ -81,7 +81,8 @@ class ReplicaIndex:
         now, workers = self._get_time(), self._registry.workers
         holders = (workers.get(name) for name, state in self._find_states(task, digest).items() if state & _COMPLETE)
         return now < self._incomplete_until or any(
-            now < max(holder.absent_since, self._registry.reconnecting_until) + RETURN_TIMEOUT_S or self._registry.is_reconnecting()
+            now < max(holder.absent_since, self._registry.reconnecting_until) + RETURN_TIMEOUT_S
+            or self._registry.is_reconnecting()
             for holder in filter(None, holders)
         )
 

@@ -114,7 +114,12 @@ class WorkerSelector:
         if best is None:
             return None
         sample = [best]
-        if avoided or best.is_disk_full or not tier.is_share or ((memory_mb or cpus > 1) and not best.can_start(cpus, memory_mb)):
+        if (
+            avoided
+            or best.is_disk_full
+            or not tier.is_share
+            or ((memory_mb or cpus > 1) and not best.can_start(cpus, memory_mb))
+        ):
             sample += islice(allowed, SAMPLE_SIZE if tier.is_share else None)
         for _, workers in inputs:
             holders = map(self._loads.by_name.get, islice(workers, 2 * SAMPLE_SIZE // len(inputs) + 1))

@@ -4,7 +4,6 @@ Every scheduler runs the same computation on gossiped demands. Views that differ
 worker that two schedulers use queues the work of both.
 """
 
-from forerun.sink.records import JobRecord
 from bisect import bisect_right
 from collections import Counter
 from itertools import accumulate
@@ -12,7 +11,7 @@ from itertools import accumulate
 from forerun.net.peer_messages import Demand
 from forerun.placement.loads import LoadTable
 from forerun.placement.registry import Worker, WorkerRegistry
-
+from forerun.sink.records import JobRecord
 
 PRIORITY_WEIGHT = 1e6  # A job weighs this much more than one of the next lower priority.
 MAX_PRIORITY_LEVELS = 32  # Lower priorities weigh the same.
@@ -44,7 +43,10 @@ def divide_slots(demands: dict[str, Demand], slot_count: int, job_weights: dict[
     """
     job_totals = sum_remaining_counts(demands)
     weights = {
-        name: sum(job_weights.get(job_key, 1) * count / job_totals[job_key] for job_key, count in demand.remaining_counts.items())
+        name: sum(
+            job_weights.get(job_key, 1) * count / job_totals[job_key]
+            for job_key, count in demand.remaining_counts.items()
+        )
         for name, demand in sorted(demands.items())
         if demand.remaining_counts
     }

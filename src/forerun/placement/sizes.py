@@ -34,7 +34,7 @@ class SizeClasses(NamedTuple):
 
     def find_class(self, requirements: Requirements) -> Size:
         slots = _round_up(requirements.cpus, self.slot_counts)
-        return Size(slots, _round_up(self.grant_memory(requirements), self.memory_sizes_mb))
+        return Size(slots, _round_up(self.grant_memory(requirements), self.memory_sizes_mb), requirements.mounts)
 
 
 def _round_up(value: int, thresholds: list[int]) -> int:

@@ -4,7 +4,6 @@ The caller delivers any number of events, then calls run_step. It also calls run
 there are running jobs.
 """
 
-from forerun.placement.disk import DiskPressure, DEPTH_FIRST_USAGE
 from collections import Counter
 from collections.abc import Sequence
 from math import inf
@@ -29,6 +28,7 @@ from forerun.net.messages import (
 )
 from forerun.net.peer_messages import Demand, Envelope, Leaving, NotLoaded, Offer, PeerMessage, Preempt, Subscribe
 from forerun.partition.interfaces import Claim
+from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.preemption import Preemptor
 from forerun.placement.rebalancing import Rebalancer

@@ -64,9 +64,11 @@ def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[s
         if group_key.partition_key == key and (attempt := waiting.find_first(group_key)):
             domain_count = selector.count_domains(key.job_key, group_key.size)
             if domain_count < (2 if group_key.role <= AUDIT else 1):
+                requirements = attempt.requirements
+                mounted = "".join(f" and the mount {path}" for path in requirements.mounts)
                 yield (
-                    f"A task with cpus={attempt.requirements.cpus} and memory_mb={attempt.requirements.memory_mb} "
-                    f"waits for workers of that size in two failure domains; the cluster has them in {domain_count}."
+                    f"A task with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} waits for "
+                    f"such workers in two failure domains; the cluster has them in {domain_count}."
                 )
 
 

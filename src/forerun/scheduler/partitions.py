@@ -120,8 +120,8 @@ class OwnedPartitions:
         for reactor in self._list_reactors():
             assignment = assignments[reactor.key.job_key]
             reactor.apply_assignment(assignment, self._peers.reachable if reactor.key in self.active else ())
-            paths = msgpack.decode(reactor.get_definition().settings, type=JobSettings).mounts
-            self._tables.registry.track_mounts(reactor.key.job_key, paths, assignment.mount_fingerprints)
+            settings = msgpack.decode(reactor.get_definition().settings, type=JobSettings)
+            self._tables.registry.track_mounts(reactor.key.job_key, settings, assignment.mount_fingerprints)
 
     def _drop_partition(self, claim: Claim) -> None:
         """Workers keep the executions of a run that continues, and the committed outputs of one that can be retried."""

@@ -20,6 +20,6 @@ def test_slots_that_a_scheduler_cannot_fill_go_to_the_others():
 
 @given(st.dictionaries(st.sampled_from("abcd"), DEMANDS, min_size=1), st.integers(2, 2000))
 def test_shares_add_up_and_do_not_depend_on_the_order_of_demands(demands, slot_count):
-    shares = divide_slots(demands, slot_count)
+    shares = divide_slots(demands, slot_count, {})
     assert sum(shares.values()) == pytest.approx(slot_count)
-    assert shares == divide_slots(dict(reversed(demands.items())), slot_count)
+    assert shares == divide_slots(dict(reversed(demands.items())), slot_count, {})
