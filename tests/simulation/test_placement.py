@@ -158,7 +158,9 @@ def test_task_with_its_own_mount_runs_only_where_that_is_and_the_others_run_ever
 def test_chains_stay_on_the_workers_that_hold_their_inputs():
     cluster = start_cluster(make_workers(12, slots=1))
     lines = [
-        make_synthetic(f"{chain}-{step}", [f"{chain}-{step - 1}"] if step else [], 30 + chain % 5 * 10, output_bytes=1 << 20)
+        make_synthetic(
+            f"{chain}-{step}", [f"{chain}-{step - 1}"] if step else [], 30 + chain % 5 * 10, output_bytes=1 << 20
+        )
         for chain in range(60)
         for step in range(6)
     ]
@@ -171,3 +173,12 @@ def test_chains_stay_on_the_workers_that_hold_their_inputs():
 
     transfer_count = sum(len(list_workers(task) - list_workers(task.inputs[0])) for task in job.tasks if task.inputs)
     assert transfer_count < 0.25 * 2 * 300  # Placement without regard to the inputs transfers five in six.
+
+
+def test_task_whose_two_executions_hang_on_two_hosts_finishes():
+    from dataclasses import replace
+    cluster = start_cluster(make_workers(20, slots=1), tick_interval_s=0.25)
+    job = cluster.submit_job([make_synthetic("root", sleep_ms=1000)] + [make_command(f"a-{n}", ["root"], Program(duration_s=1)) for n in range(100)])
+    for name in "worker-4", "worker-5":
+        cluster.nodes[name].options = replace(cluster.nodes[name].options, slowdown=1e9)
+    cluster.wait_for_jobs()

@@ -192,7 +192,8 @@ class Dispatcher:
         """Send attempts with equal requirements to a worker, and then place the audits of primaries."""
         reactor, site, role = self._partitions[key.partition_key].reactor, load.worker.site, key.role
         attempts = self._executions.select_current(key, attempts)
-        built = reactor.build_entries(attempts, role, site.worker)
+        reused = self._executions.take_partner_entries(attempts) if role == AUDIT else None
+        built = reused or reactor.build_entries(attempts, role, site.worker)
         entries = list(filter(None, built))
         if len(entries) < len(built):
             attempts = [attempt for attempt, entry in zip(attempts, built, strict=True) if entry]
@@ -200,12 +201,11 @@ class Dispatcher:
             return
         requirements = attempts[0].requirements
         cpus, memory_mb = requirements.cpus, self._waiting.size_classes.grant_memory(requirements)
-        first_id = self._executions.assign_executions(load, attempts, role, cpus, memory_mb, self._now)
         is_urgent = is_urgent or reactor.key.job_key in self._overtaking_jobs
+        dispatch = Dispatch(reactor.key, role, self._executions.next_id, entries, is_urgent, cpus, memory_mb)
+        self._executions.assign_executions(load, attempts, dispatch, self._now)
         self._outbox.define_partition(site.worker, reactor.get_definition())
-        self._outbox.queue_message(
-            site.worker, Dispatch(reactor.key, role, first_id, entries, is_urgent, cpus, memory_mb)
-        )
+        self._outbox.queue_message(site.worker, dispatch)
         if role == PRIMARY:
             for audit_key in self._waiting.add_executions(attempts, AUDIT, site.domain):
                 self._serve_group(audit_key)

@@ -12,10 +12,21 @@
 """
 
 from collections.abc import Iterable, Iterator
+from itertools import count, repeat
 
 from msgspec import Struct
 
-from forerun.net.messages import AUDIT, Cancel, Failure, InventoryEntry, PartitionKey, Result
+from forerun.net.messages import (
+    AUDIT,
+    PRIMARY,
+    Cancel,
+    Dispatch,
+    DispatchEntry,
+    Failure,
+    InventoryEntry,
+    PartitionKey,
+    Result,
+)
 from forerun.partition.attempts import PHASE_BITS, Attempt
 from forerun.partition.retries import Site
 from forerun.placement.loads import LoadTable, WorkerLoad
@@ -35,6 +46,7 @@ class Execution(Struct, gc=False, eq=False):
     memory_mb: int
     changed_at: float  # When it was assigned or delayed.
     original: "Execution | None" = None  # The execution that this one duplicates.
+    entry: DispatchEntry | None = None  # Kept while its partner can be sent the same one.
     is_suspect: bool = False
 
 
@@ -47,7 +59,7 @@ class ExecutionTable:
         # The latest assigned execution of each attempt: [True] for its audit, [False] for any other role.
         self._latest: tuple[dict[Attempt, Execution], ...] = ({}, {})
         self._unconfirmed: dict[str, set[int]] = {}  # Worker -> ids from earlier connections that no inventory covers.
-        self._next_id = incarnation % FIRST_EXECUTION_LIMIT + 1
+        self.next_id = incarnation % FIRST_EXECUTION_LIMIT + 1
 
     def is_busy(self, worker: str) -> bool:
         return bool(self.by_worker.get(worker))
@@ -94,19 +106,29 @@ class ExecutionTable:
                     self.request_executions([attempt], key.role)
         return current
 
-    def assign_executions(
-        self, load: WorkerLoad, attempts: list[Attempt], role: int, cpus: int, memory_mb: int, now: float
-    ) -> int:
-        """Returns the first of the new, consecutive execution ids."""
+    def take_partner_entries(self, attempts: list[Attempt]) -> list[DispatchEntry | None] | None:
+        """Return what the primaries of attempts were sent, if the audits can be sent the same."""
+        primaries, entries = self._latest[False], []
+        for attempt in attempts:
+            primary = primaries.get(attempt)
+            if primary is None or primary.entry is None or primary.entry.input_tasks:
+                return None
+            entries.append(primary.entry)
+            primary.entry = None
+        return [*entries]
+
+    def assign_executions(self, load: WorkerLoad, attempts: list[Attempt], dispatch: Dispatch, now: float) -> None:
+        """dispatch.first_execution must be next_id."""
+        role, cpus, memory_mb = dispatch.role, dispatch.cpus, dispatch.memory_mb
         site, latest = load.worker.site, self._latest[role == AUDIT]
         assigned = self.by_worker.setdefault(site.worker, {})
-        first_id = self._next_id
-        for execution_id, attempt in enumerate(attempts, first_id):
-            execution = Execution(execution_id, attempt, role, site, cpus, memory_mb, now, latest.get(attempt))
-            assigned[execution_id] = latest[attempt] = execution
-        self._next_id += len(attempts)
+        entries = dispatch.entries if role == PRIMARY else repeat(None)
+        for execution_id, attempt, entry in zip(count(self.next_id), attempts, entries):
+            assigned[execution_id] = latest[attempt] = Execution(
+                execution_id, attempt, role, site, cpus, memory_mb, now, latest.get(attempt), entry
+            )
+        self.next_id += len(attempts)
         self._loads.add_load(load, cpus * len(attempts), memory_mb * len(attempts), now)
-        return first_id
 
     def attach_execution(self, load: WorkerLoad, attempt: Attempt, entry: InventoryEntry, now: float) -> None:
         site, latest = load.worker.site, self._latest[entry.role == AUDIT]

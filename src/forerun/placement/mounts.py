@@ -1,12 +1,10 @@
 """What each worker has at one job's mounts, and what the job has pinned."""
 
-from collections.abc import Iterable
-from forerun.job.spec import JobSettings
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from hashlib import sha256
-from math import inf
 
+from forerun.job.spec import JobSettings
 from forerun.partition.retries import Site
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.

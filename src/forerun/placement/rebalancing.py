@@ -13,6 +13,9 @@ BUSY_RECALL_DELAY_S = 0.5
 STRAGGLER_FACTOR = 4
 MIN_STRAGGLER_S = 0.5
 MIN_UNPAIRED_STRAGGLER_S = 10.0
+# Both executions may hang. The primary is duplicated once, if a slot is idle, when it far outlasts every other task.
+OUTLIER_FACTOR = 16
+MIN_OUTLIER_S = 120.0
 
 
 class Rebalancer:
@@ -89,4 +92,12 @@ class Rebalancer:
             return elapsed_s > max(MIN_UNPAIRED_STRAGGLER_S, STRAGGLER_FACTOR * self._tables.loads.longest_duration_s)
         partner = self._executions.find_latest(attempt, PRIMARY if execution.role == AUDIT else AUDIT)
         ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
-        return ended_at > 0 and elapsed_s > max(MIN_STRAGGLER_S, STRAGGLER_FACTOR * (ended_at - attempt.launched_at))
+        if ended_at:
+            return elapsed_s > max(MIN_STRAGGLER_S, STRAGGLER_FACTOR * (ended_at - attempt.launched_at))
+        loads = self._tables.loads
+        return (
+            elapsed_s > max(MIN_OUTLIER_S, OUTLIER_FACTOR * loads.longest_duration_s)
+            and execution.role == PRIMARY
+            and bool(loads.idle)
+            and not (slow_count or self._partitions[attempt.partition_key].reactor.is_speculative(attempt))
+        )

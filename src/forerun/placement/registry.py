@@ -1,12 +1,12 @@
 """The workers that one scheduler knows: membership, failure domains, capacity, health and eligibility."""
 
-from forerun.job.spec import JobSettings
 import logging
 from collections import defaultdict
 from collections.abc import Callable
 from math import inf
 from typing import Any, NamedTuple
 
+from forerun.job.spec import JobSettings
 from forerun.net.messages import GetMounts, Hello, Mounts, Ping, Pong
 from forerun.partition.retries import Site
 from forerun.placement.health import WorkerHealth

@@ -14,8 +14,8 @@ from forerun.net.peer_messages import Demand
 SAMPLE_COUNT = 5  # The measurements span this many liveness checks.
 MIN_SAMPLED_TASKS = 200
 OVERLOAD_UTILIZATION = 0.8
-MIN_GAIN_S = 1.0
-MIN_GAIN_FRACTION = 0.1
+MIN_GAIN_S = 2.0
+MIN_GAIN_FRACTION = 0.2
 MOVE_INTERVAL_S = 1.5  # Between two moves that involve one scheduler, so that each is measured before the next.
 OFFER_INTERVAL_S = 0.5
 # A scheduler that is not overloaded still gives a partition to one that has none, so that less fails at once. It waits
