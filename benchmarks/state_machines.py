@@ -50,6 +50,8 @@ class InProcessCluster:
                 get_time=time.monotonic,
                 send_to_scheduler=partial(self._send_to_scheduler, name),
                 list_replicas=lambda _: [],
+                take_transferred_bytes=lambda _: 0,
+                get_disk_usage=lambda: 0.0,
             )
             self._workers[name] = WorkerSlots(effects, Random(0), 1, 1024)
             self._workers[name].add_link(SCHEDULER)

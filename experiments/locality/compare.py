@@ -81,6 +81,7 @@ def create_executor_type(bytes_per_s):
 
 
 def convert_task(task):
+    task = task.copy()
     work = task.pop("synthetic")
     program = Program(duration_s=COMMAND_FACTOR * work["sleep_ms"] / 1000, output_bytes=work["output_bytes"])
     return make_command(task.pop("id"), task.pop("inputs"), program, memory_mb=512, **task)

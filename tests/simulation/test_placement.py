@@ -177,7 +177,10 @@ def test_chains_stay_on_the_workers_that_hold_their_inputs():
 
 def test_task_whose_two_executions_hang_on_two_hosts_finishes():
     cluster = start_cluster(make_workers(20, slots=1), tick_interval_s=0.25)
-    job = cluster.submit_job([make_synthetic("root", sleep_ms=1000)] + [make_command(f"a-{n}", ["root"], Program(duration_s=1)) for n in range(100)])
+    job = cluster.submit_job(
+        [make_synthetic("root", sleep_ms=1000)]
+        + [make_command(f"a-{n}", ["root"], Program(duration_s=1)) for n in range(100)]
+    )
     for name in "worker-4", "worker-5":
         cluster.nodes[name].options = replace(cluster.nodes[name].options, slowdown=1e9)
 

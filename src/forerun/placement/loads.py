@@ -7,6 +7,9 @@ from forerun.net.messages import Occupancy
 from forerun.placement.registry import Worker
 
 PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and lets reports and dispatches batch.
+# While inputs are transferred, at least this much is queued, so that the transfers overlap the running execution.
+TRANSFER_PREFETCH_COUNT = 2
+MAX_TRANSFER_PREFETCH_S = 10.0
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
 MAX_PREFETCH_COUNT = 2048
@@ -63,6 +66,7 @@ class LoadTable:
         self.by_name: dict[str, WorkerLoad] = {}
         self.idle: dict[WorkerLoad, None] = {}  # Ordered set of the workers with a free slot in this scheduler's share.
         self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with room in their window.
+        self.has_transfers = False
         self.shared_slot_count = 0
         self.share_version = 0
         self.mean_duration_s = 0.0  # This and the next are over all workers.
@@ -83,6 +87,7 @@ class LoadTable:
         for load in previous + self._shared:
             load.share, load.prefetch_limit = shares.get(load.worker, 0), prefetch_limit
             self._update_window(load)
+        self.has_transfers &= bool(shares)
         self.shared_slot_count = sum(shares.values())
         self.share_version += previous != self._shared
 
@@ -124,6 +129,9 @@ class LoadTable:
         load.mean_duration_s = previous_s + (mean_s - previous_s) * count / (count + 16)
         self._update_window(load)
 
+    def record_transfer(self) -> None:
+        self.has_transfers = True
+
     def record_disk_usage(self, name: str, disk_usage: float) -> None:
         self.by_name[name].disk_usage = disk_usage
 
@@ -140,7 +148,10 @@ class LoadTable:
 
     def _update_window(self, load: WorkerLoad) -> None:
         limit = max(load.prefetch_limit, MAX_PREFETCH_PER_SLOT * load.share)
-        load.window = load.share + min(int(load.share * PREFETCH_S / load.mean_duration_s), limit)
+        depth = PREFETCH_S / load.mean_duration_s
+        if self.has_transfers:
+            depth = max(depth, min(TRANSFER_PREFETCH_COUNT, MAX_TRANSFER_PREFETCH_S / load.mean_duration_s))
+        load.window = load.share + min(int(load.share * depth), limit)
         self._update_availability(load)
 
     def _update_availability(self, load: WorkerLoad) -> None:

@@ -35,11 +35,12 @@ class Rebalancer:
     def recall_queued(self, now: float) -> None:
         """Take back executions that are queued behind a long one."""
         loads = self._tables.loads
-        deadline = now - (IDLE_RECALL_DELAY_S if loads.idle else BUSY_RECALL_DELAY_S)
+        busy_delay_s = max(BUSY_RECALL_DELAY_S, STRAGGLER_FACTOR * loads.mean_duration_s * loads.has_transfers)
+        deadline = now - (IDLE_RECALL_DELAY_S if loads.idle else busy_delay_s)
         for load in [each for each in loads.by_name.values() if each.cpus and each.progress_at < deadline]:
             if load.is_overcommitted and load.worker.is_responsive:
                 # After this long, the durations that justified prefetching no longer hold.
-                stops_prefetch = now - load.progress_at >= BUSY_RECALL_DELAY_S and load.window > load.share
+                stops_prefetch = now - load.progress_at >= busy_delay_s and load.window > load.share
                 running = self._executions.list_running(load.worker.name)
                 if recalled := [each.id for each in running if stops_prefetch or self._can_move(load, each)]:
                     loads.record_recall(load, stops_prefetch, now)

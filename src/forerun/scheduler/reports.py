@@ -31,6 +31,9 @@ def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, 
             _record_worker_fault(tables, worker, execution.attempt, failure)
             reactor.accept_error(worker.site, execution, failure)
     reactor.count_executions(report.started_count, stale_count)
+    if report.transferred_bytes:
+        reactor.parts.statistics.add_counts(transferred_bytes=report.transferred_bytes)
+        tables.loads.record_transfer()
     return stale_count
 
 
