@@ -34,6 +34,9 @@ that no running voter is removed, and that every state can reach one in which al
 
 A fault is a crash of one store or of all at any step, a start that fails, or a rival proposal.
 
+Five stores with one fault did not finish: the search was stopped after 27 minutes of CPU, with no violation of safety so far. Crashes on five
+stores are therefore covered only by the test on real processes, at each step but not in each interleaving.
+
 It finds each of ten seeded bugs, two of which are the reproduced faults: a generation that no majority promised, and a majority of etcd's
 voters in place of the configured stores.
 
