@@ -54,10 +54,10 @@ MUTATIONS = {
     ),
     "one-domain-fails-a-task": edit_source("partition/retries", "if len(kinds) > 1 else None", "if kinds else None"),
     "omit-published-output": edit_source(
-        "partition/commits", "            elif not (reference_count", "            if not (reference_count"
+        "partition/commits", "            if flags[vertices[row]] & PUBLISH_FLAG:", "            if False:"
     ),
     "trust-recomputed-output": edit_source(
-        "partition/reactor", "if digest == parts.outputs.get_digest(attempt.vertex):", "if True:"
+        "partition/reactor", "digest == parts.outputs.get_digest(attempt.vertex)", "True"
     ),
     "forget-delayed-audits": edit_source(
         "placement/executions", "if not execution.is_suspect:", "if execution.cpus and not execution.is_suspect:"
@@ -99,5 +99,45 @@ MUTATIONS = {
         "scheduler/reports", "tables.executions.request_executions(adopted, role)", "pass"
     ),
     "ignore-inventoried-pins": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
-    "never-discard-results": edit_source("partition/commits", "self._instructions.discard_results(attempts)", "pass"),
+    "never-discard-results": edit_source("partition/commits", "self._instructions.discard_results(", "len("),
+    "trust-recomputed-sizes": edit_source(
+        "partition/outputs", "return not isinstance(output, FileSet) or", "return True or"
+    ),
+    "apply-part-of-a-snapshot": edit_source("partition/imports", "if not part.is_last:", "if False:"),
+    # Omissions
+    "omit-any-failure": edit_source("partition/omissions", "elif is_omissible:", "elif True:"),
+    "omit-machine-faults": edit_source("partition/failures", "history.is_omissible", "True"),
+    "omit-one-too-many": edit_source("partition/omissions", ">= limit:", ">= limit + bool(limit):"),
+    "omit-before-it-is-logged": edit_source(
+        "partition/omissions",
+        "self.unlogged += [",
+        "tasks.confirm_omissions([each for each, _ in edges]); [",
+    ),
+    "omission-outside-input-digest": edit_source("partition/commits", "input_digests[row] = omissions", "omissions"),
+    "retry-runs-omitted-input": edit_source("partition/omissions", "if not self._kept_failures:", "if True:"),
+    "retry-keeps-uncommitted-omissions": edit_source(
+        "partition/replay", "if batch.run == claim.job.run for each in batch.omissions", "for each in batch.omissions"
+    ),
+    # Reuse
+    "reuse-on-any-inputs": edit_source("partition/reuse", "startswith(logged_digest,", 'startswith(b"",'),
+    "reuse-ignores-spec": edit_source("client/reuse/identity", "tasks[~is_equal | (", "tasks[("),
+    "reuse-ignores-environment": edit_source("client/reuse/identity", "(job.settings != earlier.settings)", "False"),
+    "reuse-ignores-resources": edit_source(
+        "client/reuse/identity", "add_reason(has_other_resources, Reason.RESOURCES)", "pass"
+    ),
+    "reuse-ignores-host-programs": edit_source("client/reuse/identity", "if has_same_programs or", "if True or"),
+    "reuse-ignores-pinned-mounts": edit_source("partition/reuse", "not expected.items() <= pinned.items()", "False"),
+    "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= job_indices[origin]", "= 0"),
+    "commit-reused-result-at-once": edit_source("partition/frontier", "if vertex in self._holds.held:", "if False:"),
+    "hold-ignores-other-inputs": edit_source(
+        "partition/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
+    ),
+    "plan-ignores-other-inputs": edit_source(
+        "client/reuse/planner", "concatenate([job.list_consumers(tasks), ", "concatenate(["
+    ),
+    "hold-for-ever": edit_source("partition/reuse", "if not may_wait or self", "if self"),
+    "rollback-keeps-stored-mark": edit_source(
+        "partition/rollbacks", "self._outputs.unmark_published(superseded)", "pass"
+    ),
+    "replay-forgets-stored-results": edit_source("partition/outputs", "set(log.stored_vertices)", "set()"),
 }

@@ -12,7 +12,6 @@ from tempfile import TemporaryDirectory
 from experiments.mutations.catalog import MUTATIONS, Edit
 from experiments.mutations.run import REPOSITORY
 
-METADATA = "src/forerun/store/metadata.py"
 WHOLE_CLUSTER_TEST = "test_jobs_resume_after_the_whole_cluster_is_killed"
 
 # Name -> (the bug, a pytest -k expression).
@@ -22,21 +21,21 @@ CASES = {
     "pass-every-audit": (MUTATIONS["pass-every-audit"], WHOLE_CLUSTER_TEST),
     "acknowledge-on-one-store": (
         Edit(
-            "src/forerun/store/coordinator.py",
-            "await self._pool.wait_for_majority(tasks)",
-            "{self._replica.name: await tasks[self._replica.name]}",
+            "src/forerun/store/blob_service.py",
+            "await self._pool.run_on_all(store_blobs)",
+            "{self._replica.name: await self._replica.store_blobs(group, blobs)}",
         ),
         "test_etcd_quorum_is_not_enough",
     ),
-    "overwrite-without-fence": (
-        Edit(METADATA, "run_transaction(comparisons, writes, _read_append", "run_transaction([], writes, _read_append"),
+    "append-without-fence": (
+        Edit("src/forerun/store/commands.py", "self.check_writer(current)", "pass"),
         "test_minority_with_every_scheduler or test_paused_scheduler",
     ),
     "skip-catch-up": (
         Edit(
             "src/forerun/store/maintenance.py",
-            'if job.state == "running" or job not in self._repaired_lengths:',
-            "if False:",
+            "if has_ended and self._fingerprints.get(group) == fingerprint:",
+            "if True:",
         ),
         "test_store_returns_with_a_damaged_disk and empty",
     ),

@@ -9,6 +9,7 @@ if TYPE_CHECKING:
     from forerun.client.ledger import LedgerEntry
     from forerun.client.monitor import ClusterStatus
     from forerun.client.report import Failure, Report
+    from forerun.client.reuse.preview import ReusePreview
     from forerun.client.verify import Verification, verify_ledger
     from forerun.client.waiting import WaitTimeoutError
     from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
@@ -29,6 +30,7 @@ __all__ = [
     "LedgerEntry",
     "Report",
     "Result",
+    "ReusePreview",
     "Sample",
     "Task",
     "TaskGroup",
@@ -47,6 +49,7 @@ _NAMES_BY_MODULE = {
     "forerun.client.ledger": ["LedgerEntry"],
     "forerun.client.monitor": ["ClusterStatus"],
     "forerun.client.report": ["Failure", "Report"],
+    "forerun.client.reuse.preview": ["ReusePreview"],
     "forerun.client.verify": ["Verification", "verify_ledger"],
     "forerun.client.waiting": ["WaitTimeoutError"],
     "forerun.errors": ["ClusterUnavailableError", "ForerunError", "InvalidInputError"],

@@ -42,6 +42,7 @@ class Cluster:
         self.worker_options = {f"worker-{index}": each for index, each in enumerate(options.workers)}
         self.executions = {}  # Every ObservedExecution, by id.
         self.workers_with_lost_blobs = set()
+        self.cached_blobs = set()  # (worker name, digest) of the blobs that ended jobs have left.
         self._blob_servers = {}  # The latest worker at each blob address.
         for name in *self.scheduler_names, *self.worker_options:
             self.start_node(name)
@@ -58,9 +59,8 @@ class Cluster:
         return is_connected and server.is_alive and not (server.is_paused or server.executor.is_unreachable)
 
     def can_fetch_blob(self, reader, digest, sources):
-        return any(
-            self.can_reach_blobs(reader, each) and digest in self._blob_servers[each].executor.blobs for each in sources
-        )
+        servers = [self._blob_servers[each] for each in sources if self.can_reach_blobs(reader, each)]
+        return any(digest in each.executor.blobs or (each.name, digest) in self.cached_blobs for each in servers)
 
     def submit_job(self, lines, **options):
         job = Job(lines, **options)

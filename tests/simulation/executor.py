@@ -74,7 +74,7 @@ class Executor:
         job = self._cluster.sink.jobs[request.job_key]
         task = job.tasks[request.task]
         input_digests = list(map(compute_output_digest, request.inputs))
-        has_corrupt_input = input_digests != [each.expected_digest for each in task.inputs]
+        has_corrupt_input = not job.correct_digests.issuperset(input_digests)
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()
@@ -86,11 +86,11 @@ class Executor:
             self._pin_output(request.job_key, request.partition, request.task, output)
             output = replace(output, sources=[self._address])
         if self.misreports_files and isinstance(output, FileSet):
-            output = self._misreport_files(output, role)
+            output = self._misreport_files(output)
         return output, combine_input_digests(input_digests)
 
-    def _misreport_files(self, output, role):
-        if role == RECOMPUTE or self._rng.random() < 0.5:
+    def _misreport_files(self, output):
+        if self._rng.random() < 0.5:
             return replace(output, task_id=output.task_id + "?")
         return replace(
             output, files=[replace(file, size=file.size ^ self._rng.getrandbits(30)) for file in output.files]

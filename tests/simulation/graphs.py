@@ -1,6 +1,7 @@
 """Draws random jobs. A shape is a list with the input indices of each task, inputs before consumers."""
 
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
+from tests.simulation.reuse import draw_features
 
 RECOVERABLE_BEHAVIORS = [
     Behavior.SUCCEEDS,
@@ -95,11 +96,16 @@ class TaskMix:
         return make_synthetic(task_id, inputs, duration_ms, cpu_ms, output_bytes, **fields)
 
 
-def draw_job(rng, max_cpus, is_slow):
+def draw_job(rng, feature_rng, max_cpus, is_slow):
     """max_cpus is the most that two workers can each supply. A slow job outlasts the timeouts that detect failures."""
     shape = rng.choice(SHAPES)(rng, rng.randint(1, rng.choices([6, 12, 24, 48, 200], [40, 80, 50, 29, 1])[0]))
     mix = TaskMix(rng, max_cpus, is_slow)
     lines = [mix.draw_task(f"t{index}", [f"t{each}" for each in inputs]) for index, inputs in enumerate(shape)]
+    draw_features(feature_rng, lines)
+    return draw_layout(rng, lines)
+
+
+def draw_layout(rng, lines, **options):
     partition_count = min(rng.choice([1, 2, 2, 3, 4, 6]), len(lines))
     partitions = None
     if rng.random() < 0.7:
@@ -113,4 +119,5 @@ def draw_job(rng, max_cpus, is_slow):
         partition_count=partition_count,
         partitions=partitions,
         hub_reach=rng.choice([1, 2, 4, 1000]),
+        **options,
     )

@@ -18,7 +18,13 @@ STATE_NAMES = {
     tasks.BLOCKED: "blocked",
 }
 
-STATE_MACHINE_PACKAGES = "forerun.partition.", "forerun.placement.", "forerun.scheduler.", "forerun.worker."
+STATE_MACHINE_PACKAGES = (
+    "forerun.net.peer_messages",
+    "forerun.partition.",
+    "forerun.placement.",
+    "forerun.scheduler.",
+    "forerun.worker.",
+)
 
 # Limits that only large jobs reach, and values that make small jobs reach them.
 SMALL_LIMITS = {
@@ -35,6 +41,8 @@ SMALL_LIMITS = {
     "MAX_LOOKAHEAD_COUNT": 2,
     "MAX_PUBLICATION_BLOBS": 2,
     "MAX_BATCH_FILES": 2,
+    "MAX_MESSAGE_BYTES": 50,
+    "MAX_MATCHES_PER_TICK": 2,
     "MAX_REQUEST_OUTPUTS": 2,
 }
 
@@ -56,7 +64,8 @@ class PartitionProbe:
     """Reports the tasks of a partition, remote inputs included, whose state or attempt has changed."""
 
     def __init__(self, partition):
-        self._table = partition.reactor.parts.tasks
+        self._parts = partition.reactor.parts
+        self._table = self._parts.tasks
         self._states = bytes(len(self._table.states))
         self._numbers = self._table.attempt_numbers[:]
 
@@ -74,6 +83,12 @@ class PartitionProbe:
             if state != previous_states[vertex] or numbers[vertex] != previous_numbers[vertex]
         ]
 
+    def find_origin(self, attempt_id):
+        """Return the id of the job from which a live or uncommitted attempt is reused, or an empty string."""
+        parts = self._parts
+        attempts = *parts.attempts.live.values(), *parts.commits._verified
+        return next((each.reused_from for each in attempts if each.id == attempt_id), "")
+
     def _get_attempt_id(self, vertex):
         return self._table.get_attempt_id(vertex) if tasks.RUNNING <= self._states[vertex] <= tasks.VERIFIED else 0
 
@@ -85,6 +100,10 @@ def is_partition_loaded(core, partition):
 
 def is_partition_active(core, partition):
     return core.partitions.active.get(partition.reactor.key) is partition
+
+
+def has_open_recomputation(core):
+    return any(each.reactor.parts.attempts.auxiliary for each in core.partitions.active.values())
 
 
 def is_execution_assigned(core, worker_name, execution):
@@ -123,6 +142,7 @@ def find_partition_leaks(partition):
         uncommitted_count=parts.commits.uncommitted_count,
         publishing=parts.publisher.list_attempts(),
         missing=parts.recovery.missing,
+        held=parts.holds.held,
         histories=parts.attempts.histories,
     )
 

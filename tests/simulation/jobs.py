@@ -1,16 +1,17 @@
-"""Jobs as the simulator sees them: stand-ins for commands, and the outputs of a sequential run without faults."""
+"""Jobs as the simulator sees them: stand-ins for commands, and what the checks have observed of each task."""
 
 from bisect import bisect_right
-from collections import Counter
+from collections import Counter, defaultdict
 from enum import StrEnum, auto
 from hashlib import sha256
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from forerun.job.codec import decode_graph, decode_names
 from forerun.job.compiler import compile_tasks
 from forerun.job.graph import HUB_FLAG
-from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile, compute_output_digest
+from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.worker.synthetic import compute_output, corrupt_output
 
 BLOB_BYTES = 1 << 20
@@ -38,6 +39,10 @@ class Program(Struct, frozen=True):
     output_bytes: int = 32
     has_shared_file: bool = False  # Adds a blob whose digest other tasks' outputs have too.
     is_command: bool = True
+    version: int = 0
+    is_dated: bool = False  # Its output depends on the day of the job.
+    context: str = ""  # Everything else that the command sees.
+    day: int = 0
 
     def compute_output(self, task_id, inputs, corruption=None):
         """A blob has no content in the simulator: its digest stands for it."""
@@ -46,7 +51,10 @@ class Program(Struct, frozen=True):
             for value in inputs
         ]
         is_inline = self.output_bytes <= MAX_INLINE_BYTES
-        data = compute_output(task_id, contents, self.output_bytes if is_inline else 32)
+        salt = f"{self.version} {self.context} {self.day * self.is_dated}" if self.is_command else ""
+        data = compute_output(
+            task_id + salt + str(self.output_bytes) * (not is_inline), contents, self.output_bytes if is_inline else 32
+        )
         if corruption:
             data = corrupt_output(data, corruption)
         if is_inline and not self.is_command:
@@ -72,7 +80,7 @@ def make_command(task_id, inputs, program, **fields):
 
 
 class Task:
-    def __init__(self, line, index, partition, inputs, is_hub, is_published):
+    def __init__(self, line, index, partition, inputs, is_hub, is_published, context, day):
         self.id = line["id"]
         self.index = index
         self.partition = partition
@@ -81,20 +89,26 @@ class Task:
         self.is_published = is_published
         self.cpus = line.get("cpus", 1)
         self.memory_mb = line.get("memory_mb", 0)
+        self.max_failed_inputs = line.get("max_failed_inputs", 0)
         if "command" in line:
-            self.program = json.decode(line["command"], type=Program)
+            context = f"{context} {self.cpus} {self.memory_mb}"
+            self.program = replace(json.decode(line["command"], type=Program), context=context, day=day)
         else:
             self.program = Program(output_bytes=line["synthetic"]["output_bytes"], is_command=False)
         self.ancestors = {each.index for each in inputs}.union(*(each.ancestors for each in inputs))
-        self.expected_output = self.program.compute_output(self.id, [each.expected_output for each in inputs])
-        self.expected_digest = compute_output_digest(self.expected_output)
-        self.has_published_blobs = is_published and bool(list_blobs(self.expected_output))
+        self.has_published_blobs = is_published and bool(list_blobs(self.program.compute_output(self.id, [])))
         # What the checks have observed.
         self.failing_hosts = set()  # Those that reported an error or a wrong output.
+        self.blaming_hosts = set()  # Likewise, without the errors that are a machine's.
+        self.omissions = defaultdict(dict)  # Run -> input's index -> the epoch that logged its omission.
+        self.is_omitted_by_commit = False
         self.committed_epoch = None
         self.attempts = []
         self.committed_attempt = None
         self.recomputation_counts = Counter()  # By outcome: "dispatched" or "failed".
+
+    def list_present_inputs(self, run, epoch):
+        return [each for each in self.inputs if self.omissions[run].get(each.index, epoch + 1) > epoch]
 
     def __repr__(self):
         return f"{self.id} (index {self.index}, partition {self.partition})"
@@ -103,9 +117,24 @@ class Task:
 class Job:
     """lines are task lines with inputs before consumers. options are those of compile_tasks."""
 
-    def __init__(self, lines, speculation=True, audit_failure_rate=0.0, injection_seed=0, mounts=(), **options):
+    def __init__(
+        self,
+        lines,
+        speculation=True,
+        audit_failure_rate=0.0,
+        injection_seed=0,
+        mounts=(),
+        environment=None,
+        tools=b"v1",
+        day=0,
+        **options,
+    ):
         header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}, "mounts": list(mounts)}
-        compiled = compile_tasks(lines, header=header, **options)
+        self.compiled = compiled = compile_tasks(lines, header=header | {"environment": environment or {}}, **options)
+        self.lines = lines
+        self.tools = tools  # The fingerprint of the workers' programs.
+        self.day = day
+        self.reuse_plans = []  # Encoded.
         self.speculation = speculation
         self.manifest = manifest = compiled.manifest
         self.graphs = [decode_graph(compiled.blobs[digest]) for digest in manifest.graph_digests]
@@ -123,9 +152,12 @@ class Job:
                 inputs=[self.tasks_by_id[task_id] for task_id in line["inputs"]],
                 is_hub=bool(flags[index] & HUB_FLAG),
                 is_published=line.get("publish", line["id"] not in consumed_ids),
+                context=f"{environment} {tools}",
+                day=day,
             )
         self.tasks = [self.tasks_by_id[task_id] for task_id in ids]
         self.attempts = {}  # Every observed attempt, by attempt id.
+        self.correct_digests = set()  # The expected digest of each of those.
         # What the sink holds.
         self.record = None
         self.owners = []
@@ -154,7 +186,9 @@ class Job:
     def _is_committed_before(self, attempt, batch):
         return attempt.task.committed_attempt is attempt and attempt.task.committed_epoch < batch.adoption_epoch
 
+    def list_failures(self):
+        return [each for log in self.logs for batch in log if batch.run == self.record.run for each in batch.failures]
+
     def get_failures(self):
         """Return the failure message of each task that failed in the current run, by task id."""
-        batches = [batch for log in self.logs for batch in log if batch.run == self.record.run]
-        return {self.tasks[failure.task].id: failure.message for batch in batches for failure in batch.failures}
+        return {self.tasks[failure.task].id: failure.message for failure in self.list_failures()}

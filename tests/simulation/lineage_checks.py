@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from math import inf
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH, TASK_BITS, make_attempt_id, split_hubs
 from forerun.net.messages import AUDIT, PRIMARY
@@ -11,6 +12,7 @@ from forerun.net.status import ExplainTasks
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
 from tests.simulation.internals import PartitionProbe
+from tests.simulation.jobs import list_blobs
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
@@ -42,6 +44,9 @@ class Progress:
         self._contents[execution.role] = input_digest, output.files if isinstance(output, FileSet) else output
         return True
 
+    def accept_reused(self, digest):
+        self.digests = self._contents = {PRIMARY: digest, AUDIT: digest}
+
     @property
     def is_audited(self):
         return len(self.digests) == 2 and self._contents[PRIMARY] == self._contents[AUDIT]
@@ -54,8 +59,13 @@ class Progress:
 class ObservedAttempt:
     """An attempt with its full ancestry. Collections of attempts are dicts by attempt id."""
 
-    def __init__(self, task, attempt_id, epoch, parents, launched_at):
+    def __init__(self, task, attempt_id, epoch, parents, launched_at, origin):
         self.task = task
+        self.origin = origin  # The job from which it is reused, if any.
+        program = replace(task.program, day=origin.day) if origin else task.program
+        self.expected_output = program.compute_output(task.id, [parent.expected_output for parent in parents])
+        self.expected_digest = compute_output_digest(self.expected_output)
+        self.is_irrecoverable = False  # It is reused and committed, and the sink lacks its bytes.
         self.id = attempt_id
         self.number = attempt_id >> TASK_BITS
         self.epoch = epoch
@@ -156,6 +166,8 @@ class LineageChecker:
         changes, is_takeover, self.is_active = self._probe.read_changes(), not self.is_active, True
         if not (changes or self._reported):
             return
+        if self.job.reuse_plans:
+            self._observe_reused(changes)
         removed, launched, produced, verified, failed, adopted = [], [], [], [], [], []
         for index, state, attempt_id in changes:
             task, previous = self.job.tasks[index], self._live.pop(index, None)
@@ -184,6 +196,14 @@ class LineageChecker:
             self._check_rollback(removed, failed)
         self._check_releases(verified)
         self._check_records([self._check_launch(*each) for each in launched] + self._check_outputs(produced))
+
+    def _observe_reused(self, changes):
+        """A reused attempt can be verified within the event that opens it."""
+        opened = [(self.job.tasks[index], id) for index, _, id in changes if id and id not in self.job.attempts]
+        for task, attempt_id in sorted(opened, key=lambda each: len(each[0].ancestors)):
+            if origin := self._probe.find_origin(attempt_id):
+                attempt = self._check_launch(task, attempt_id, self._scheduler.find_job(origin))
+                self.get_progress(attempt).accept_reused(attempt.expected_digest)
 
     def _check_adoptions(self, adopted):
         for attempt in adopted:
@@ -241,6 +261,11 @@ class LineageChecker:
 
     def _is_lost(self, attempt):
         """Return whether a fetch of the audited attempt's output has failed, or both its workers have been absent."""
+        if attempt.origin:
+            self._counts["reused results that were gone"] += self._has_current_inputs(attempt)
+            return attempt.is_unavailable or not (
+                attempt.task.program.is_command or list_blobs(attempt.expected_output)
+            )
         progress = self.get_progress(attempt)
         workers = [execution.worker.name for execution in progress.executions.values()]
         return progress.is_audited and (
@@ -291,16 +316,21 @@ class LineageChecker:
             elif not attempt.task.has_published_blobs:
                 require(not self.has_released_inputs(attempt), "release missed", "{} has an empty record", attempt)
 
-    def _check_launch(self, task, attempt_id):
-        epoch, parents = self._claim.ownership.epoch, list(map(self._find_current, task.inputs))
+    def _check_launch(self, task, attempt_id, origin=None):
+        epoch = self.epoch
+        parents = list(map(self._find_current, task.list_present_inputs(self._claim.job.run, epoch)))
         has_inputs = all(parent and parent.primary_digests for parent in parents)
         require(has_inputs, "launch", "{} launches before its inputs exist", task)
-        attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now)
+        attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now, origin)
+        is_replaced_owner = self.job.owners[task.partition].epoch > epoch
+        can_run = origin or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
+        require(can_run, "dead end", "{} needs a reused result that committed without its bytes", attempt)
+        self.job.correct_digests.add(attempt.expected_digest)
         is_fresh = attempt_id not in self.job.attempts and attempt.number // ATTEMPTS_PER_EPOCH == epoch - 1
         require(is_fresh, "attempt number", "{} is reused or outside the range of epoch {}", attempt, epoch)
         unlogged = [each for each in task.attempts if each.id < attempt_id and not self.job.is_logged_superseded(each)]
         require(not unlogged, "P3", "{} is launched before the supersession of {} is logged", attempt, unlogged)
-        is_allowed = self.job.speculation or self.has_released_inputs(attempt)
+        is_allowed = origin or self.job.speculation or self.has_released_inputs(attempt)
         require(is_allowed, "launch", "{} speculates although speculation is off", attempt)
         self.job.attempts[attempt_id] = self._live[task.index] = attempt
         task.attempts.append(attempt)

@@ -4,11 +4,13 @@ from copy import deepcopy
 
 from msgspec import msgpack
 
+from forerun.job.reuse import REUSE_PLAN_FORMAT
 from forerun.net.messages import FromWorker
-from forerun.net.peer_messages import PeerHello, PeerMessage, Preempt
+from forerun.net.peer_messages import PeerHello, PeerMessage, Preempt, split_frames
 from forerun.net.status import GetStatus
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Append
+from forerun.partition.replay import collect_omitted_tasks
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
@@ -173,10 +175,13 @@ class SchedulerProcess(Process):
 
     def _load_partition(self, claim):
         job, index = self._sink.jobs[claim.job.key], claim.partition
-        batches, summary = yield from self._repeat_request(lambda: (job.logs[index].copy(), job.summaries[index]))
-        batches, counters = deepcopy((batches, summary.counters))
+        logs, summaries = yield from self._repeat_request(lambda: (list(map(list, job.logs)), job.summaries.copy()))
+        batches, counters = deepcopy((logs[index], summaries[index].counters))
+        omitting = [log[entry] for log, each in zip(logs, summaries, strict=True) for entry in each.omitting_entries]
+        omitted_tasks = collect_omitted_tasks(omitting if claim.job.run > 1 else [])
+        plan = REUSE_PLAN_FORMAT.decode(job.reuse_plans[index]) if job.reuse_plans else None
         partition = self.core.partitions.build_partition(
-            claim, StoredPartition(job.manifest, job.graphs[index], batches, counters)
+            claim, StoredPartition(job.manifest, job.graphs[index], batches, counters, omitted_tasks, plan)
         )
         self._deliver_event(self._add_partition, claim, partition)
 
@@ -202,7 +207,7 @@ class SchedulerProcess(Process):
         unavailable = yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, blobs)
         self.loop.trace_event(self.name, "learns that a publication lacks", unavailable)
         for attempt in attempts:
-            attempt.is_unavailable |= not set(unavailable).isdisjoint(attempt.task.expected_output.list_blob_digests())
+            attempt.is_unavailable |= not set(unavailable).isdisjoint(attempt.expected_output.list_blob_digests())
         self._deliver_event(self.core.end_publication, claim, batch_id, unavailable)
 
     # SchedulerEffects
@@ -218,7 +223,8 @@ class SchedulerProcess(Process):
         return self._endpoints[worker].send_frame(messages)
 
     def send_to_peer(self, scheduler, messages):
-        self._endpoints[scheduler].send_frame(messages)
+        for frame in split_frames(messages):
+            self._endpoints[scheduler].send_frame(frame)
 
     def claim_partition(self, expected):
         self.start_routine(self._claim_partition(expected))

@@ -6,6 +6,7 @@ from forerun.lineage.tags import TASK_MASK
 from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKind, Failure, Hello, Inventory, Report
 from forerun.outputs import compute_output_digest
 from tests.simulation import internals
+from tests.simulation.jobs import list_blobs
 from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt
 from tests.simulation.violations import require
 
@@ -35,6 +36,9 @@ class SchedulerChecker:
     def add_partition(self, claim, partition):
         self.lineages[claim.key] = LineageChecker(self._jobs[claim.job.key], claim, partition, self)
 
+    def find_job(self, job_id):
+        return next(job for job in self._jobs.values() if job.record.id == job_id)
+
     def may_have_lost_blobs(self, name):
         return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
 
@@ -45,9 +49,10 @@ class SchedulerChecker:
     def has_starved_execution(self):
         """Return whether an audit anywhere has waited long enough to preempt, or a recomputation may have."""
         return any(
+            map(internals.has_open_recomputation, (each.core for each in self._cluster.list_schedulers()))
+        ) or any(
             attempt.is_unavailable
-            or self.counts["recomputations"]
-            or len(attempt.progress) > 1
+            or (len(attempt.progress) > 1 and attempt.task.committed_attempt is not attempt)
             or min(attempt.compared_at, self.loop.now) - attempt.launched_at > MIN_STARVATION_S
             for job in self._jobs.values()
             for attempt in job.attempts.values()
@@ -159,13 +164,14 @@ class SchedulerChecker:
         attempts = [
             attempt
             for task in lineage.job.tasks
-            if task.has_published_blobs and task.partition == claim.partition
+            if task.partition == claim.partition
             for attempt in task.attempts
             if lineage.is_live(attempt)
             and lineage.get_progress(attempt).is_audited
-            and lineage.has_released_inputs(attempt)
+            and list_blobs(attempt.expected_output)
+            and (attempt.origin or (task.is_published and lineage.has_released_inputs(attempt)))
         ]
-        allowed = {digest for attempt in attempts for digest in attempt.task.expected_output.list_blob_digests()}
+        allowed = {digest for attempt in attempts for digest in attempt.expected_output.list_blob_digests()}
         require(allowed.issuperset(digests), "unverified bytes", "the stores are told to pull {}", digests)
         return attempts
 
@@ -174,8 +180,10 @@ def _record_result(lineage, execution, result):
     attempt, task = execution.attempt, execution.attempt.task
     has_same_tag = (result.attempt_id, result.hubs) == (attempt.id, execution.hubs)
     require(has_same_tag, "tag", "a result of {} has another tag than its execution", attempt)
-    if is_wrong := compute_output_digest(result.output) != task.expected_digest:
+    if is_wrong := compute_output_digest(result.output) != attempt.expected_digest:
         task.failing_hosts.add(execution.worker.host)
+    if is_wrong or getattr(result.output, "files", None) != getattr(attempt.expected_output, "files", None):
+        task.blaming_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         task.recomputation_counts["failed"] += is_wrong
         return True
@@ -189,6 +197,8 @@ def _record_failure(execution, failure):
             attempt.parents[index].is_unavailable = True
         return
     attempt.task.failing_hosts.add(execution.worker.host)
+    if failure.kind in (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY):
+        attempt.task.blaming_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:

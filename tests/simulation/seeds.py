@@ -7,8 +7,9 @@ from random import Random
 from tests.simulation import internals
 from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.faults import RandomFaults, find_largest_pair
-from tests.simulation.graphs import UNFIT_CPUS, draw_job
+from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import Behavior
+from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
 from tests.simulation.worker import WorkerOptions
 
@@ -22,8 +23,15 @@ def run_seed(seed, is_tracing=False):
     with internals.reduce_limits(limit_names):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)
-        has_faults = _run_with_faults(cluster, rng)
+        feature_rng = Random(f"features {seed}")
+        has_faults = _run_with_faults(cluster, rng, partial(_submit_new_jobs, feature_rng))
         _run_to_completion(cluster, has_faults)
+        jobs = [feature_rng.choice(list(cluster.sink.jobs.values()))]
+        for _ in range(feature_rng.choice([0, 0, 0, 1, 1, 3])):
+            for name in list(cluster.nodes):
+                cluster.start_node(name)
+            has_faults |= _run_with_faults(cluster, rng, partial(_submit_next_night, jobs))
+            _run_to_completion(cluster, has_faults)
     return cluster
 
 
@@ -50,16 +58,28 @@ def _draw_cluster_options(rng):
     )
 
 
-def _run_with_faults(cluster, rng):
-    """Returns whether any node, link or job was disturbed."""
+def _submit_new_jobs(feature_rng, cluster, rng, is_slow, interval_s):
     max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
+    for index in range(rng.choice([1, 1, 1, 1, 2, 3])):
+        delay_s = rng.uniform(0, interval_s) if index else 0
+        cluster.loop.call_later(delay_s, cluster.sink.submit_job, draw_job(rng, feature_rng, max_cpus, is_slow))
+
+
+def _submit_next_night(jobs, cluster, rng, _is_slow, _interval_s):
+    """Submit a variant of one of jobs that reuses some of them, and add it to jobs."""
+    options = rng.choices([{}, {"tools": b"v2"}, {"environment": {"MODE": "strict"}}], [18, 1, 1])[0]
+    job = draw_layout(rng, draw_changes(rng, rng.choice(jobs).lines), day=len(jobs), **options)
+    submit_with_reuse(cluster, job, rng.sample(jobs, rng.randint(1, len(jobs))), rng.choice([0, 0.5, 0.9, 1]))
+    jobs.append(job)
+
+
+def _run_with_faults(cluster, rng, submit_jobs):
+    """Returns whether any node, link or job was disturbed."""
     is_slow = rng.random() < 0.2
     interval_s = rng.choice([1, 3, 8] if is_slow else [0.15, 0.3, 1, 3])
     cluster.sink.hides_successes = rng.random() < 0.5
     cluster.run_for(rng.choice([0, 0.1]))
-    for index in range(rng.choice([1, 1, 1, 1, 2, 3])):
-        delay_s = rng.uniform(0, interval_s) if index else 0
-        cluster.loop.call_later(delay_s, cluster.sink.submit_job, draw_job(rng, max_cpus, is_slow))
+    submit_jobs(cluster, rng, is_slow, interval_s)
     faults = RandomFaults(cluster)
     faults.schedule_faults(rng.choice([0, 1, 2, 4, 4, 8, 16]), interval_s)
     cluster.run_for(interval_s)
@@ -101,7 +121,7 @@ def _run_to_completion(cluster, has_faults):
 def _list_avoidable_failures(job):
     failed_tasks = map(job.tasks_by_id.get, job.get_failures())
     behaviors = Behavior.ALWAYS_FAILS, Behavior.NEVER_AGREES
-    return [task for task in failed_tasks if task.program.behavior not in behaviors]
+    return [task for task in failed_tasks if task.program.behavior not in behaviors and not task.is_omitted_by_commit]
 
 
 def _find_partition_leaks(cluster):

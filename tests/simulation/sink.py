@@ -136,11 +136,12 @@ class Sink:
         self._add_revision()
 
     def publish_blobs(self, job_key, blobs):
-        """Pull blobs from workers. Returns the digests that the sink still lacks."""
+        """Pull blobs from workers or other jobs. Returns the digests that the sink still lacks."""
+        present = {digest for _, digest in self.blobs} if blobs else ()
         self.blobs.update(
             (job_key, digest)
             for digest, (_, sources) in blobs.items()
-            if self._can_fetch_blob(SINK_NAME, digest, sources)
+            if digest in present or self._can_fetch_blob(SINK_NAME, digest, sources)
         )
         return [digest for digest in blobs if (job_key, digest) not in self.blobs]
 
@@ -159,6 +160,8 @@ class Sink:
         log.append(append.batch)
         job.summaries[claim.partition] = append.summary
         self.counts["commits"] += len(append.batch.tasks)
+        self.counts["reused results"] += sum(map(len, append.batch.reused_from.values()))
+        self.counts["omitted inputs"] += sum(map(len, append.batch.omitted_inputs.values()))
         check_append(job, claim.partition, self.blobs)
         if job.is_running and all(summary.settled for summary in job.summaries):
             check_outcome(job)

@@ -2,7 +2,9 @@
 
 from forerun.lineage.tags import make_attempt_id
 from forerun.net.messages import AUDIT, PRIMARY
-from forerun.outputs import DIGEST_BYTES, FileSet, combine_input_digests, compute_output_digest
+from forerun.outputs import DIGEST_BYTES, OMITTED_DIGEST, FileSet, combine_input_digests, compute_output_digest
+from tests.simulation.jobs import list_blobs
+from tests.simulation.omission_checks import check_omissions, find_lost_tasks
 from tests.simulation.violations import require
 
 
@@ -16,9 +18,9 @@ def check_sent_batch(job, batch):
     """Even an entry that is fenced reaches the stores, so it may hold only verified bytes."""
     for attempt, output in zip(_list_attempts(job, batch), batch.outputs, strict=True):
         require(attempt.is_verified, "unverified bytes", "the sink is sent {}, which is not verified", attempt)
-        is_correct = output is None or compute_output_digest(output) == attempt.task.expected_digest
-        if isinstance(output, FileSet) and isinstance(attempt.task.expected_output, FileSet):
-            is_correct = output == attempt.task.expected_output
+        is_correct = output is None or compute_output_digest(output) == attempt.expected_digest
+        if isinstance(output, FileSet) and isinstance(attempt.expected_output, FileSet):
+            is_correct = output == attempt.expected_output
         require(is_correct, "unverified bytes", "the sink is sent a wrong output of {}", attempt)
 
 
@@ -37,19 +39,16 @@ def check_append(job, partition, blobs):
         for ancestor in attempt.ancestors.values():
             is_committed = ancestor.task.committed_attempt is ancestor
             require(is_committed, "sink closure", "{} commits without its ancestor {}", attempt, ancestor)
-        require(batch.digests[columns] == task.expected_digest, "P2", "{} commits a wrong digest", attempt)
-        input_digest = combine_input_digests(each.expected_digest for each in task.inputs)
-        require(batch.input_digests[columns] == input_digest, "P2", "{} commits a wrong input digest", attempt)
-        workers = [attempt.progress[epoch].executions[role].worker for role in (PRIMARY, AUDIT)]
-        logged = [(name, batch.domains[name]) for name in (batch.workers[row], batch.auditors[row])]
-        require(logged == [(each.name, each.host) for each in workers], "ledger", "{} ran on {}", attempt, workers)
-        require(workers[0].host != workers[1].host, "audit placement", "{} ran twice on one host", attempt)
-        if task.is_published:
-            output = batch.outputs[row]
-            digests = output.list_blob_digests() if isinstance(output, FileSet) else []
-            is_stored = output is not None and all((job.record.key, digest) in blobs for digest in digests)
-            require(is_stored, "published output", "the sink lacks the output of {}", attempt)
+        require(batch.digests[columns] == attempt.expected_digest, "P2", "{} commits a wrong digest", attempt)
+        _check_inputs(attempt, batch, batch.input_digests[columns])
+        _check_executions(attempt, batch, row, epoch)
+        output = batch.outputs[row]
+        is_stored = output is not None and all((job.record.key, digest) in blobs for digest in list_blobs(output))
+        require(is_stored or not task.is_published, "published output", "the sink lacks the output of {}", attempt)
+        require(is_stored or task.index not in batch.stored, "dead end", "the sink lacks the output of {}", attempt)
+        attempt.is_irrecoverable = attempt.origin and not is_stored
         task.committed_attempt, task.committed_epoch = attempt, epoch
+    check_omissions(job, batch, epoch)
     committed_count = sum(len(each.tasks) for each in log)
     failed_count = sum(len(each.failures) for each in log if each.run == job.record.run)
     is_consistent = (summary.committed_count, summary.failed_count) == (committed_count, failed_count)
@@ -57,13 +56,40 @@ def check_append(job, partition, blobs):
     require(not summary.counters.input_mismatch_count, "input mismatch", "partition {} raised the alarm", partition)
 
 
+def _check_inputs(attempt, batch, input_digest):
+    task, digests = attempt.task, {parent.task: parent.expected_digest for parent in attempt.parents}
+    expected = combine_input_digests(digests.get(each, OMITTED_DIGEST) for each in task.inputs)
+    require(input_digest == expected, "P2", "{} commits a wrong input digest", attempt)
+    omitted = [each for each in task.inputs if each not in digests]
+    is_named = batch.omitted_inputs.get(task.index, []) == [each.index for each in omitted]
+    require(is_named, "ledger", "{} omitted {}", attempt, omitted)
+    require(not task.is_omitted_by_commit, "omission", "{} commits after a consumer has omitted it", attempt)
+    for each in omitted:
+        require(not each.committed_attempt, "omission", "{} omits the committed {}", attempt, each)
+        each.is_omitted_by_commit = True
+
+
+def _check_executions(attempt, batch, row, epoch):
+    executed = attempt
+    origins = [job_id for job_id, tasks in batch.reused_from.items() if attempt.task.index in tasks]
+    require(origins == ([attempt.origin.record.id] if attempt.origin else []), "ledger", "{} has {}", attempt, origins)
+    if attempt.origin:
+        original = attempt.origin[attempt.task.id]
+        executed, epoch = original.committed_attempt, original.committed_epoch
+        require(executed and not executed.origin, "ledger", "{} was not executed in {}", attempt, origins)
+    workers = [executed.progress[epoch].executions[role].worker for role in (PRIMARY, AUDIT)]
+    logged = [(name, batch.domains[name]) for name in (batch.workers[row], batch.auditors[row])]
+    require(logged == [(each.name, each.host) for each in workers], "ledger", "{} ran on {}", attempt, workers)
+    require(workers[0].host != workers[1].host, "audit placement", "{} ran twice on one host", attempt)
+
+
 def check_outcome(job):
     """When a job ends, each task is exactly one of committed, failed and blocked."""
     failed = {job[task_id].index for task_id in job.get_failures()}
-    blocked_count = 0
+    lost, blocked_count = find_lost_tasks(job, omissible_only=False), 0
     for task in job.tasks:
         # A task that failed while speculating can have a failed ancestor.
-        is_blocked = task.index not in failed and not failed.isdisjoint(task.ancestors)
+        is_blocked = task.index not in failed and task.index in lost
         outcomes = task.committed_attempt is not None, task.index in failed, is_blocked
         require(sum(outcomes) == 1, "outcome", "(committed, failed, blocked) is {} for {}", outcomes, task)
         blocked_count += is_blocked

@@ -7,10 +7,19 @@ from msgspec import structs
 
 from forerun.net.messages import RECOMPUTE, ErrorKind
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
-from tests.simulation.scenarios import lose_all_blobs, make_workers, start_cluster, wait_for_dispatch
+from tests.simulation.scenarios import (
+    count_attempts,
+    finish_job,
+    lose_all_blobs,
+    make_workers,
+    start_cluster,
+    wait_for_dispatch,
+)
 
 
-@pytest.mark.parametrize(("kind", "damaged_count"), [(ErrorKind.TASK_FAILED, 6), (ErrorKind.BAD_IN_PLACE_FILE, 6)])
+@pytest.mark.parametrize(
+    ("kind", "damaged_count"), [(ErrorKind.TASK_FAILED, 6), (ErrorKind.BAD_IN_PLACE_FILE, 6), (ErrorKind.PERMANENT, 2)]
+)
 def test_hosts_that_fail_quickly_do_not_use_up_the_retries(kind, damaged_count):
     cluster = start_cluster(make_workers(60, slots=1), tick_interval_s=0.1)
     for worker in cluster.list_workers()[::10][:damaged_count]:
@@ -85,3 +94,17 @@ def test_containers_of_a_rebooted_host_stay_one_domain():
     cluster.kill_node("worker-0")
     boot("worker-1", "boot-2")
     assert workers["worker-1"].site.domain == domain
+
+
+def test_terminations_keep_the_result_of_the_other_execution():
+    cluster = start_cluster(make_workers(6), tick_interval_s=0.1)
+    job = cluster.submit_job([make_command("a", [], Program(duration_s=20))])
+    worker, _ = wait_for_dispatch(cluster, job["a"])
+    for each in cluster.list_workers():
+        if each.name != worker:
+            each.executor.error_kind = ErrorKind.TERMINATED
+    cluster.run_for(45)
+    for each in cluster.list_workers():
+        each.executor.error_kind = None
+    finish_job(cluster, job)
+    assert count_attempts(job) == {"a": 1}

@@ -43,19 +43,20 @@ def test_task_commits_once_in_any_order_of_two_attempts(append_delay_s, committe
     assert [task for batch in job.logs[0] for task in batch.tasks] == [job["a"].index, job["b"].index]
 
 
-def test_late_error_of_a_duplicated_execution_changes_nothing():
+@pytest.mark.parametrize(("isolation_s", "stale_count"), [(5, 0), (8, 1)], ids=["during the duplicate", "after it"])
+def test_late_error_of_a_duplicated_execution_changes_nothing(isolation_s, stale_count):
     """https://github.com/apache/airflow/issues/72716"""
     cluster = start_cluster()
     job = cluster.submit_job([make_command("a", [], Program(duration_s=4, output_bytes=BLOB_BYTES))])
     worker, _ = wait_for_dispatch(cluster, job["a"])
     cluster.nodes[worker].executor.is_disk_full = True
-    cluster.isolate_nodes([worker], duration_s=8)  # Its error arrives after the result of its duplicate.
+    cluster.isolate_nodes([worker], duration_s=isolation_s)
 
     finish_job(cluster, job)
 
     assert job["a"].committed_attempt.number == 1
     assert job["a"].committed_attempt.executions[PRIMARY].worker.name != worker
-    assert cluster.nodes["scheduler-0"].get_status().stale_result_count == 1
+    assert cluster.nodes["scheduler-0"].get_status().stale_result_count == stale_count
 
 
 def test_forgotten_worker_returns_and_is_used_again():

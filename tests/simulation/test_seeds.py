@@ -22,6 +22,7 @@ def test_random_runs_keep_every_promise(first_seed):
             error.add_note(f"Replay with: python -m tests.simulation {seed} --trace")
             raise
     assert counts.keys() >= {"commits", "rolled back descendants", "stale results", "takeovers", "recomputations"}
+    assert counts.keys() >= {"omitted inputs", "reused results", "reused results that were gone"}
 
 
 def test_run_is_independent_of_hash_seed_and_addresses(pytestconfig):

@@ -32,6 +32,13 @@ def submit_job(
     job_id: Annotated[str | None, typer.Option(metavar="ID", help="Makes the command safe to repeat.")] = None,
     speculation: SpeculationOption = Switch.ON,
     priority: Annotated[int, typer.Option(metavar="N", help="A job with a higher priority gets free slots first.")] = 0,
+    reuse: Annotated[
+        list[str] | None,
+        typer.Option(metavar="JOB_ID", help="Take over that job's identical results. May be repeated."),
+    ] = None,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Print how many tasks would run and why, and submit nothing.")
+    ] = False,
 ) -> None:
     """Submit a job, and print its id once a majority of stores has recorded it."""
     job_id = generate_job_id() if job_id is None else job_id
@@ -39,12 +46,22 @@ def submit_job(
         Client(cluster) as client,
         warnings.catch_warnings(record=True, action="always", category=UserWarning) as caught,
     ):
+        if dry_run:
+            return print_lines(client.preview_reuse(job_file, reuse or ()).format_lines())
         try:
-            print(client.submit(job_file, job_id=job_id, speculation=speculation is Switch.ON, priority=priority))
+            client.submit(
+                job_file,
+                job_id=job_id,
+                speculation=speculation is Switch.ON,
+                priority=priority,
+                reuse=reuse or (),
+                on_preview=lambda preview: print_lines(preview.format_lines(), sys.stderr),
+            )
         except ClusterUnavailableError as error:
             raise ClusterUnavailableError(
                 f"{error}\nThe job may still be recorded. Submitting it again with --job-id {job_id!r} is safe."
             ) from error
+    print(job_id)
     print_lines((f"warning: {warning.message}" for warning in caught), sys.stderr)
 
 

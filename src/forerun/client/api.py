@@ -3,7 +3,7 @@
 import os
 import time
 import warnings
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,6 +17,7 @@ from forerun.client.ledger import LedgerEntry
 from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor, ClusterStatus
 from forerun.client.report import Report
+from forerun.client.reuse.preview import ReusePreview
 from forerun.client.waiting import watch_job
 from forerun.cluster.options import ClusterOptions, ClusterSize
 from forerun.cluster.state import read_state
@@ -125,11 +126,16 @@ class Client:
         job_id: str | None = None,
         speculation: bool = True,
         priority: int = 0,
+        reuse: str | Sequence[str] = (),
+        on_preview: Callable[[ReusePreview], object] | None = None,
     ) -> str:
         """Submit a Job or a job file, and return its id once a majority of stores has recorded it.
 
         Repeating the call with the same job_id and content changes nothing, so it is safe after an unknown outcome.
         It issues a UserWarning if the existing job has other options, has failed or was cancelled.
+
+        reuse names earlier jobs whose identical results are taken over. on_preview then receives the result of
+        preview_reuse before anything is submitted.
         """
         job_id = generate_job_id() if job_id is None else job_id
         check_job_id(job_id)
@@ -143,7 +149,12 @@ class Client:
             from forerun.client.requirements import JobRequirements
 
             JobRequirements.compute(prepared.compiled).check_local_cluster(self._local_size)
-        record = self._loop.run(self._sink.submit_job(job_id, prepared.compiled, speculation, started_at, priority))
+        compiled = prepared.compiled
+        if reuse and not self._loop.run(self._sink.find_job(job_id)):
+            compiled, preview = self._plan_reuse(compiled, reuse)
+            if on_preview:
+                on_preview(preview)
+        record = self._loop.run(self._sink.submit_job(job_id, compiled, speculation, started_at, priority))
         prefix = f"the submission changed nothing: job {job_id!r} already exists"
         if record.speculation != speculation:
             warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)
@@ -152,6 +163,16 @@ class Client:
         if record.state in ("failed", "cancelled"):
             warnings.warn(f"{prefix}, in the state {record.state!r}; `retry` resumes it", stacklevel=2)
         return job_id
+
+    def preview_reuse(self, job: "Job | StrPath | PreparedJob", reuse: str | Sequence[str]) -> ReusePreview:
+        """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
+        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
+        return self._plan_reuse(prepared.compiled, reuse)[1]
+
+    def _plan_reuse(self, compiled: "CompiledJob", reuse: str | Sequence[str]) -> "tuple[CompiledJob, ReusePreview]":
+        from forerun.client.reuse.submission import plan_submission
+
+        return self._loop.run(plan_submission(self._monitor, compiled, [reuse] if isinstance(reuse, str) else reuse))
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None

@@ -49,12 +49,12 @@ class ClusterMonitor:
 
     def __init__(self, config: ClusterConfig) -> None:
         self.sink = SinkClient(config)
-        self._schedulers = {
+        self.schedulers = {
             member.name: RpcClient(member.address, config.credentials, Role.SCHEDULER) for member in config.schedulers
         }
 
     async def close(self) -> None:
-        for scheduler in self._schedulers.values():
+        for scheduler in self.schedulers.values():
             scheduler.close()
         await self.sink.close()
 
@@ -66,7 +66,7 @@ class ClusterMonitor:
                 return await scheduler.call(request, reply_type, SCHEDULER_TIMEOUT_S)
             return None
 
-        replies = await asyncio.gather(*map(call_scheduler, self._schedulers.values()))
+        replies = await asyncio.gather(*map(call_scheduler, self.schedulers.values()))
         return [reply for reply in replies if reply is not None]
 
     async def create_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
@@ -135,7 +135,7 @@ class ClusterMonitor:
         counts = {each.name: (each.worker_count, len(each.partitions), each.stale_result_count) for each in statuses}
         return [
             SchedulerSummary(name, client.address, "ready" if name in counts else "unreachable", *counts.get(name, ()))
-            for name, client in self._schedulers.items()
+            for name, client in self.schedulers.items()
         ]
 
 

@@ -20,7 +20,7 @@ itself, when unverified_counts is 0.
 | The same (remote)          | WAITING    | roll_back         | Its own partition has superseded it          |
 | SUPERSEDED                 | WAITING    | reopen_tasks      | The log has the supersession                 |
 | WAITING, SUPERSEDED        | FAILED     | mark_failed       | Its retries are exhausted                    |
-| WAITING, SUPERSEDED        | BLOCKED    | block_descendants | A log has the failure of an ancestor         |
+| WAITING, SUPERSEDED        | BLOCKED    | mark_blocked      | A log has the failure of an ancestor         |
 """
 
 from array import array
@@ -32,6 +32,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forerun.job.graph import HUB_FLAG, PartitionGraph
+from forerun.lineage.edges import remove_entries
 from forerun.lineage.tags import HUB_BYTES, MAX_HUBS, TASK_BITS, HubTable, encode_hub, make_attempt_id
 
 # Plain integers, because an enum lookup costs more than the rest of a transition.
@@ -78,6 +79,9 @@ class TaskTable:
 
     def get_inputs(self, vertex: int) -> "array[int]":
         return self.inputs[self.input_offsets[vertex] : self.input_offsets[vertex + 1]]
+
+    def get_consumers(self, vertex: int) -> "array[int]":
+        return self.consumers[self.consumer_offsets[vertex] : self.consumer_offsets[vertex + 1]]
 
     def count_consumers(self, vertex: int) -> int:
         return self.consumer_offsets[vertex + 1] - self.consumer_offsets[vertex]
@@ -231,15 +235,23 @@ class TaskTable:
         for vertex in vertices:
             self.states[vertex] = FAILED
 
-    def block_descendants(self, vertices: list[int]) -> list[int]:
-        """Mark the descendants of vertices that will never have an output as BLOCKED, and return them."""
-        visited = vertices.copy()
-        for vertex in visited:
-            for consumer in self.consumers[self.consumer_offsets[vertex] : self.consumer_offsets[vertex + 1]]:
-                if self.states[consumer] in (WAITING, SUPERSEDED):
-                    self.states[consumer] = BLOCKED
-                    visited.append(consumer)
-        return visited[len(vertices) :]
+    def mark_blocked(self, vertex: int) -> None:
+        self.states[vertex] = BLOCKED
+
+    def remove_edges(self, edges: list[tuple[int, int]]) -> None:
+        """Remove (task, input without an output) pairs. Each input counts as missing until confirm_omissions."""
+        inputs = remove_entries(self.input_offsets, self.inputs, edges)
+        consumers = remove_entries(self.consumer_offsets, self.consumers, [edge[::-1] for edge in edges])
+        self.input_offsets, self.inputs = map(copy_to_array, inputs)
+        self.consumer_offsets, self.consumers = map(copy_to_array, consumers)
+
+    def confirm_omissions(self, vertices: list[int]) -> None:
+        """Stop waiting for one removed input of each of vertices."""
+        for vertex in vertices:
+            self.unverified_counts[vertex] -= 1
+            self.missing_counts[vertex] -= 1
+            if not self.missing_counts[vertex]:
+                self._runnable.append(vertex)
 
     def walk_record(self, vertex: int) -> Iterator[int]:
         """Yield the unverified ancestors of a task, nearest first. The record continues behind remote inputs."""

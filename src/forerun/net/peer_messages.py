@@ -1,9 +1,13 @@
 """Messages between schedulers. A frame is a list of messages, applied in order."""
 
-from msgspec import Struct
+from collections.abc import Iterable, Iterator
+
+from msgspec import Raw, Struct, msgpack
 
 from forerun.net.messages import Cause, Message, PartitionKey
 from forerun.outputs import Output
+
+MAX_MESSAGE_BYTES = 4 << 20  # A message or a frame ends with the item that takes it above this.
 
 
 class RemoteOutput(Struct, array_like=True, gc=False):
@@ -43,7 +47,8 @@ class Snapshot(Message):
     """Answers a Subscribe. Every uncommitted attempt that it omits is superseded."""
 
     outputs: list[RemoteOutput]
-    blocked_tasks: list[int]
+    blocked_tasks: dict[int, bool]  # As in Blocked.
+    is_last: bool  # A large snapshot has several parts.
 
 
 class Outputs(Message):
@@ -60,7 +65,7 @@ class Superseded(Message):
 class Blocked(Message):
     """These tasks have failed or descend from a failed task, and the sink has recorded the failure."""
 
-    tasks: list[int]
+    tasks: dict[int, bool]  # Task index -> whether that failure is omissible.
 
 
 class Unrecoverable(Message):
@@ -117,3 +122,15 @@ class Preempt(Message):
 
 
 PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | Preempt
+
+
+def split_frames(messages: Iterable[PeerMessage]) -> Iterator[list[Raw]]:
+    frame, byte_count = [], 0
+    for data in map(msgpack.encode, messages):
+        frame.append(Raw(data))
+        byte_count += len(data)
+        if byte_count >= MAX_MESSAGE_BYTES:
+            yield frame
+            frame, byte_count = [], 0
+    if frame:
+        yield frame

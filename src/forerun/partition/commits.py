@@ -9,6 +9,7 @@ from forerun.outputs import FileSet, Output
 from forerun.partition.attempts import Attempt
 from forerun.partition.exports import Exports
 from forerun.partition.interfaces import Append, Claim, Instructions, PublishedBlobs
+from forerun.partition.omissions import Omissions
 from forerun.partition.outputs import OutputTable
 from forerun.partition.replay import ReplayedLog
 from forerun.partition.statistics import Statistics
@@ -16,6 +17,7 @@ from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 
 MAX_BATCH_TASKS = 8192
 MAX_BATCH_FILES = 32_768
+BYTES_PER_FILE = 128  # This much of a command's stdout and stderr counts as one file.
 MAX_UNCOMMITTED_TASKS = 200_000  # Launches pause above this, which bounds memory while the stores are unavailable.
 
 # Between two entries a partition waits for a fraction of the audit turnaround, which the release has already taken.
@@ -32,12 +34,12 @@ class CommitPipeline:
         tasks: TaskTable,
         outputs: OutputTable,
         exports: Exports,
+        omissions: Omissions,
         statistics: Statistics,
         instructions: Instructions,
     ) -> None:
         self.committed_count = int(log.committed[: tasks.task_count].sum())
         self.failed_count = 0
-        self.blocked_count = 0
         self.uncommitted_count = 0  # Verified tasks, queued or in flight.
         self.in_flight: CommitBatch | None = None
         self.appended_at = -MAX_LINGER_S
@@ -45,9 +47,11 @@ class CommitPipeline:
         self._tasks = tasks
         self._outputs = outputs
         self._exports = exports
+        self._omissions = omissions
         self._statistics = statistics
         self._instructions = instructions
         self._log_length = log.length
+        self._omitting_entries = log.omitting_entries
         self._min_attempt_number = log.min_attempt_number
         self._committed_at = log.committed_at
         self._mount_fingerprints: dict[str, bytes] = {}
@@ -64,7 +68,7 @@ class CommitPipeline:
         self._uncommitted_executions: set[int] | None = None  # Computed on demand.
         self._is_adoption_logged = claim.ownership.epoch == 1
         self._is_settlement_recorded = False
-        self._record_failures(log.failed_vertices)
+        self._record_failures(log.failures)
 
     @property
     def allows_launches(self) -> bool:
@@ -101,12 +105,12 @@ class CommitPipeline:
         return execution in self._uncommitted_executions
 
     def count_unsettled(self) -> int:
-        return self._tasks.task_count - self.committed_count - self.failed_count - self.blocked_count
+        return self._tasks.task_count - self.committed_count - self.failed_count - self._omissions.blocked_count
 
     def is_entry_due(self, now: float, turnaround_s: float, has_ready_tasks: bool) -> bool:
         if self.in_flight is not None or self._is_settlement_recorded:
             return False
-        if self._is_urgent:
+        if self._is_urgent or self._omissions.unlogged:
             return True
         if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
             return False
@@ -121,17 +125,52 @@ class CommitPipeline:
         del self._verified[: len(attempts)]
         vertices = [attempt.vertex for attempt in attempts]
         self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
-        values, published = self._select_logged_values(vertices)
+        values, published = self._select_logged_values(attempts, vertices)
         if attempts or self._failures:
             self._committed_at = self._instructions.get_wall_time()
-        first_task = self._tasks.first_task
-        batch = self.in_flight = CommitBatch(
+        batch = self.in_flight = self._build_batch(attempts, vertices, values, domains)
+        self._statistics.add_counts(
+            command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
+        )
+        self._logged_attempts = attempts + self._superseded
+        self._failures, self._superseded, self._adopted_ids = [], [], None
+        self._is_urgent = bool(self._verified) and len(attempts) < MAX_BATCH_TASKS
+        self._has_exports = self._has_exports and bool(self._verified)
+        self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(batch.failures)
+        if batch.omitted_inputs:
+            self._omitting_entries = [*self._omitting_entries, self._log_length]
+        summary = PartitionSummary(
+            committed_count=self.committed_count + len(attempts),
+            failed_count=self.failed_count + len(batch.failures),
+            blocked_count=self._omissions.blocked_count,
+            settled=self._is_settlement_recorded,
+            committed_at=self._committed_at,
+            counters=self._statistics.copy_counters(),
+            omitting_entries=self._omitting_entries,
+        )
+        self._instructions.append_batch(Append(self._log_length, batch, summary, published))
+
+    def _build_batch(
+        self, attempts: list[Any], vertices: list[int], values: list[Output | None], domains: dict[str, str]
+    ) -> CommitBatch:
+        first_task, omissions, flags = self._tasks.first_task, self._omissions, self._tasks.flags
+        input_digests, omitted_inputs = [attempt.input_digest for attempt in attempts], {}
+        for row, vertex in enumerate(vertices if omissions.omitted else ()):
+            if vertex in omissions.omitted:
+                omitted_inputs[first_task + vertex] = omissions.list_omitted_tasks(vertex)
+                input_digests[row] = omissions.compute_input_digest(vertex, self._outputs.get_digest)
+        reused = [attempt for attempt in attempts if attempt.reused_from]
+        reused_from: dict[str, list[int]] = {}
+        for attempt in reused:
+            reused_from.setdefault(attempt.reused_from, []).append(first_task + attempt.vertex)
+        stored = filter(self._outputs.is_published, [attempt.vertex for attempt in reused if attempt.audit_files])
+        return CommitBatch(
             run=self._claim.job.run,
             committed_at=self._committed_at,
             tasks=[first_task + vertex for vertex in vertices],
             attempts=[attempt.id >> TASK_BITS for attempt in attempts],
             digests=b"".join([attempt.digest for attempt in attempts]),
-            input_digests=b"".join([attempt.input_digest for attempt in attempts]),
+            input_digests=b"".join(input_digests),
             workers=[attempt.worker.worker for attempt in attempts],
             auditors=[attempt.auditor.worker for attempt in attempts],
             outputs=values,
@@ -142,22 +181,15 @@ class CommitPipeline:
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
             commands={first_task + attempt.vertex: attempt.command for attempt in attempts if attempt.command},
+            reused_from=reused_from,
+            stored=[first_task + vertex for vertex in stored if not flags[vertex] & PUBLISH_FLAG],
+            omitted_inputs=omitted_inputs,
+            omissions=omissions.take_unlogged(),
         )
-        self._logged_attempts = attempts + self._superseded
-        self._failures, self._superseded, self._adopted_ids, self._is_urgent = [], [], None, False
-        self._has_exports = self._has_exports and bool(self._verified)
-        self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(batch.failures)
-        summary = PartitionSummary(
-            committed_count=self.committed_count + len(attempts),
-            failed_count=self.failed_count + len(batch.failures),
-            blocked_count=self.blocked_count,
-            settled=self._is_settlement_recorded,
-            committed_at=self._committed_at,
-            counters=self._statistics.copy_counters(),
-        )
-        self._instructions.append_batch(Append(self._log_length, batch, summary, published))
 
-    def _select_logged_values(self, vertices: list[int]) -> tuple[list[Output | None], PublishedBlobs]:
+    def _select_logged_values(
+        self, attempts: list[Attempt], vertices: list[int]
+    ) -> tuple[list[Output | None], PublishedBlobs]:
         """Return the values that the sink or a new owner needs, and the blobs of the published ones."""
         outputs, flags = self._outputs, self._tasks.flags
         values, reference_counts = [outputs.values[each] for each in vertices], outputs.reference_counts[vertices]
@@ -166,7 +198,10 @@ class CommitPipeline:
             if flags[vertices[row]] & PUBLISH_FLAG:
                 if vertices[row] in outputs.blob_outputs:
                     published |= outputs.locate_blobs(vertices[row])
-            elif not (reference_count or isinstance(values[row], FileSet)):
+            elif isinstance(values[row], FileSet):
+                if outputs.is_published(vertices[row]):
+                    published |= outputs.locate_blobs(vertices[row])
+            elif not (reference_count or attempts[row].reused_from):
                 values[row] = None
         return values, published
 
@@ -184,22 +219,22 @@ class CommitPipeline:
         self._log_length += 1
         self.committed_count += len(committed)
         self.uncommitted_count -= len(committed)
-        self._instructions.discard_results(attempts)
+        self._instructions.discard_results([attempt for attempt in attempts if not attempt.reused_from])
         self._exports.announce_outputs(committed)
         self._outputs.release_unreferenced(self._unreferenced_vertices)
-        self._record_failures([failure.task - self._tasks.first_task for failure in batch.failures])
+        self._tasks.confirm_omissions([task - self._tasks.first_task for task, _ in batch.omissions])
+        self._record_failures(batch.failures)
 
-    def _record_failures(self, vertices: list[int]) -> None:
+    def _record_failures(self, failures: list[TaskFailure]) -> None:
         """Only logged failures block, so that no failover can unblock a task."""
-        self._tasks.mark_failed(vertices)
-        self.failed_count += len(vertices)
-        self._exports.announce_blocked(vertices)
-        self.block_consumers(vertices)
+        self._tasks.mark_failed([failure.task - self._tasks.first_task for failure in failures])
+        self.failed_count += len(failures)
+        self.propagate_losses({failure.task: failure.is_omissible for failure in failures})
 
-    def block_consumers(self, vertices: list[int]) -> None:
-        blocked = self._tasks.block_descendants(vertices)
-        self.blocked_count += len(blocked)
-        self._exports.announce_blocked(blocked)
+    def propagate_losses(self, lost_tasks: dict[int, bool]) -> None:
+        """Block or release the consumers of failed and blocked tasks, given as task index -> is_omissible."""
+        losses = {self._tasks.get_vertex(task): is_omissible for task, is_omissible in lost_tasks.items()}
+        self._failures += self._omissions.propagate_losses(losses)
 
 
 def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:
@@ -212,6 +247,8 @@ def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:
             if file_count >= MAX_BATCH_FILES:
                 return attempts[:index], domains
             file_count += len(attempt.audit_files.files)
+            if attempt.command:
+                file_count += (len(attempt.command.stdout) + len(attempt.command.stderr)) // BYTES_PER_FILE
         if attempt.worker is not checked_worker or attempt.auditor is not checked_auditor:
             checked_worker, checked_auditor = attempt.worker, attempt.auditor
             for site in checked_worker, checked_auditor:

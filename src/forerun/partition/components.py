@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from forerun.job.graph import PartitionGraph
 from forerun.job.manifest import JobManifest
+from forerun.job.reuse import ReusePlan
 from forerun.lineage.tasks import TaskTable
 from forerun.net.messages import DefinePartition
 from forerun.partition.adoption import Adoption
@@ -13,8 +14,10 @@ from forerun.partition.commits import CommitPipeline
 from forerun.partition.exports import Exports
 from forerun.partition.failures import FailureHandler
 from forerun.partition.frontier import Frontier
+from forerun.partition.holds import HoldTable
 from forerun.partition.imports import Imports
 from forerun.partition.interfaces import Claim, Instructions, Replicas
+from forerun.partition.omissions import Omissions
 from forerun.partition.outputs import OutputTable
 from forerun.partition.policy import ReadyQueue
 from forerun.partition.publication import Publisher
@@ -34,12 +37,15 @@ class StoredPartition(NamedTuple):
     graph: PartitionGraph
     batches: list[CommitBatch]
     counters: Counters
+    omitted_tasks: frozenset[int] = frozenset()  # Those without which a task of any partition has committed.
+    reuse_plan: ReusePlan | None = None
 
 
 class Components:
     def __init__(self, claim: Claim, stored: StoredPartition, replicas: Replicas, instructions: Instructions) -> None:
-        manifest, graph, batches, counters = stored
-        log = replay_log(claim, graph, batches)
+        manifest, batches, counters = stored.manifest, stored.batches, stored.counters
+        log = replay_log(claim, stored.graph, batches)
+        graph = log.graph
         self.replicas = replicas
         self.level_count = manifest.level_count
         self.levels = graph.levels.copy()
@@ -52,8 +58,14 @@ class Components:
         self.queue = queue = ReadyQueue(graph, tasks, exposures, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
-        self.commits = commits = CommitPipeline(claim, log, tasks, outputs, exports, statistics, instructions)
-        self.rollbacks = rollbacks = Rollbacks(tasks, attempts, outputs, exports, commits, statistics, instructions)
+        self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
+        self.holds = holds = HoldTable(tasks, attempts)
+        self.commits = commits = CommitPipeline(
+            claim, log, tasks, outputs, exports, omissions, statistics, instructions
+        )
+        self.rollbacks = rollbacks = Rollbacks(
+            tasks, attempts, outputs, holds, exports, commits, statistics, instructions
+        )
         self.adoption = Adoption(batches, tasks, attempts, outputs, rollbacks)
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
@@ -61,7 +73,14 @@ class Components:
             specs, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, replicas, instructions
         )
         self.frontier = Frontier(
-            claim.job.id, tasks, attempts, outputs, commits, publisher, rollbacks, failures, statistics
+            claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics
         )
         definition = DefinePartition(claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, {})
         self.builder = DispatchBuilder(graph, definition, specs, tasks, outputs, self.recovery, failures, replicas)
+
+    def take_runnable(self) -> list[int]:
+        """Like TaskTable.take_runnable, but first fails those that must stay failed."""
+        runnable = self.tasks.take_runnable()
+        for failure in self.omissions.keep_omitted_tasks_failed(runnable):
+            self.commits.add_failure(failure)
+        return runnable

@@ -31,12 +31,14 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
             _apply_outputs(parts, outputs)
         case Superseded(cause, attempt_ids):
             parts.rollbacks.supersede_remote_attempts(_find_live_vertices(tasks, attempt_ids), cause)
-        case Snapshot() as snapshot:
-            _apply_snapshot(parts, parts.imports.subscriptions[envelope.sender], snapshot)
+        case Snapshot() as part:
+            subscription = parts.imports.subscriptions[envelope.sender]
+            if snapshot := parts.imports.assemble_snapshot(subscription, part):
+                _apply_snapshot(parts, subscription, snapshot)
         case NotLoaded():
             parts.imports.reset_subscription(envelope.sender)
         case Blocked(blocked_tasks):
-            parts.commits.block_consumers(list(map(tasks.get_vertex, blocked_tasks)))
+            parts.commits.propagate_losses(blocked_tasks)
         case Unrecoverable(task, reason):
             parts.failures.fail_consumers(tasks.get_vertex(task), reason)
         case Subscribe(subscribed_tasks):
@@ -72,7 +74,7 @@ def _apply_snapshot(parts: Components, subscription: Subscription, snapshot: Sna
     parts.rollbacks.supersede_remote_attempts([each for each in live if tasks.get_attempt_id(each) not in current_ids])
     parts.imports.mark_synchronized(subscription)
     _apply_outputs(parts, snapshot.outputs)
-    parts.commits.block_consumers(list(map(tasks.get_vertex, snapshot.blocked_tasks)))
+    parts.commits.propagate_losses(snapshot.blocked_tasks)
 
 
 def _apply_outputs(parts: Components, remote_outputs: list[RemoteOutput]) -> None:

@@ -3,11 +3,21 @@
 from collections.abc import Iterable
 
 import numpy as np
+from msgspec import msgpack
 
 from forerun.job.graph import PartitionGraph
 from forerun.lineage.tasks import COMMITTED, TaskTable, copy_to_array
 from forerun.net.messages import Cause, Message
-from forerun.net.peer_messages import Blocked, EdgeMessage, Outputs, RemoteOutput, Snapshot, Superseded, Unrecoverable
+from forerun.net.peer_messages import (
+    MAX_MESSAGE_BYTES,
+    Blocked,
+    EdgeMessage,
+    Outputs,
+    RemoteOutput,
+    Snapshot,
+    Superseded,
+    Unrecoverable,
+)
 from forerun.partition.attempts import Attempt
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.outputs import OutputTable
@@ -37,7 +47,7 @@ class Exports:
         self._offsets = copy_to_array(graph.export_offsets)
         self._partitions = copy_to_array(graph.export_partitions)
         self._subscribers: dict[int, Ownership] = {}
-        self._blocked_vertices: set[int] = set()
+        self._blocked_vertices: dict[int, bool] = {}  # Whether each is omissible.
         # For each consuming partition: the vertices that it consumes, ascending, and whether it still needs each.
         producers = np.repeat(np.arange(graph.task_count, dtype=np.int32), export_counts)
         partitions = np.unique(graph.export_partitions).tolist()
@@ -54,9 +64,12 @@ class Exports:
         self.set_needed(partition, tasks, True)
         first_task = self._tasks.first_task
         vertices = [task - first_task for task in tasks]
-        outputs = [self._describe_output(vertex) for vertex in vertices if self._tasks.has_output(vertex)]
-        blocked_tasks = [first_task + vertex for vertex in vertices if vertex in self._blocked_vertices]
-        self._send(partition, Snapshot(outputs, blocked_tasks))
+        *parts, last_part = self._describe_outputs(filter(self._tasks.has_output, vertices))
+        for outputs in parts:
+            self._send(partition, Snapshot(outputs, {}, is_last=False))
+        blocked = self._blocked_vertices
+        blocked_tasks = {first_task + vertex: blocked[vertex] for vertex in vertices if vertex in blocked}
+        self._send(partition, Snapshot(last_part, blocked_tasks, is_last=True))
 
     def remove_subscribers(self, scheduler: str) -> None:
         self._subscribers = {index: owner for index, owner in self._subscribers.items() if owner.scheduler != scheduler}
@@ -71,7 +84,8 @@ class Exports:
 
     def announce_outputs(self, vertices: Iterable[int]) -> None:
         for partition, exported in self._group_by_subscriber(vertices).items():
-            self._send(partition, Outputs([self._describe_output(vertex) for vertex in exported]))
+            for outputs in self._describe_outputs(exported):
+                self._send(partition, Outputs(outputs))
 
     def announce_superseded(self, attempts: list[Attempt], cause: Cause) -> list[Message]:
         attempt_ids = {attempt.vertex: attempt.id for attempt in attempts if self.is_exported[attempt.vertex]}
@@ -80,10 +94,10 @@ class Exports:
             for partition, vertices in self._group_by_subscriber(attempt_ids).items()
         ]
 
-    def announce_blocked(self, vertices: list[int]) -> None:
-        self._blocked_vertices.update(vertex for vertex in vertices if self.is_exported[vertex])
+    def announce_blocked(self, vertices: dict[int, bool]) -> None:
+        self._blocked_vertices |= {vertex: each for vertex, each in vertices.items() if self.is_exported[vertex]}
         for partition, exported in self._group_by_subscriber(vertices).items():
-            self._send(partition, Blocked([self._tasks.first_task + vertex for vertex in exported]))
+            self._send(partition, Blocked({self._tasks.first_task + vertex: vertices[vertex] for vertex in exported}))
 
     def announce_unrecoverable(self, vertex: int, reason: str) -> None:
         for partition in self._group_by_subscriber([vertex]):
@@ -98,6 +112,18 @@ class Exports:
                     if partition in self._subscribers:
                         groups.setdefault(partition, []).append(vertex)
         return groups
+
+    def _describe_outputs(self, vertices: Iterable[int]) -> list[list[RemoteOutput]]:
+        """Return the content of one or more messages."""
+        parts: list[list[RemoteOutput]] = [[]]
+        byte_count = 0
+        for remote in map(self._describe_output, vertices):
+            if byte_count >= MAX_MESSAGE_BYTES:
+                parts.append([])
+                byte_count = 0
+            parts[-1].append(remote)
+            byte_count += len(msgpack.encode(remote))
+        return parts
 
     def _describe_output(self, vertex: int) -> RemoteOutput:
         tasks, outputs = self._tasks, self._outputs

@@ -7,6 +7,7 @@ from itertools import count
 from typing import NamedTuple
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.job.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
@@ -22,7 +23,7 @@ from forerun.partition.recovery import Recovery
 from forerun.partition.retries import MAX_COMMAND_MISMATCHES, MAX_SYNTHETIC_MISMATCHES, Observation, Site
 from forerun.partition.rollbacks import Rollbacks
 from forerun.partition.specs import SpecTable
-from forerun.sink.records import TaskFailure
+from forerun.sink.records import CommandRecord, TaskFailure
 
 MAX_REASON_LENGTH = 300
 # The errors that a corrupt input can cause.
@@ -98,9 +99,9 @@ class FailureHandler:
             f"The task never agreed with its audit in {self._attempts.histories[attempt.vertex].mismatch_count} "
             f"attempts on verified inputs; the last ran on {attempt.worker.worker} and {attempt.auditor.worker}."
         )
+        failure = _build_failure(attempt, attempt.worker.worker, message, True, attempt.command)
         if not isinstance(primary_output, FileSet) or attempt.audit_files is None:
-            return self._fail_task(attempt, attempt.worker.worker, message)
-        failure = _build_failure(attempt, attempt.worker.worker, message)
+            return self._fail_task(attempt, failure)
         self._comparisons[attempt.vertex] = _Comparison(failure, [primary_output, attempt.audit_files])
         self._instructions.request_executions([self._attempts.open_auxiliary(attempt.vertex, COMPARE)], COMPARE)
         self._stop_task(attempt)
@@ -112,7 +113,7 @@ class FailureHandler:
         attempt, failure = self._attempts.close_auxiliary(vertex), self._comparisons.pop(vertex).failure
         self._instructions.withdraw_executions([attempt], None)
         self._outputs.discard_outputs([vertex])
-        self._commits.add_failure(_build_failure(attempt, failure.worker, f"{failure.message}\n{description}"))
+        self._commits.add_failure(replace(failure, message=f"{failure.message}\n{description}"))
 
     def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes) -> None:
         vertex = attempt.vertex
@@ -130,6 +131,8 @@ class FailureHandler:
         """Now that the task's output is known, blame the domain that failed or computed others, unless several did."""
         history = self._attempts.pop_history(verified.vertex)
         assert history and verified.worker
+        if verified.reused_from:
+            return  # The task's executions read other inputs.
         if len({site.domain for site in history.blamable_sites}) == 1:
             for site in history.blamable_sites:
                 if site not in (verified.worker, verified.auditor):
@@ -171,7 +174,7 @@ class FailureHandler:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")
         history.add_note(attempt.id, [site], "ran out of memory" if kind is ErrorKind.OUT_OF_MEMORY else "failed")
         if confirmed_kind is not None:
-            return self._end_failed_attempt(attempt, site, confirmed_kind, failure.message)
+            return self._end_failed_attempt(attempt, role, site, confirmed_kind, failure)
         if is_repeated:
             # The message of an error on unverified inputs may quote unverified bytes.
             is_quotable = not is_speculative or kind is ErrorKind.INPUT_UNAVAILABLE
@@ -186,17 +189,20 @@ class FailureHandler:
                     reader = site.domain if address in failure.unreachable_sources else None
                     self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)
 
-    def _end_failed_attempt(self, attempt: Attempt, site: Site, kind: ErrorKind, message: str) -> None:
+    def _end_failed_attempt(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
         history = self._attempts.histories[attempt.vertex]
-        may_retry = history.count_failed_attempt(kind, has_result=bool(attempt.worker or attempt.auditor))
-        if attempt.role == PRIMARY and may_retry:
+        has_result = bool(attempt.worker or attempt.auditor)
+        may_retry = history.count_failed_attempt(kind, has_result)
+        if may_retry and (role == RECOMPUTE or (has_result and kind is ErrorKind.TERMINATED)):
+            self._reissue_execution(attempt, role)  # A signal casts no doubt on the other execution's result.
+        elif may_retry:
             self._rollbacks.supersede_attempt(attempt)
         elif attempt.role == PRIMARY:
-            self._fail_task(attempt, site.worker, message)
-        elif may_retry:
-            self._reissue_execution(attempt, RECOMPUTE)
+            self._fail_task(
+                attempt, _build_failure(attempt, site.worker, error.message, history.is_omissible, error.command)
+            )
         else:
-            self._abandon_recomputation(attempt.vertex, message)
+            self._abandon_recomputation(attempt.vertex, error.message)
 
     def stop_speculation(self, attempt: Attempt, site: Site, description: str) -> None:
         """Roll back a speculative attempt. Its task runs again when its inputs are verified."""
@@ -239,19 +245,21 @@ class FailureHandler:
     def fail_consumers(self, lost_vertex: int, message: str) -> None:
         for attempt in self._recovery.abandon_output(lost_vertex, message):
             if attempt.phase != CLOSED:
-                self._fail_task(attempt, "", message)
+                self._fail_task(attempt, _build_failure(attempt, "", message, False, None))
 
-    def _fail_task(self, attempt: Attempt, worker: str, message: str) -> None:
+    def _fail_task(self, attempt: Attempt, failure: TaskFailure) -> None:
         self._stop_task(attempt)
-        self._commits.add_failure(_build_failure(attempt, worker, message))
+        self._commits.add_failure(failure)
 
     def _stop_task(self, attempt: Attempt) -> None:
         self._rollbacks.supersede_attempt(attempt)
         self._tasks.mark_failed([attempt.vertex])
 
 
-def _build_failure(attempt: Attempt, worker: str, message: str) -> TaskFailure:
-    return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message)
+def _build_failure(
+    attempt: Attempt, worker: str, message: str, is_omissible: bool, command: CommandRecord | None
+) -> TaskFailure:
+    return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message, is_omissible, command)
 
 
 def _compute_signature(digest: bytes, output: Output | None) -> bytes:

@@ -8,6 +8,7 @@ from forerun.outputs import DIGEST_BYTES, combine_input_digests
 from forerun.partition.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.commits import CommitPipeline
 from forerun.partition.failures import FailureHandler
+from forerun.partition.holds import HoldTable
 from forerun.partition.outputs import OutputTable
 from forerun.partition.publication import Publisher
 from forerun.partition.rollbacks import Rollbacks
@@ -23,6 +24,7 @@ class Frontier:
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
+        holds: HoldTable,
         commits: CommitPipeline,
         publisher: Publisher,
         rollbacks: Rollbacks,
@@ -33,6 +35,7 @@ class Frontier:
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
+        self._holds = holds
         self._commits = commits
         self._publisher = publisher
         self._rollbacks = rollbacks
@@ -63,8 +66,10 @@ class Frontier:
             self._rejected.append(attempt)
             return False
         assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
+        if vertex in self._holds.held:
+            return False
         has_published_blobs = tasks.flags[vertex] & PUBLISH_FLAG and vertex in outputs.blob_outputs
-        if has_published_blobs and not self._publisher.ensure_stored(attempt):
+        if has_published_blobs and not (attempt.reused_from or self._publisher.ensure_stored(attempt)):
             return False
         outputs.set_digest(vertex, attempt.digest)
         if vertex in self._attempts.histories:

@@ -7,7 +7,7 @@ from enum import Enum, auto
 from itertools import pairwise
 
 from forerun.lineage.tasks import COMMITTED, TaskTable
-from forerun.net.peer_messages import Consumed, EdgeMessage, Missing, Subscribe
+from forerun.net.peer_messages import Consumed, EdgeMessage, Missing, RemoteOutput, Snapshot, Subscribe
 from forerun.partition.interfaces import Instructions
 from forerun.partition.outputs import OutputTable
 from forerun.sink.records import Ownership
@@ -27,6 +27,7 @@ class Subscription:
     vertices: range  # The remote inputs that the partition produces.
     owner: Ownership = field(default_factory=Ownership)
     state: SubscriptionState = SubscriptionState.UNSENT
+    snapshot_outputs: list[RemoteOutput] = field(default_factory=list)  # Of the parts that have arrived.
 
 
 class Imports:
@@ -62,9 +63,17 @@ class Imports:
         tasks = self._tasks
         for subscription in self.subscriptions.values():
             if subscription.state is SubscriptionState.UNSENT and subscription.owner.scheduler in reachable_schedulers:
-                subscription.state = SubscriptionState.SENT
+                subscription.state, subscription.snapshot_outputs = SubscriptionState.SENT, []
                 needed = [tasks.get_task(each) for each in subscription.vertices if tasks.states[each] != COMMITTED]
                 self._instructions.send_to_partition(subscription.partition, subscription.owner, Subscribe(needed))
+
+    def assemble_snapshot(self, subscription: Subscription, part: Snapshot) -> Snapshot | None:
+        """Return the whole snapshot with its last part."""
+        subscription.snapshot_outputs += part.outputs
+        if not part.is_last:
+            return None
+        outputs, subscription.snapshot_outputs = subscription.snapshot_outputs, []
+        return Snapshot(outputs, part.blocked_tasks, is_last=True)
 
     def mark_synchronized(self, subscription: Subscription) -> None:
         subscription.state = SubscriptionState.SYNCHRONIZED

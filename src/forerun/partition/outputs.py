@@ -10,7 +10,7 @@ from forerun.job.graph import PartitionGraph
 from forerun.lineage.tasks import TaskTable
 from forerun.outputs import DIGEST_BYTES, FileSet, Output, compute_output_digest
 from forerun.partition.interfaces import PublishedBlobs, Replicas
-from forerun.partition.replay import ReplayedLog, find_published_inputs
+from forerun.partition.replay import ReplayedLog, compute_size_checksum, find_published_inputs
 
 MIN_SHARED_BYTES = 256
 MIN_SHARED_CONSUMERS = 128
@@ -41,8 +41,9 @@ class OutputTable:
         self.reference_counts[: graph.task_count] += np.diff(graph.export_offsets) + ~log.committed[: graph.task_count]
         self._tasks = tasks
         self._replicas = replicas
+        self._size_checksums = log.size_checksums  # They outlive the values.
         self._is_published_input = find_published_inputs(graph)
-        self._published: set[int] = set()  # The vertices whose consumers can read them from the sink.
+        self._published: set[int] = set(log.stored_vertices)  # Consumers can read these from the sink.
         self._released_remote_vertices: list[int] = []
         for vertex, output in log.outputs.items():
             if output is not None:
@@ -55,9 +56,13 @@ class OutputTable:
     def set_digest(self, vertex: int, digest: bytes) -> None:
         self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES] = digest
 
+    def has_verified_sizes(self, vertex: int, output: Output) -> bool:
+        return not isinstance(output, FileSet) or compute_size_checksum(output) == self._size_checksums.get(vertex)
+
     def store_output(self, vertex: int, output: Output) -> None:
         self.values[vertex] = output
         if isinstance(output, FileSet):
+            self._size_checksums[vertex] = compute_size_checksum(output)
             if sizes := [file.size for file in output.files if file.data is None]:
                 task = self._tasks.get_task(vertex)
                 self.blob_outputs[vertex] = BlobOutput(task, compute_output_digest(output), sum(sizes))
@@ -72,8 +77,13 @@ class OutputTable:
         own = np.array(vertices, np.int32)
         self._published.update(own[self._is_published_input[own]].tolist())
 
-    def mark_published(self, remote_vertex: int) -> None:
-        self._published.add(remote_vertex)
+    def mark_published(self, vertex: int) -> None:
+        self._published.add(vertex)
+
+    def unmark_published(self, superseded: list[int]) -> None:
+        """A reused result is stored before it is verified. The task's next output is not."""
+        if self._published:
+            self._published.difference_update(superseded)
 
     def is_published(self, vertex: int) -> bool:
         return vertex in self._published

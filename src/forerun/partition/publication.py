@@ -40,6 +40,10 @@ class Publisher:
         self._queue.append(attempt)
         return False
 
+    def store_reused(self, attempt: Attempt, is_urgent: bool) -> None:
+        """Try once to copy a reused result's blobs. The stores may have them even if no worker does."""
+        self._queue.insert(0 if is_urgent else len(self._queue), attempt)
+
     def retry_stalled(self) -> None:
         stalled, self._stalled = self._stalled, []
         for attempt in stalled:
@@ -59,7 +63,7 @@ class Publisher:
             attempt = self._queue.popleft()
             if attempt.phase == CLOSED:
                 continue
-            if self._outputs.is_available(attempt.vertex):
+            if attempt.reused_from or self._outputs.is_available(attempt.vertex):
                 batch[attempt] = self._outputs.locate_blobs(attempt.vertex)
                 blob_count += len(batch[attempt])
                 byte_count += self._outputs.blob_outputs[attempt.vertex].size
@@ -68,22 +72,25 @@ class Publisher:
                 self._stalled.append(attempt)
         return batch
 
-    def end_batch(self, batch_id: int, unavailable_digests: list[bytes]) -> list[int]:
-        """Returns the vertices whose blobs are stored. The other attempts are queued again."""
+    def end_batch(self, batch_id: int, unavailable_digests: list[bytes]) -> tuple[list[Attempt], list[Attempt]]:
+        """Returns the attempts whose blobs are stored, and the reused ones whose are gone. Others are queued again."""
         batch, unavailable = self._in_flight.pop(batch_id), set(unavailable_digests)
         # A blob that several outputs have was requested from the holders of the last one.
         requesters = {digest: attempt for attempt, blobs in batch.items() for digest in blobs if digest in unavailable}
         failed_sources = {attempt: batch[attempt][digest][1] for digest, attempt in requesters.items()}
-        stored = []
+        stored, gone = [], []
         for attempt, blobs in batch.items():
             if attempt.phase == CLOSED:
                 continue
             if unavailable.isdisjoint(blobs):
                 stored.append(attempt)
                 continue
+            if attempt.reused_from and attempt in failed_sources:
+                gone.append(attempt)
+                continue
             self._queue.append(attempt)
             task, digest, _ = self._outputs.blob_outputs[attempt.vertex]
             for address in failed_sources.get(attempt, ()):
                 self._replicas.record_failed_fetch(task, digest, address, reader=f"publication {batch_id}")
-        self._stored.update(stored)
-        return [attempt.vertex for attempt in stored]
+        self._stored.update(attempt for attempt in stored if not attempt.reused_from)
+        return stored, gone

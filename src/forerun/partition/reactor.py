@@ -24,6 +24,7 @@ from forerun.partition.edges import apply_envelope
 from forerun.partition.interfaces import Claim, EndedExecution, Instructions, Replicas
 from forerun.partition.outputs import BlobOutput
 from forerun.partition.retries import Site
+from forerun.partition.reuse import ResultReuse
 from forerun.sink.records import Assignment
 
 
@@ -35,6 +36,7 @@ class PartitionReactor:
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
         self._instructions = instructions
+        self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None
 
     # Launches
 
@@ -54,8 +56,8 @@ class PartitionReactor:
     def count_launchable(self) -> int:
         """Return an upper bound on the attempts that launch_attempts can open now."""
         parts = self.parts
-        if runnable := parts.tasks.take_runnable():
-            parts.queue.offer_tasks(runnable)
+        if runnable := parts.take_runnable():
+            (self._reuse or parts.queue).offer_tasks(runnable)
         return parts.queue.ready_count if parts.commits.allows_launches else 0
 
     def launch_attempts(self, count: int, now: float) -> list[Attempt]:
@@ -172,7 +174,9 @@ class PartitionReactor:
 
     def _accept_recomputation(self, attempt: Attempt, site: Site, output: Output) -> None:
         parts, digest = self.parts, compute_output_digest(output)
-        if digest == parts.outputs.get_digest(attempt.vertex):
+        if digest == parts.outputs.get_digest(attempt.vertex) and parts.outputs.has_verified_sizes(
+            attempt.vertex, output
+        ):
             parts.statistics.add_counts(recomputed_count=1)
             if parts.outputs.values[attempt.vertex] is None:
                 parts.outputs.store_output(attempt.vertex, self._name_output(attempt, output))
@@ -242,6 +246,8 @@ class PartitionReactor:
     def apply_assignment(self, assignment: Assignment, reachable_schedulers: Container[str | None]) -> None:
         self.parts.builder.set_mount_fingerprints(assignment.mount_fingerprints)
         self.parts.commits.set_mount_fingerprints(assignment.mount_fingerprints)
+        if self._reuse:
+            self._reuse.set_mount_fingerprints(assignment.mount_fingerprints)
         self.parts.imports.update_owners(assignment.owners)
         self.parts.imports.send_subscriptions(reachable_schedulers)
 
@@ -271,7 +277,10 @@ class PartitionReactor:
         self.parts.publisher.start_batches()
 
     def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
-        self.parts.frontier.release_attempts(self.parts.publisher.end_batch(batch_id, unavailable_digests))
+        stored, gone = self.parts.publisher.end_batch(batch_id, unavailable_digests)
+        if self._reuse:
+            self._reuse.end_copies(stored, gone)
+        self.parts.frontier.release_attempts([attempt.vertex for attempt in stored if attempt.phase != CLOSED])
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
         parts = self.parts
@@ -281,6 +290,8 @@ class PartitionReactor:
         parts.recovery.check_missing(now)
         parts.publisher.retry_stalled()
         parts.failures.request_due_retries(now)
+        if self._reuse:
+            self._reuse.run_tick(now)
 
     def is_verified(self, task: int) -> bool:
         return self.parts.tasks.states[self.parts.tasks.get_vertex(task)] in (VERIFIED, COMMITTED)

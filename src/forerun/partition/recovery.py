@@ -99,7 +99,8 @@ class Recovery:
         elif tasks.states[vertex] < AUDITED or (blob and self._replicas.may_return(blob.task, blob.digest)):
             return
         elif tasks.states[vertex] == AUDITED:
-            self._supersede_lost_attempt(self._attempts.live[vertex])
+            if not self._attempts.live[vertex].reused_from:  # That is being copied to the stores.
+                self._supersede_lost_attempt(self._attempts.live[vertex])
         elif not self._is_recomputing(vertex):
             self._outputs.change_references(tasks.get_inputs(vertex).tolist(), 1)
             self._instructions.request_executions([self._attempts.open_auxiliary(vertex, RECOMPUTE)], RECOMPUTE)

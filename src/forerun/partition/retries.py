@@ -12,9 +12,9 @@ from msgspec import Struct
 from forerun.lineage.tags import TASK_BITS
 from forerun.net.messages import ErrorKind
 
-# The failed attempts on verified inputs that fail a task. The other kinds are never the task's fault.
+# The failed attempts on verified inputs that fail a task, ascending. The other kinds are never the task's fault.
 ATTEMPT_LIMITS = {
-    ErrorKind.PERMANENT: 1,
+    ErrorKind.PERMANENT: 3,
     ErrorKind.TASK_FAILED: 3,
     ErrorKind.BAD_IN_PLACE_FILE: 3,
     ErrorKind.OUT_OF_MEMORY: 4,
@@ -23,6 +23,8 @@ ATTEMPT_LIMITS = {
 }
 # These count against a worker whose task succeeds elsewhere. The others depend on its load or on its batch system.
 BLAMABLE_ERRORS = (ErrorKind.PERMANENT, ErrorKind.TASK_FAILED, ErrorKind.BAD_IN_PLACE_FILE)
+# These show a fault of the task or its data, so max_failed_inputs applies. Machines can cause the others.
+OMISSIBLE_ERRORS = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY)
 DISPUTED_LIMIT_FACTOR = 4  # Applies once some execution of the task has succeeded.
 MAX_SYNTHETIC_MISMATCHES = 64
 MAX_COMMAND_MISMATCHES = 12
@@ -68,6 +70,11 @@ class TaskHistory:
     def retry_delay_s(self) -> float:
         return min(FIRST_RETRY_DELAY_S * (1 << min(self.stall_count, 32) >> 1), MAX_RETRY_DELAY_S)
 
+    @property
+    def is_omissible(self) -> bool:
+        """Whether every failed attempt was the task's own fault, and no execution has succeeded."""
+        return not self._has_succeeded and all(kind in OMISSIBLE_ERRORS for kind in self._failed_attempt_counts)
+
     def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
         """Record a failure or a reissue. The task's next executions avoid sites."""
         names = " and ".join(site.worker for site in sites)
@@ -100,7 +107,7 @@ class TaskHistory:
     def find_confirmed_error(self) -> ErrorKind | None:
         """If two domains have reported errors of the task in the latest attempt, return the more lenient kind."""
         kinds = [kind for kind in self._errors.values() if kind in ATTEMPT_LIMITS]
-        return max(kinds, key=ATTEMPT_LIMITS.__getitem__) if len(kinds) > 1 else None
+        return max(kinds, key=list(ATTEMPT_LIMITS).index) if len(kinds) > 1 else None
 
     def count_failed_attempt(self, kind: ErrorKind, has_result: bool) -> bool:
         """Count an attempt on verified inputs whose error is confirmed. Returns whether to retry."""

@@ -6,6 +6,7 @@ from forerun.net.messages import Cause
 from forerun.partition.attempts import Attempt, AttemptTable
 from forerun.partition.commits import CommitPipeline
 from forerun.partition.exports import Exports
+from forerun.partition.holds import HoldTable
 from forerun.partition.interfaces import Instructions
 from forerun.partition.outputs import OutputTable
 from forerun.partition.statistics import Statistics
@@ -19,6 +20,7 @@ class Rollbacks:
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
+        holds: HoldTable,
         exports: Exports,
         commits: CommitPipeline,
         statistics: Statistics,
@@ -27,6 +29,7 @@ class Rollbacks:
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
+        self._holds = holds
         self._exports = exports
         self._commits = commits
         self._statistics = statistics
@@ -51,5 +54,7 @@ class Rollbacks:
         own = self._attempts.close_attempts(own_vertices)
         messages = self._instructions.withdraw_executions(own, cause) + self._exports.announce_superseded(own, cause)
         self._commits.add_superseded(own, is_urgent=cause.broadcast)
+        self._holds.remove_holds(own_vertices)
+        self._outputs.unmark_published(superseded)
         self._outputs.discard_outputs(superseded, kept_replicas=self._attempts.auxiliary)
         self._statistics.record_rollback(cause.root, len(superseded) - len(roots), broadcast_sizes, messages)

@@ -15,28 +15,26 @@ from msgspec import msgpack
 
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ForerunError, InvalidInputError
-from forerun.job.codec import decode_graph, decode_manifest
-from forerun.job.graph import PartitionGraph
-from forerun.job.manifest import JobManifest
 from forerun.machine import fix_mmap_threshold
 from forerun.metrics import serve_metrics
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
+from forerun.net.fingerprints import GetFingerprints
 from forerun.net.listener import Listener
 from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
-from forerun.net.peer_messages import PeerHello, PeerMessage
+from forerun.net.peer_messages import PeerHello, PeerMessage, split_frames
 from forerun.net.rpc import RpcServer
 from forerun.net.status import ExplainTasks, GetStatus
 from forerun.net.tls import Role
-from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
+from forerun.scheduler.fingerprints import FingerprintQueries
 from forerun.scheduler.introspection import build_status, explain_tasks
+from forerun.scheduler.loading import read_partition
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommitBatch, Counters
 
 P = ParamSpec("P")
 
@@ -63,7 +61,7 @@ class SchedulerServer:
             msgpack.Decoder(list[FromWorker]),
             Hello,
             on_open=lambda hello: self._deliver_event(core.add_worker, hello),
-            on_frame=lambda name, messages: self._deliver_event(core.receive_from_worker, name, messages),
+            on_frame=self._receive_from_worker,
             on_close=lambda name: self._deliver_event(core.remove_worker, name),
         )
         self._peers = NamedConnections(
@@ -74,6 +72,7 @@ class SchedulerServer:
             on_close=lambda name: self._deliver_event(core.remove_peer, name),
             allowed_names={each.name for each in config.schedulers} - {node.name},
         )
+        self._fingerprints = FingerprintQueries(core.tables.registry, self.send_to_worker)
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
         self._is_step_scheduled = False
@@ -85,6 +84,7 @@ class SchedulerServer:
         rpc = RpcServer()
         rpc.register(GetStatus, lambda request: build_status(core, request), [Role.CLIENT])
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), [Role.CLIENT])
+        rpc.register(GetFingerprints, self._fingerprints.query_workers, [Role.CLIENT])
         acceptors = {
             Role.WORKER: self._workers.accept_connection,
             Role.SCHEDULER: self._greet_peer,
@@ -108,6 +108,10 @@ class SchedulerServer:
     def _greet_peer(self, connection: Connection) -> None:
         self._peers.accept_connection(connection)
         connection.send([PeerHello(self._node.name)])
+
+    def _receive_from_worker(self, name: str, messages: Sequence[FromWorker]) -> None:
+        self._fingerprints.record_answers(name, messages)
+        self._deliver_event(self._core.receive_from_worker, name, messages)
 
     def _deliver_event(self, handler: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
         """Call handler, and run one step after all the events of this iteration of the event loop."""
@@ -168,7 +172,8 @@ class SchedulerServer:
         return self._workers.by_name[worker].send(messages)
 
     def send_to_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None:
-        self._peers.by_name[scheduler].send(messages)
+        for frame in split_frames(messages):
+            self._peers.by_name[scheduler].send(frame)
 
     def claim_partition(self, expected: Claim) -> None:
         self._tasks.create_task(self._claim_partition(expected))
@@ -211,30 +216,15 @@ class SchedulerServer:
     async def _load_partition(self, claim: Claim) -> None:
         while True:
             try:
-                (manifest, graph), (batches, counters) = await asyncio.gather(
-                    self._read_graph(claim), self._read_log(claim)
-                )
+                stored = await read_partition(self._sink, claim, _LOADER)
                 break
             except ForerunError as error:
                 self._core.partitions.record_load_error(claim, str(error))
                 if isinstance(error, InvalidInputError):
                     return  # Reading the same bytes again cannot help.
                 await asyncio.sleep(RETRY_INTERVAL_S)
-        stored = StoredPartition(manifest, graph, batches, counters)
         partition = await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
         self._deliver_event(self._core.add_partition, partition)
-
-    async def _read_graph(self, claim: Claim) -> tuple[JobManifest, PartitionGraph]:
-        manifest = decode_manifest(await self._sink.read_blob(claim.job.manifest_digest))
-        blob = await self._sink.read_blob(manifest.graph_digests[claim.partition])
-        return manifest, await self._loop.run_in_executor(_LOADER, decode_graph, blob)
-
-    async def _read_log(self, claim: Claim) -> tuple[list[CommitBatch], Counters]:
-        if claim.ownership.epoch == 1:
-            return [], Counters()
-        _, summaries = await self._sink.get_job(claim.job.id)
-        logs = await self._sink.read_logs(claim.job, {claim.partition: 0})
-        return await self._sink.read_batches(logs[claim.partition]), summaries[claim.partition].counters
 
     async def _append_batch(self, claim: Claim, append: Append) -> None:
         try:

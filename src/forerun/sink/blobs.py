@@ -71,9 +71,30 @@ class SinkBlobs:
         await run_for_each(download_batch, _split_streams(list(paths)), _STREAM_COUNT)
 
     async def stage_submission(
-        self, job_id: str, manifest_digest: bytes, blobs: Mapping[bytes, bytes | Path]
+        self,
+        job_id: str,
+        manifest_digest: bytes,
+        blobs: Mapping[bytes, bytes | Path],
+        reused_digests: Sequence[bytes] = (),
     ) -> BlobSet:
-        return await self._stage_blobs(get_submission_group(job_id, manifest_digest), blobs)
+        """reused_digests are blobs of other jobs that this one refers to as well."""
+        group = get_submission_group(job_id, manifest_digest)
+
+        async def adopt_batch(digests: list[bytes]) -> None:
+            request = PrepareUpload(group, digests)
+            replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
+            # A committed blob is on a majority, so one of these stores has it, and supplies the others.
+            if missing := set(digests).intersection(*replies.values()):
+                raise InvalidInputError(
+                    f"the stores no longer hold the published file {min(missing).hex()} of a job to reuse; "
+                    "it was deleted during the submission, or its files are lost"
+                )
+
+        for batch in split_batches(reused_digests, MAX_BATCH_BLOBS):
+            await retry_write(self._outage_timeout_s, partial(adopt_batch, batch))
+        staged = await self._stage_blobs(group, blobs)
+        staged.uploaded += reused_digests
+        return staged
 
     async def stage_commit(
         self, job: JobRecord, blobs: Mapping[bytes, bytes], published: Mapping[bytes, Sequence[str]]

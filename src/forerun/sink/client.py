@@ -63,9 +63,9 @@ class SinkClient:
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
             return protocol.SubmitJob(replace(draft, priority=priority), staged, deletion_revision)
 
-        job = await self._create_job(
-            job_id, compiled.manifest_digest, {**compiled.files, **compiled.blobs}, build_request
-        )
+        blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs}
+        reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
+        job = await self._create_job(job_id, compiled.manifest_digest, blobs, build_request, reused_digests)
         if job.content_digest != compiled.manifest.content_digest:
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
@@ -107,6 +107,10 @@ class SinkClient:
 
     async def get_job_image(self, job_id: str) -> JobImage:
         return await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)
+
+    async def find_job(self, job_id: str) -> JobRecord | None:
+        reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
+        return reply if isinstance(reply, JobRecord) else None
 
     async def get_job(self, job_id: str) -> JobProgress:
         return await self.wait_for_job(job_id, 0)
@@ -269,6 +273,7 @@ class SinkClient:
         manifest_digest: bytes,
         blobs: Mapping[bytes, bytes | Path],
         build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
+        reused_digests: Sequence[bytes] = (),
     ) -> JobRecord:
         """Return the job that has job_id, which is the new one unless the id was taken."""
         check_job_id(job_id)
@@ -278,7 +283,7 @@ class SinkClient:
             reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
             if isinstance(reply, JobRecord):
                 return reply
-            staged = staged or await self.blobs.stage_submission(job_id, manifest_digest, blobs)
+            staged = staged or await self.blobs.stage_submission(job_id, manifest_digest, blobs, reused_digests)
             try:
                 job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
             except MissingUploadError:

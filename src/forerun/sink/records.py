@@ -34,6 +34,7 @@ class Counters(Struct):
     rollbacks: list[RollbackStats] = []  # The largest few.
     adopted_count: int = 0
     transferred_bytes: int = 0
+    command_count: int = 0  # Committed commands that have a CommandRecord.
     reused_count: int = 0  # Committed results that another job executed.
 
 
@@ -80,6 +81,7 @@ class CommitBatch(Struct):
     adopted: list[int] = []  # Attempt ids.
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
     reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
+    stored: list[int] = []  # Those of tasks that are not published, but whose reused blobs the stores hold.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import BLOCKED, PRODUCED, SUPERSEDED, TaskTable
+from forerun.lineage.tasks import PRODUCED, SUPERSEDED, TaskTable
 from tests.simulation.jobs import Job, make_synthetic
 
 TOP, LEFT, RIGHT, BOTTOM = range(4)
@@ -73,10 +73,13 @@ def test_rollback_reaches_adopted_consumers_of_an_attempt_without_an_output(diam
     assert list(diamond.missing_counts) == [0, 1, 1, 2]
 
 
-def test_failure_blocks_each_descendant_once(diamond):
-    assert diamond.block_descendants([LEFT]) == [BOTTOM]
-    assert diamond.block_descendants([RIGHT]) == []
-    assert diamond.states[BOTTOM] == BLOCKED
+def test_removed_input_is_missing_until_its_omission_is_confirmed(diamond):
+    diamond.remove_edges([(BOTTOM, LEFT)])
+    produce_outputs(diamond, [TOP, RIGHT, LEFT])
+    assert BOTTOM not in diamond.take_runnable()
+    diamond.confirm_omissions([BOTTOM])
+    assert diamond.take_runnable() == [BOTTOM]
+    assert list(diamond.get_inputs(BOTTOM)) == [RIGHT]
 
 
 def test_chain_longer_than_the_recursion_limit_is_rolled_back_and_released():

@@ -1,0 +1,77 @@
+"""Adds the selected candidates to a compiled job."""
+
+from dataclasses import replace as replace_fields
+from hashlib import sha256
+from itertools import accumulate, chain
+
+import numpy as np
+from msgspec.structs import replace
+
+from forerun.client.reuse.graph import JobGraph
+from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.planner import Selection
+from forerun.client.reuse.sources import IN_SINK, SourceJob
+from forerun.job.arrays import Array
+from forerun.job.codec import pack_column
+from forerun.job.compiler import CompiledJob
+from forerun.job.graph import PUBLISH_FLAG
+from forerun.job.manifest import MANIFEST_FORMAT
+from forerun.job.reuse import REUSE_PLAN_FORMAT, ReusePlan
+
+
+def attach_plans(
+    compiled: CompiledJob, job: JobGraph, sources: list[SourceJob], tools: ClusterTools, selection: Selection
+) -> CompiledJob:
+    """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
+    if selection.preview.run_count == len(job):
+        return compiled
+    partitions = range(compiled.manifest.partition_count)
+    plans = [REUSE_PLAN_FORMAT.encode(_build_plan(job, index, sources, tools, selection)) for index in partitions]
+    file_digests = set(compiled.manifest.file_digests)
+    # The submission refers to the published files, so that deleting their job at once does not take them away.
+    for source, all_rows in zip(sources, selection.rows, strict=True):
+        rows = all_rows[selection.is_certain & (job.flags & PUBLISH_FLAG > 0) & (all_rows >= 0)]
+        for output in source.outputs[rows[source.locations[rows] == IN_SINK]]:
+            file_digests.update(output.list_blob_digests())
+    manifest = replace(
+        compiled.manifest, file_digests=sorted(file_digests), reuse_digests=[sha256(plan).digest() for plan in plans]
+    )
+    manifest_blob = MANIFEST_FORMAT.encode(manifest)
+    blobs = {digest: blob for digest, blob in compiled.blobs.items() if digest != compiled.manifest_digest}
+    blobs.update(zip(manifest.reuse_digests, plans, strict=True))
+    blobs[manifest_digest := sha256(manifest_blob).digest()] = manifest_blob
+    return replace_fields(compiled, manifest=manifest, manifest_digest=manifest_digest, blobs=blobs)
+
+
+def _build_plan(
+    job: JobGraph, partition: int, sources: list[SourceJob], tools: ClusterTools, selection: Selection
+) -> ReusePlan:
+    start, stop = job.manifest.partition_starts[partition : partition + 2]
+    nodes, source_indices = (selection.rows[:, start:stop].T >= 0).nonzero()
+    rows = selection.rows[source_indices, start + nodes]
+
+    def gather_column(columns: list[Array]) -> Array:
+        values = np.empty(len(rows), columns[0].dtype)
+        for index, column in enumerate(columns):
+            positions = np.flatnonzero(source_indices == index)
+            values[positions] = column.take(rows[positions])
+        return values
+
+    site_offsets = np.array([0, *accumulate(len(each.sites) for each in sources)])[source_indices]
+    job_offsets = np.array([0, *accumulate(len(each.job_ids) for each in sources)])[source_indices]
+    command_rows = np.flatnonzero(job.is_command[start + nodes])
+    commands = gather_column([each.commands for each in sources])[command_rows]
+    return ReusePlan(
+        mount_fingerprints=tools.mount_fingerprints,
+        flags=selection.flags[job.node_tasks[partition]].tobytes(),
+        row_counts=pack_column(np.bincount(nodes, minlength=stop - start)),
+        input_digests=gather_column([each.input_digests for each in sources]).view(np.uint8).data,
+        digests=gather_column([each.digests for each in sources]).view(np.uint8).data,
+        outputs=gather_column([each.outputs for each in sources]).tolist(),
+        commands=dict(zip(command_rows.tolist(), commands.tolist(), strict=True)),
+        origins=pack_column(gather_column([each.origins for each in sources]) + job_offsets),
+        workers=pack_column(gather_column([each.workers for each in sources]) + site_offsets),
+        auditors=pack_column(gather_column([each.auditors for each in sources]) + site_offsets),
+        job_ids=list(chain.from_iterable(each.job_ids for each in sources)),
+        sites=list(chain.from_iterable(each.sites for each in sources)),
+    )

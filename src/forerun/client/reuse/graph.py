@@ -1,0 +1,89 @@
+"""A whole compiled job as columns by task index."""
+
+from collections.abc import Callable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import cached_property
+from itertools import chain
+
+import numpy as np
+from msgspec import msgpack
+
+from forerun.job.arrays import Array, RaggedArray
+from forerun.job.codec import decode_graph, decode_names
+from forerun.job.graph import COMMAND_FLAG, PartitionGraph
+from forerun.job.manifest import JobManifest
+from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
+
+_decode_spec: Callable[[memoryview], TaskSpec] = msgpack.Decoder(TaskSpec).decode
+
+
+class JobGraph:
+    def __init__(self, manifest: JobManifest, blobs: Mapping[bytes, bytes]) -> None:
+        """blobs holds the manifest's graphs and names."""
+        with ThreadPoolExecutor() as executor:
+            graphs = list(executor.map(decode_graph, map(blobs.__getitem__, manifest.graph_digests)))
+        self.manifest = manifest
+        self.settings = msgpack.decode(manifest.settings, type=JobSettings)
+        self.node_tasks = list(map(_list_node_tasks, graphs))  # For each partition, the task index of each node.
+        self.inputs = RaggedArray.concatenate(
+            [RaggedArray(np.diff(each.input_offsets), self.node_tasks[each.index][each.inputs]) for each in graphs]
+        )
+        self.specs = RaggedArray.concatenate(
+            [RaggedArray(np.diff(each.spec_offsets), np.frombuffer(each.specs, np.uint8)) for each in graphs]
+        )
+        self.flags = np.concatenate([each.flags for each in graphs])
+        self.cpus = np.concatenate([each.cpus for each in graphs])
+        self.memory_mb = np.concatenate([each.memory_mb for each in graphs])
+        self.levels = np.concatenate([each.levels for each in graphs])
+        self.is_exported = np.concatenate([np.diff(each.export_offsets) > 0 for each in graphs])
+        self.is_command = self.flags & COMMAND_FLAG > 0
+        self._names = [blobs[digest] for digest in manifest.names_digests]
+
+    def __len__(self) -> int:
+        return len(self.flags)
+
+    @cached_property
+    def ids(self) -> list[str]:
+        return list(chain.from_iterable(decode_names(blob).ids for blob in self._names))
+
+    @cached_property
+    def consumers(self) -> RaggedArray:
+        return self.inputs.transpose(len(self))
+
+    def decode_spec(self, task: int) -> TaskSpec:
+        return _decode_spec(self.specs.get_row(task).data)
+
+    def get_settings(self, command_task: int) -> JobSettings:
+        spec = self.decode_spec(command_task)
+        assert isinstance(spec, CommandSpec)
+        return get_task_settings(self.settings, spec)
+
+    def read_task_id(self, task: int) -> str:
+        return self.decode_spec(task).id
+
+    def list_inputs(self, tasks: Array) -> Array:
+        return self.inputs.take_rows(tasks).values
+
+    def list_consumers(self, tasks: Array) -> Array:
+        return self.consumers.take_rows(tasks).values
+
+    def mark_tasks(self, tasks: Array) -> Array:
+        """Return a mask that is true at tasks."""
+        mask = np.zeros(len(self), np.bool_)
+        mask[tasks] = True
+        return mask
+
+
+def compute_closure(mask: Array, list_neighbors: Callable[[Array], Array]) -> Array:
+    """Return mask, extended to every task that is reachable through list_neighbors."""
+    closure, frontier = mask.copy(), np.flatnonzero(mask)
+    while len(frontier):
+        neighbors = list_neighbors(frontier)
+        frontier = np.unique(neighbors[~closure[neighbors]])
+        closure[frontier] = True
+    return closure
+
+
+def _list_node_tasks(graph: PartitionGraph) -> Array:
+    own_tasks = np.arange(graph.first_task, graph.first_task + graph.task_count, dtype=np.int32)
+    return np.concatenate([own_tasks, graph.remote_tasks])

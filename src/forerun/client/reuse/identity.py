@@ -1,0 +1,119 @@
+"""Compares everything that a task could see in an earlier job and can see now, apart from the content of its inputs."""
+
+from dataclasses import dataclass, field
+from itertools import repeat
+
+import numpy as np
+from msgspec.structs import asdict
+
+from forerun.client.reuse.graph import JobGraph
+from forerun.client.reuse.preview import Reason
+from forerun.client.reuse.sources import SourceJob
+from forerun.job.arrays import Array, RaggedArray
+from forerun.job.spec import SANDBOX_VERSION, JobSettings
+from forerun.sink.records import CommandRecord
+
+# Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
+FIELD_REASONS = {
+    "command": Reason.COMMAND,
+    "files": Reason.FILES,
+    "directories": Reason.FILES,
+    "declared_files": Reason.NONE,  # The paths as submitted.
+    "mtime_ranks": Reason.FILE_ORDER,
+    "outputs": Reason.OUTPUTS,
+    "timeout_s": Reason.RESOURCES,
+    "environment": Reason.ENVIRONMENT,
+    "image": Reason.IMAGE,
+    "mounts": Reason.MOUNTS,
+    "confined": Reason.UNCONFINED,
+    "audit_failure_rate": Reason.NONE,
+    "seed": Reason.NONE,
+    "task_mounts": Reason.NONE,  # Those of other tasks.
+}
+
+
+@dataclass(frozen=True)
+class ClusterTools:
+    """What a command would see on the workers now."""
+
+    mount_fingerprints: dict[str, bytes] = field(default_factory=dict)
+    host_fingerprints: frozenset[bytes] = frozenset()  # One for each distinct set of programs.
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """By task index of the new job."""
+
+    rows: Array  # The source's result for the task with the same id, or -1.
+    reasons: Array  # Reason.NONE if that result is a candidate.
+
+
+def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Comparison:
+    earlier = source.graph
+    counterparts = _match_ids(job, earlier)
+    rows = np.where(counterparts < 0, -1, source.rows[counterparts])
+    reasons = np.full(len(job), Reason.NONE, np.uint8)
+
+    def add_reason(tasks: Array, reason: Reason | list[Reason]) -> None:
+        reasons[tasks] = np.minimum(reasons[tasks], np.array(reason, np.uint8))
+
+    add_reason(counterparts < 0, Reason.NEW_TASK)
+    add_reason(rows < 0, Reason.NO_RESULT)
+    has_other_resources = (job.cpus != earlier.cpus[counterparts]) | (job.memory_mb != earlier.memory_mb[counterparts])
+    add_reason(has_other_resources, Reason.RESOURCES)
+    if not job.settings.confined:
+        add_reason(job.is_command, Reason.UNCONFINED)
+
+    tasks = np.flatnonzero(counterparts >= 0)
+    # A command sees the ids of its inputs, which the input digest does not cover.
+    inputs = RaggedArray(job.inputs.lengths, counterparts[job.inputs.values])
+    add_reason(tasks[~inputs.compare_rows(tasks, earlier.inputs, counterparts[tasks])], Reason.INPUTS)
+    is_equal = job.specs.compare_rows(tasks, earlier.specs, counterparts[tasks])
+    changed = tasks[~is_equal | (job.is_command[tasks] & (job.settings != earlier.settings))]
+    add_reason(
+        changed,
+        [_compare_fields(_list_fields(job, each), _list_fields(earlier, counterparts[each])) for each in changed],
+    )
+
+    tasks = np.flatnonzero(reasons == Reason.NONE)
+    add_reason(tasks[~source.has_domains[source.batch_indices[rows[tasks]]]], Reason.SANDBOX)
+    if len(commands := tasks[job.is_command[tasks]]):
+        add_reason(commands, _compare_tools(job, commands, source, rows[commands], tools))
+    return Comparison(rows, reasons)
+
+
+def _match_ids(job: JobGraph, earlier: JobGraph) -> Array:
+    """Return, for each task of job, the index of the task with its id in earlier, or -1."""
+    if job.manifest.names_digests == earlier.manifest.names_digests:
+        return np.arange(len(job), dtype=np.int32)
+    indices = dict(zip(earlier.ids, range(len(earlier)), strict=True))
+    return np.fromiter(map(indices.get, job.ids, repeat(-1)), np.int32, len(job))
+
+
+def _list_fields(job: JobGraph, task: int) -> dict[str, object]:
+    spec = job.decode_spec(task)
+    return asdict(spec) | asdict(job.get_settings(task)) if job.is_command[task] else asdict(spec)
+
+
+def _compare_fields(current: dict[str, object], earlier: dict[str, object]) -> Reason:
+    if current.keys() != earlier.keys():
+        return Reason.DEFINITION
+    changed = (name for name, value in current.items() if value != earlier[name])
+    return min((FIELD_REASONS.get(name, Reason.DEFINITION) for name in changed), default=Reason.NONE)
+
+
+def _compare_tools(job: JobGraph, tasks: Array, source: SourceJob, rows: Array, tools: ClusterTools) -> list[Reason]:
+    # Programs that the source never ran with may be an upgrade that has not reached every worker yet.
+    has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.commands.tolist() if record})
+
+    def compare_result(settings: JobSettings, record: CommandRecord | None, mounts: dict[str, bytes]) -> Reason:
+        if record is None or record.sandbox_version != SANDBOX_VERSION:
+            return Reason.SANDBOX
+        for path in settings.mounts:
+            if not mounts.get(path) or mounts[path] != tools.mount_fingerprints.get(path):
+                return Reason.MOUNTS
+        has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
+        return Reason.NONE if has_same_programs or settings.image else Reason.HOST_PROGRAMS
+
+    mounts = map(source.mount_fingerprints.__getitem__, source.batch_indices[rows].tolist())
+    return list(map(compare_result, map(job.get_settings, tasks.tolist()), source.commands[rows].tolist(), mounts))

@@ -1,0 +1,35 @@
+"""The earlier results that a partition may take over. The client writes one plan per partition at submission.
+
+A *candidate* is a committed result of a task that was identical in everything but, perhaps, the content of its inputs.
+A plan is self-contained, so the earlier jobs can be deleted.
+"""
+
+from msgspec import Struct
+
+from forerun.formats import StoredFormat
+from forerun.job.codec import Column
+from forerun.outputs import Output
+from forerun.sink.records import CommandRecord
+
+UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
+DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
+
+
+class ReusePlan(Struct):
+    """A *row* is one candidate. Rows are sorted by node, and then by preference."""
+
+    mount_fingerprints: dict[str, bytes]  # The plan is void if the job pins other ones.
+    flags: bytes  # By node, remote inputs included.
+    row_counts: Column  # By own node.
+    input_digests: memoryview  # DIGEST_BYTES per row.
+    digests: memoryview
+    outputs: list[Output | None]  # None if only the digest is known.
+    commands: dict[int, CommandRecord]  # By row.
+    origins: Column  # Indices into job_ids.
+    workers: Column  # Indices into sites.
+    auditors: Column
+    job_ids: list[str]
+    sites: list[tuple[str, str]]  # (worker name, failure domain)
+
+
+REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 1, ReusePlan)

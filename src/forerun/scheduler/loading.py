@@ -1,0 +1,46 @@
+"""Reads from the sink what the owner of a partition needs."""
+
+import asyncio
+from concurrent.futures import Executor
+
+from forerun.job.codec import decode_graph, decode_manifest
+from forerun.job.graph import PartitionGraph
+from forerun.job.manifest import JobManifest
+from forerun.job.reuse import REUSE_PLAN_FORMAT, ReusePlan
+from forerun.partition.components import StoredPartition
+from forerun.partition.interfaces import Claim
+from forerun.partition.replay import collect_omitted_tasks
+from forerun.sink.client import SinkClient
+from forerun.sink.records import CommitBatch, Counters
+
+
+async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> StoredPartition:
+    (manifest, graph, plan), (batches, counters, omitted_tasks) = await asyncio.gather(
+        _read_submission(sink, claim, executor), _read_logs(sink, claim)
+    )
+    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan)
+
+
+async def _read_submission(
+    sink: SinkClient, claim: Claim, executor: Executor
+) -> tuple[JobManifest, PartitionGraph, ReusePlan | None]:
+    loop = asyncio.get_running_loop()
+    manifest = decode_manifest(await sink.read_blob(claim.job.manifest_digest))
+    blob = await sink.read_blob(manifest.graph_digests[claim.partition])
+    graph = await loop.run_in_executor(executor, decode_graph, blob)
+    if not manifest.reuse_digests:
+        return manifest, graph, None
+    blob = await sink.read_blob(manifest.reuse_digests[claim.partition])
+    return manifest, graph, await loop.run_in_executor(executor, REUSE_PLAN_FORMAT.decode, blob)
+
+
+async def _read_logs(sink: SinkClient, claim: Claim) -> tuple[list[CommitBatch], Counters, frozenset[int]]:
+    if claim.ownership.epoch == 1:
+        return [], Counters(), frozenset()
+    _, summaries = await sink.get_job(claim.job.id)
+    # Within a run, whatever a consumer has omitted is failed or blocked anyway.
+    omitting = {index: each.omitting_entries for index, each in enumerate(summaries) if claim.job.run > 1}
+    logs = await sink.read_logs(claim.job, dict.fromkeys([claim.partition, *filter(omitting.get, omitting)], 0))
+    digests = [logs[partition][index] for partition, indices in omitting.items() for index in indices]
+    omitted_tasks = collect_omitted_tasks(await sink.read_batches(digests))
+    return await sink.read_batches(logs[claim.partition]), summaries[claim.partition].counters, omitted_tasks

@@ -1,0 +1,154 @@
+"""submit --reuse and max_failed_inputs on real processes."""
+
+import os
+
+import pytest
+
+from forerun import InvalidInputError, Job
+from tests.cluster.support import find_violations, run_forerun, write_job_file
+
+
+def build_night(directory, samples="ab", index="seq 5000 > index", summary="wc -l", **header):
+    """Each sample's reads are a file in directory. Reads that say "truncated" fail."""
+    job = Job("night", **header)
+    job.add_command("index", index, outputs="index")
+    for name in samples:
+        if not (directory / name).exists():
+            (directory / name).write_text(f"reads of {name}\n")
+        align = "if grep -q truncated reads; then exit 1; fi; cat inputs/index/index reads > bam"
+        job.add_command(f"{name}/align", align, inputs=["index"], files={"reads": directory / name}, outputs="bam")
+        job.add_command(f"{name}/call", "tac inputs/*/align/bam > vcf", inputs=[f"{name}/align"], outputs="vcf")
+    calls = [f"{name}/call" for name in samples]
+    cohort = f"cat inputs/*/call/vcf | tee all | {summary} > summary"
+    job.add_command("cohort", cohort, inputs=calls, outputs=["all", "summary"], max_failed_inputs=1)
+    return job
+
+
+def run_job(client, job, reuse=(), expected_state="succeeded"):
+    """Return the job's id and the ids of the committed tasks that it executed."""
+    report = client.wait(client.submit(job, reuse=reuse))
+    assert report.state == expected_state, report.failures
+    records = [result.record for result in client.iterate_results(report.job_id, published_only=False)]
+    assert report.reused_count == sum(bool(record.reused_from) for record in records)
+    return report.job_id, {record.id for record in records if not record.reused_from}
+
+
+def export_and_verify(client, job_id, directory):
+    client.export_results(job_id, ledger=directory / "ledger", output_directory=directory / "out")
+    run_forerun("verify", directory / "ledger", "--output-dir", directory / "out")
+
+
+def test_fixed_last_step_runs_alone_and_outlives_the_earlier_job(client, tmp_path):
+    first, _ = run_job(client, build_night(tmp_path))
+
+    second, executed = run_job(client, build_night(tmp_path, summary="tail -n 1"), first)
+    assert executed == {"cohort"}
+
+    third = client.submit(build_night(tmp_path, summary="tail -n 1"), reuse=second)
+    client.delete(first)
+    client.delete(second)
+    report = client.wait(third)
+    assert (report.reused_count, report.execution_count) == (6, 0)
+    origins = {each.id: each.record.reused_from for each in client.iterate_results(third, published_only=False)}
+    assert (origins["index"], origins["cohort"]) == (first, second)
+    export_and_verify(client, third, tmp_path)
+    assert (tmp_path / "out/cohort/summary").read_text() == "1\n"
+
+
+def test_changed_task_with_an_unchanged_output_lets_its_consumers_be_reused(client, tmp_path):
+    first, _ = run_job(client, build_night(tmp_path))
+    assert run_job(client, build_night(tmp_path, index="seq 1 5000 > index"), first)[1] == {"index"}
+
+
+def test_bad_sample_is_omitted_then_fixed_and_joined_by_a_late_one(client, tmp_path):
+    (tmp_path / "b").write_text("truncated")
+    first, executed = run_job(client, build_night(tmp_path), expected_state="failed")
+    assert executed == {"index", "a/align", "a/call", "cohort"}
+    (cohort,) = client.iterate_results(first)
+    assert (list(cohort.record.omitted_inputs), cohort.read_text("summary")) == (["b/call"], "5001\n")
+
+    client.retry(first)
+    report = client.wait(first)
+    assert (report.state, report.committed_count, report.failed_count, report.blocked_count) == ("failed", 4, 1, 1)
+    assert run_job(client, build_night(tmp_path), first, "failed")[1] == set()
+
+    (tmp_path / "b").unlink()
+    _, executed = run_job(client, build_night(tmp_path, samples="abc"), first)
+    assert executed == {"b/align", "b/call", "c/align", "c/call", "cohort"}
+
+
+def test_retry_does_not_run_an_omitted_input(client, tmp_path):
+    job = Job("night", confined=False)
+    job.add_command("sample", "test -e {gate}; echo 1 > n", gate=str(tmp_path / "gate"), outputs="n")
+    job.add_command("cohort", 'cp "$FORERUN_INPUT_LIST" n', inputs=["sample"], outputs="n", max_failed_inputs=1)
+    job_id, _ = run_job(client, job, expected_state="failed")
+    (tmp_path / "gate").touch()
+
+    client.retry(job_id)
+
+    (failure,) = client.wait(job_id).failures
+    assert failure.id == "sample"
+    assert "--reuse" in failure.message
+    assert [result.read_text() for result in client.iterate_results(job_id)] == [""]
+
+
+def test_reads_that_change_behind_an_unchanged_timestamp_are_noticed(client, tmp_path):
+    """https://github.com/snakemake/snakemake/issues/3161"""
+    first, _ = run_job(client, build_night(tmp_path))
+    status = (tmp_path / "a").stat()
+    (tmp_path / "a").write_text("READS OF a\n")
+    os.utime(tmp_path / "a", ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert run_job(client, build_night(tmp_path), first)[1] == {"a/align", "a/call", "cohort"}
+
+
+def test_changed_mount_prevents_reuse(client, tmp_path):
+    (mount := tmp_path / "reference").mkdir()
+    (mount / "genome").write_text("ACGT")
+    job = Job("night", mounts=[mount])
+    job.add_command("copy", "cp {path} copy", path=str(mount / "genome"), outputs="copy")
+    first, _ = run_job(client, job)
+    assert run_job(client, job, first)[1] == set()
+
+    (mount / "genome").write_text("ACGA")
+
+    assert [each.reason for each in client.preview_reuse(job, first).reasons] == ["mounts"]
+    assert [each.read_text() for each in client.iterate_results(run_job(client, job, first)[0])] == ["ACGA"]
+
+
+def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, shared_cluster, tmp_path):
+    def write_job(output_bytes):
+        tasks = [{"id": f"leaf{index}", "synthetic": {}} for index in range(5000)]
+        tasks[7]["synthetic"] = {"output_bytes": output_bytes}
+        tasks += [{"id": f"copy{index}", "inputs": [f"leaf{index}"], "synthetic": {}} for index in range(5000)]
+        return write_job_file(tmp_path / "job.jsonl", tasks)
+
+    first, _ = run_job(client, write_job(32))
+    arguments = (
+        "submit",
+        write_job(64),
+        "--cluster",
+        shared_cluster.directory,
+        "--reuse",
+        first,
+        "--job-id",
+        "previewed",
+    )
+
+    preview = run_forerun(*arguments, "--dry-run").stdout
+    assert "9,998 will be reused, 1 will run, and 1 will run only if" in preview
+    assert "definition has changed: leaf7" in preview
+    with pytest.raises(InvalidInputError):
+        client.get_report("previewed")
+
+    process = run_forerun(*arguments)
+    assert (process.stdout, process.stderr) == ("previewed\n", preview)
+    assert client.wait("previewed").reused_count == 9998
+    export_and_verify(client, "previewed", tmp_path)
+    assert find_violations(tmp_path / "job.jsonl", tmp_path / "ledger") == []
+    client.delete(first)
+    assert run_forerun(*arguments).stdout == "previewed\n"
+
+
+def test_unknown_job_to_reuse_is_refused(client, tmp_path):
+    with pytest.raises(InvalidInputError, match="no-such-job"):
+        client.submit(build_night(tmp_path), reuse=["no-such-job"])

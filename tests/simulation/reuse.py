@@ -1,0 +1,82 @@
+"""Submits jobs that reuse the results of earlier ones, and draws random changes for them."""
+
+from msgspec import json
+from msgspec.structs import replace
+
+from forerun.client.reuse.encoding import attach_plans
+from forerun.client.reuse.graph import JobGraph
+from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.planner import select_candidates
+from forerun.client.reuse.sources import SourceJob
+from forerun.job.spec import SANDBOX_VERSION
+from forerun.sink.records import CommandRecord
+from tests.simulation.jobs import Behavior, Program, list_blobs
+
+
+def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerprints=None):
+    """Returns the preview. Each earlier output is still on its two workers with probability cached_fraction."""
+    graph = JobGraph(job.manifest, job.compiled.blobs)
+    source_jobs = list(map(_load_source, sources))
+    tools = ClusterTools(mount_fingerprints or {}, frozenset([job.tools]))
+    selection = select_candidates(graph, source_jobs, tools)
+    compiled = attach_plans(job.compiled, graph, source_jobs, tools, selection)
+    job.reuse_plans = [compiled.blobs[digest] for digest in compiled.manifest.reuse_digests]
+    cluster.cached_blobs.clear()
+    for batch in (batch for source in sources for log in source.logs for batch in log):
+        for output, *workers in zip(batch.outputs, batch.workers, batch.auditors, strict=True):
+            if cluster.loop.rng.random() < cached_fraction:
+                cluster.cached_blobs.update((name, digest) for name in workers for digest in list_blobs(output))
+    cluster.sink.submit_job(job)
+    return selection.preview
+
+
+def _load_source(job):
+    """The simulated workers send no CommandRecord, so each command gets one with the tools of its job."""
+    record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION)
+    batches = [
+        replace(batch, commands={task: record for task in batch.tasks if job.tasks[task].program.is_command})
+        for log in job.logs
+        for batch in log
+    ]
+    return SourceJob(job.record.id, JobGraph(job.manifest, job.compiled.blobs), batches)
+
+
+def draw_changes(rng, lines):
+    """Return lines as a user might edit them for the next night."""
+    lines = [line.copy() for line in lines]
+    for _ in range(rng.choice([0, 1, 1, 1, 2, 4])):
+        index = rng.choice([rng.randrange(len(lines)), len(lines) - 1])
+        line, earlier_ids = lines[index], [each["id"] for each in lines[:index]]
+        match rng.choice(["output", "output", "text", "text", "inputs", "resources", "publish", "task"]):
+            case "output" if "command" in line:
+                line["command"] = _edit_program(line, version=rng.randrange(3), behavior=Behavior.SUCCEEDS)
+            case "output":
+                line["synthetic"] = line["synthetic"] | {"output_bytes": line["synthetic"]["output_bytes"] + 1}
+            case "text":
+                line["audit_delay_ms"] += 1
+            case "inputs":
+                line["inputs"] = rng.sample(earlier_ids, min(len(earlier_ids), rng.randint(0, 3)))
+            case "resources":
+                line["memory_mb"] = rng.choice([100, 200])
+            case "publish":
+                line["publish"] = True
+            case "task":
+                lines.append(line | {"id": f"t{len(lines)}"})
+    return lines
+
+
+def draw_features(rng, lines):
+    """Give some tasks max_failed_inputs, inputs that fail, and outputs that differ from one night to the next."""
+    tolerant_rate, dated_rate = rng.choice([0, 0, 0.3, 1]), rng.choice([0, 0.3, 1])
+    for line in lines:
+        if rng.random() < tolerant_rate:
+            line["max_failed_inputs"] = rng.choice([1, 1, 2, 100])
+        if "command" in line and rng.random() < tolerant_rate / 6:
+            behavior = rng.choice([Behavior.ALWAYS_FAILS, Behavior.FAILS_UNTIL_RETRY])
+            line["command"] = _edit_program(line, behavior=behavior)
+        if "command" in line and rng.random() < dated_rate:
+            line["command"] = _edit_program(line, is_dated=True)
+
+
+def _edit_program(line, **changes):
+    return json.encode(replace(json.decode(line["command"], type=Program), **changes)).decode()

@@ -1,0 +1,142 @@
+"""max_failed_inputs."""
+
+import pytest
+
+from forerun.net.messages import ErrorKind
+from forerun.partition.omissions import KEPT_FAILED_MESSAGE, NOT_OMISSIBLE_MESSAGE
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
+from tests.simulation.scenarios import (
+    count_attempts,
+    finish_job,
+    get_owner_name,
+    lose_all_blobs,
+    start_cluster,
+    wait_for_commit,
+    wait_for_dispatch,
+)
+
+LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 2, 1, 2]], ids=["one partition", "three partitions"])
+
+
+def make_cohort(behavior=Behavior.ALWAYS_FAILS, max_failed_inputs=2, **cohort_fields):
+    return [
+        make_command("bad", [], Program(behavior)),
+        make_synthetic("blocked", ["bad"]),
+        make_synthetic("good"),
+        make_command("failed", [], Program(behavior)),
+        make_command(
+            "cohort", ["blocked", "good", "failed"], Program(**cohort_fields), max_failed_inputs=max_failed_inputs
+        ),
+    ]
+
+
+def list_read_inputs(task):
+    return [parent.task.id for parent in task.committed_attempt.parents]
+
+
+@LAYOUTS
+def test_failed_and_blocked_inputs_are_omitted_and_the_job_fails(partitions):
+    cluster = start_cluster(scheduler_count=2)
+    job = cluster.submit_job(make_cohort(), partitions=partitions)
+
+    finish_job(cluster, job, "failed")
+
+    assert list_read_inputs(job["cohort"]) == ["good"]
+    assert job.get_failures().keys() == {"bad", "failed"}
+
+
+@LAYOUTS
+def test_one_failure_above_the_limit_blocks(partitions):
+    cluster = start_cluster(scheduler_count=2)
+    job = cluster.submit_job(make_cohort(max_failed_inputs=1), partitions=partitions)
+
+    finish_job(cluster, job, "failed")
+
+    assert not job["cohort"].attempts
+    assert sum(summary.blocked_count for summary in job.summaries) == 2
+
+
+def test_slow_input_is_awaited():
+    cluster = start_cluster(tick_interval_s=0.25)
+    slow = make_command("slow", [], Program(duration_s=100))
+    job = cluster.submit_job([slow, make_synthetic("cohort", ["slow"], max_failed_inputs=1)])
+
+    finish_job(cluster, job)
+
+    assert list_read_inputs(job["cohort"]) == ["slow"]
+
+
+@pytest.mark.parametrize(
+    "kind", [ErrorKind.TERMINATED, ErrorKind.OUT_OF_SPACE, ErrorKind.BAD_IN_PLACE_FILE, ErrorKind.PERMANENT]
+)
+def test_failure_that_machines_can_cause_is_not_omitted(kind):
+    cluster = start_cluster(tick_interval_s=0.1)
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = kind
+    job = cluster.submit_job([make_command("a", [], Program()), make_synthetic("cohort", ["a"], max_failed_inputs=1)])
+    finish_job(cluster, job, "failed")
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = None
+    cluster.sink.retry_job(job)
+
+    finish_job(cluster, job)
+
+
+def test_task_that_fails_for_a_lost_input_is_not_omitted():
+    cluster = start_cluster()
+    lines = [
+        make_command("lost", [], Program(Behavior.DIFFERS_WHEN_RECOMPUTED, output_bytes=BLOB_BYTES)),
+        make_synthetic("slow", sleep_ms=2000),
+        make_synthetic("sample", ["lost", "slow"]),
+        make_synthetic("cohort", ["sample"], max_failed_inputs=1),
+    ]
+    job = cluster.submit_job(lines)
+    wait_for_commit(cluster, job["lost"])
+    lose_all_blobs(cluster)
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
+@LAYOUTS
+def test_attempt_that_omits_inputs_survives_a_failover(partitions):
+    cluster = start_cluster(scheduler_count=2)
+    job = cluster.submit_job(make_cohort(duration_s=10), partitions=partitions)
+    wait_for_dispatch(cluster, job["cohort"])
+    cluster.kill_node(get_owner_name(job, "cohort"))
+
+    finish_job(cluster, job, "failed")
+
+    assert len(job["cohort"].attempts) == 1
+    assert job["cohort"].committed_epoch > 1
+
+
+@LAYOUTS
+def test_retry_leaves_the_omitted_inputs_of_a_committed_task_failed(partitions):
+    cluster = start_cluster(scheduler_count=2)
+    job = cluster.submit_job(make_cohort(Behavior.FAILS_UNTIL_RETRY), partitions=partitions)
+    finish_job(cluster, job, "failed")
+    attempt_counts = count_attempts(job)
+
+    for _ in range(2):
+        cluster.sink.retry_job(job)
+        finish_job(cluster, job, "failed")
+
+    assert count_attempts(job) == attempt_counts | {"bad": attempt_counts["bad"] + 1}
+    assert job.get_failures() == {"blocked": KEPT_FAILED_MESSAGE, "failed": f"exit status 1\n{KEPT_FAILED_MESSAGE}"}
+
+
+@LAYOUTS
+def test_retry_forgets_the_omissions_of_an_uncommitted_task(partitions):
+    cluster = start_cluster(scheduler_count=2)
+    job = cluster.submit_job(make_cohort(Behavior.FAILS_UNTIL_RETRY, duration_s=5), partitions=partitions)
+    wait_for_dispatch(cluster, job["cohort"])
+    cluster.sink.cancel_job(job)
+    cluster.sink.retry_job(job)
+
+    finish_job(cluster, job)
+
+    assert list_read_inputs(job["cohort"]) == ["blocked", "good", "failed"]

@@ -1,0 +1,158 @@
+"""Jobs that reuse the results of earlier ones."""
+
+import pytest
+
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command
+from tests.simulation.reuse import submit_with_reuse
+from tests.simulation.scenarios import finish_job, get_owner_name, start_cluster, sum_counter, wait_for_dispatch
+
+PIPELINE = {"index": [], "trim": [], "align": ["trim", "index"], "call": ["align"], "report": ["call"]}
+LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1]], ids=["one partition", "two partitions"])
+
+
+def make_lines(graph=PIPELINE, is_dated=False, **edits):
+    """edits are the fields of Program that differ, by task id."""
+    return [
+        make_command(name, inputs, Program(output_bytes=BLOB_BYTES, is_dated=is_dated, **edits.get(name, {})))
+        for name, inputs in graph.items()
+    ]
+
+
+def run_first_night(lines, expected_state="succeeded", **options):
+    cluster = start_cluster(scheduler_count=2)
+    job = cluster.submit_job(lines, **options)
+    finish_job(cluster, job, expected_state)
+    return cluster, job
+
+
+def run_next_night(cluster, sources, lines, cached_fraction=1.0, expected_state="succeeded", **options):
+    job = Job(lines, day=len(cluster.sink.jobs), **options)
+    preview = submit_with_reuse(cluster, job, sources, cached_fraction)
+    finish_job(cluster, job, expected_state)
+    return job, preview
+
+
+def list_executed(job):
+    return {task.id for task in job.tasks if any(not attempt.origin for attempt in task.attempts)}
+
+
+def list_stored(job):
+    return {job.tasks[task].id for log in job.logs for batch in log for task in batch.stored}
+
+
+@LAYOUTS
+def test_identical_job_needs_no_intermediate(partitions):
+    cluster, first = run_first_night(make_lines())
+
+    job, preview = run_next_night(cluster, [first], make_lines(), cached_fraction=0, partitions=partitions)
+
+    assert list_executed(job) == list_stored(job) == set()
+    assert sum_counter(job, "reused_count") == preview.reused_count == 5
+
+
+def test_changed_last_step_stores_only_what_it_reads():
+    cluster, first = run_first_night(make_lines())
+
+    job, preview = run_next_night(cluster, [first], make_lines(report={"version": 2}))
+
+    assert (list_executed(job), list_stored(job)) == ({"report"}, {"call"})
+    assert (preview.reused_count, preview.run_count, preview.conditional_count, preview.cached_count) == (4, 1, 0, 1)
+
+
+@LAYOUTS
+@pytest.mark.parametrize("speculation", [True, False])
+def test_unchanged_output_of_a_changed_task_needs_no_other_intermediate(partitions, speculation):
+    cluster, first = run_first_night(make_lines())
+    lines = make_lines(index={"duration_s": 3})
+
+    job, preview = run_next_night(cluster, [first], lines, 0, partitions=partitions, speculation=speculation)
+
+    assert list_executed(job) == {"index"}
+    assert preview.conditional_count == 3
+
+
+@LAYOUTS
+def test_tasks_whose_needed_outputs_are_gone_run_afresh_with_other_outputs(partitions):
+    cluster, first = run_first_night(make_lines(is_dated=True))
+
+    job, _ = run_next_night(cluster, [first], make_lines(is_dated=True, call={"version": 2}), 0, partitions=partitions)
+
+    assert list_executed(job) == PIPELINE.keys()
+    assert not cluster.counts["recomputations"]
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1, 2]], ids=["one partition", "three partitions"])
+def test_result_is_held_while_another_input_of_its_reused_consumer_may_change(partitions):
+    """The late sample needs the index, which is gone and comes out differently, so align needs trim after all."""
+    cluster, first = run_first_night(make_lines(is_dated=True))
+    lines = make_lines(PIPELINE | {"late": ["index"]}, is_dated=True)
+
+    job, _ = run_next_night(cluster, [first], lines, cached_fraction=0, partitions=partitions)
+
+    assert list_executed(job) == {*PIPELINE, "late"}
+
+
+def test_input_of_a_failed_consumer_is_stored_for_the_retry():
+    cluster, first = run_first_night(make_lines(is_dated=True))
+    lines = make_lines(is_dated=True, report={"behavior": Behavior.FAILS_UNTIL_RETRY})
+    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
+    cluster.cached_blobs.clear()
+    for name in cluster.worker_options:
+        cluster.restart_node(name)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+
+    assert list_executed(job) == {"report"}
+
+
+def test_superseded_results_are_never_offered_even_after_a_restart():
+    """https://github.com/broadinstitute/cromwell/issues/2000"""
+    lines = make_lines()
+    lines[0] |= {"corrupt_attempts": 1, "audit_delay_ms": 3000}
+    cluster = start_cluster()
+    first = cluster.submit_job(lines)
+    cluster.run_for(2)
+    assert first["report"].attempts[0].latest_progress.is_audited
+    cluster.sink.cancel_job(first)
+    cluster.counts["faults"] += 1
+    cluster.restart_node("scheduler-0")
+
+    job, _ = run_next_night(cluster, [first], lines)
+
+    assert list_executed(job) == PIPELINE.keys() - {"trim"}
+
+
+def test_results_come_from_the_job_that_read_the_same_inputs():
+    cluster, first = run_first_night(make_lines())
+    second, _ = run_next_night(cluster, [first], make_lines(align={"version": 2}))
+
+    job, preview = run_next_night(cluster, [second, first], make_lines(), cached_fraction=0)
+
+    assert preview.reused_count == 5
+    assert {task.committed_attempt.origin for task in job.tasks} == {first}
+
+
+@LAYOUTS
+def test_failover_commits_each_reused_result_once(partitions):
+    cluster, first = run_first_night(make_lines())
+    job = Job(make_lines(call={"duration_s": 10}), partitions=partitions)
+    submit_with_reuse(cluster, job, [first])
+    wait_for_dispatch(cluster, job["call"])
+    cluster.kill_node(get_owner_name(job, "call"))
+
+    finish_job(cluster, job)
+
+    assert (list_executed(job), sum_counter(job, "reused_count")) == ({"call"}, 4)
+
+
+def test_nothing_is_reused_if_a_mount_changes_after_the_submission():
+    cluster, first = run_first_night(make_lines(), mounts=["/reference"])
+    job = Job(make_lines(), mounts=["/reference"])
+    preview = submit_with_reuse(cluster, job, [first], mount_fingerprints=first.mount_fingerprints)
+    for worker in cluster.list_workers():
+        worker.executor.mount_fingerprint = b"v2"
+
+    finish_job(cluster, job)
+
+    assert (preview.reused_count, sum_counter(job, "reused_count")) == (5, 0)

@@ -1,0 +1,105 @@
+"""Which differences between two jobs prevent reuse."""
+
+import os
+from hashlib import sha256
+
+import pytest
+from msgspec.structs import replace
+
+from forerun.client.reuse.graph import JobGraph
+from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.planner import select_candidates
+from forerun.client.reuse.sources import SourceJob
+from forerun.job.compiler import compile_tasks
+from forerun.job.spec import SANDBOX_VERSION
+from forerun.outputs import FileSet
+from forerun.sink.records import CommandRecord, CommitBatch
+
+RECORD = CommandRecord(0, 0, 0, b"", b"", b"programs", SANDBOX_VERSION)
+MOUNTS = {"/reference": b"reference", "/panel": b"panel"}
+TOOLS = ClusterTools(MOUNTS, frozenset([b"programs"]))
+HEADER = {"mounts": ["/reference"], "environment": {"MODE": "strict"}}
+CALL = {"id": "call", "inputs": ["a", "b"], "command": "call --depth 10", "outputs": ["x"], "files": {"r": "reads"}}
+
+
+@pytest.fixture
+def find_reasons(tmp_path):
+    """A function that returns the ids of the tasks that run, by reason, after the given changes."""
+    for name, content in [("reads", "ACGT"), ("copy", "ACGT"), ("other", "ACGA")]:
+        (tmp_path / name).write_text(content)
+        os.utime(tmp_path / name, (0, 0))
+
+    def build_graph(call, header):
+        lines = [*({"id": name, "synthetic": {}} for name in "abc"), CALL | call]
+        lines.append({"id": "count", "inputs": ["a", "b", "c"], "command": "wc", "outputs": ["n"]})
+        compiled = compile_tasks(lines, header=HEADER | header, base_directory=tmp_path)
+        return JobGraph(compiled.manifest, compiled.blobs)
+
+    def find(call=None, header=None, tools=TOOLS, record=RECORD, both=None, both_headers=None, **batch_fields):
+        earlier = build_graph(both or {}, both_headers or {})
+        tasks, digests = list(range(len(earlier))), sha256().digest() * len(earlier)
+        outputs, workers = [FileSet([], name) for name in earlier.ids], ["worker"] * len(tasks)
+        batch = CommitBatch(
+            1, 0, tasks, tasks, digests, digests, workers, workers, outputs, [], {"worker": "host"}, MOUNTS
+        )
+        batch = replace(batch, commands={task: record for task in tasks if earlier.is_command[task]})
+        source = SourceJob("earlier", earlier, [replace(batch, **batch_fields)])
+        job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}))
+        preview = select_candidates(job, [source], tools).preview
+        return {each.reason: set(each.examples) if each.task_count < 4 else "all" for each in preview.reasons}
+
+    return find
+
+
+@pytest.mark.parametrize(
+    ("call", "reason"),
+    [
+        ({"command": "call --depth 11"}, "command"),  # https://github.com/nf-core/tools/issues/1285
+        ({"id": "call2"}, "new_task"),
+        ({"files": {"r": "other"}}, "files"),  # Its size and modification time are the same.
+        ({"files": {"s": "reads"}}, "files"),
+        ({"inputs": ["b", "a"]}, "inputs"),
+        ({"inputs": ["a", "c"]}, "inputs"),  # The digests of b and c are equal.
+        ({"outputs": ["x", "y"]}, "outputs"),
+        ({"cpus": 2}, "resources"),
+        ({"memory_mb": 100}, "resources"),
+        ({"timeout_s": 5}, "resources"),
+        ({"environment": {"MODE": "lenient"}}, "environment"),
+        ({"mounts": ["/panel"]}, "mounts"),
+    ],
+)
+def test_change_of_a_task_runs_only_that_task(find_reasons, call, reason):
+    assert find_reasons(call) == {reason: {call.get("id", "call")}}
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"header": {"environment": {}}}, "environment"),
+        ({"header": {"mounts": []}}, "mounts"),
+        ({"both_headers": {"confined": False}}, "unconfined"),
+        ({"both_headers": {"confined": False}, "header": {"confined": True}}, "unconfined"),
+        ({"tools": ClusterTools({"/reference": b"new"}, TOOLS.host_fingerprints)}, "mounts"),
+        ({"tools": ClusterTools({}, TOOLS.host_fingerprints), "mount_fingerprints": {}}, "mounts"),
+        ({"tools": ClusterTools(MOUNTS, frozenset([b"new"]))}, "host_programs"),
+        ({"tools": ClusterTools(MOUNTS, frozenset([b"programs", b"new"]))}, "host_programs"),
+        ({"tools": ClusterTools(MOUNTS, frozenset([b""])), "record": replace(RECORD, tools=b"")}, "host_programs"),
+        ({"record": replace(RECORD, sandbox_version=SANDBOX_VERSION - 1)}, "sandbox"),
+    ],
+)
+def test_change_of_the_surroundings_runs_every_command(find_reasons, changes, reason):
+    assert find_reasons(**changes) == {reason: {"call", "count"}}
+
+
+def test_changed_mount_runs_only_the_tasks_that_have_it(find_reasons):
+    tools = ClusterTools(MOUNTS | {"/panel": b"new"}, TOOLS.host_fingerprints)
+    assert find_reasons(both={"mounts": ["/panel"]}, tools=tools) == {"mounts": {"call"}}
+
+
+def test_records_of_version_1_are_never_reused(find_reasons):
+    assert find_reasons(domains={}, commands={}) == {"sandbox": "all"}
+
+
+def test_what_a_command_cannot_see_does_not_matter(find_reasons):
+    call = {"files": {"r": "copy"}, "group": "sample", "publish": False, "max_failed_inputs": 1}
+    assert find_reasons(call, header={"name": "tuesday", "inject": {"seed": 2}}) == {}
