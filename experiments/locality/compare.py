@@ -8,6 +8,7 @@ import argparse
 import logging
 from collections import Counter
 from contextlib import ExitStack
+from graphlib import TopologicalSorter
 from unittest.mock import patch
 
 from forerun.placement import selection
@@ -89,7 +90,9 @@ def convert_task(task):
 
 def run_variant(arguments, seed):
     with patch.object(lab, "convert_to_command", convert_task):
-        lines = list(Workload("lab", arguments.samples, seed=seed).generate_tasks())
+        tasks = {task["id"]: task for task in Workload("lab", arguments.samples, seed=seed).generate_tasks()}
+    order = TopologicalSorter({task_id: task["inputs"] for task_id, task in tasks.items()}).static_order()
+    lines = [tasks[task_id] for task_id in order]
     cluster = start_cluster(
         make_workers(arguments.workers, slots=1, memory_mb=3000), scheduler_count=arguments.schedulers
     )
