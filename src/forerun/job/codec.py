@@ -51,7 +51,7 @@ class StoredNames(Struct):
     groups: Column  # For each task, 0 if it has no group; otherwise 1 plus an index into group_names.
 
 
-# The specs of version 2 have no OutputRule and no empty directory.
+# The specs of version 2 have no OutputRule, no empty directory and no ExternalDirectory.
 GRAPH_FORMAT = StoredFormat("partition-graph", 3, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 2, StoredNames)
 

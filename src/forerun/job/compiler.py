@@ -4,7 +4,8 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
@@ -14,7 +15,7 @@ from msgspec import json, msgpack
 
 from forerun.errors import InvalidInputError
 from forerun.job.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
-from forerun.job.arrays import Array, RaggedArray
+from forerun.job.arrays import Array
 from forerun.job.encoder import PartitionEncoder
 from forerun.job.graph import COMMAND_FLAG, HUB_FLAG, PUBLISH_FLAG
 from forerun.job.images import ImagePinner
@@ -22,7 +23,7 @@ from forerun.job.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.parser import PUBLISH_UNSET
 from forerun.job.parser_pool import parse_chunks
 from forerun.job.partitioning import choose_partition_count, create_layout, partition_tasks
-from forerun.job.pinning import pin_files
+from forerun.job.pinning import FileListener, FilePinner
 from forerun.job.reader import read_blocks, read_job, split_blocks
 from forerun.job.schema import Header
 from forerun.job.spec import ExternalFile, JobSettings, encode_settings
@@ -45,6 +46,14 @@ class CompiledJob:
     manifest_digest: bytes
     blobs: dict[bytes, bytes]  # By SHA-256; includes the manifest.
     files: dict[bytes, Path]  # External files by SHA-256, except those that are read in place.
+    # Computes the content digest of job-manifest 1, which covers a directory's files once for each task.
+    compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
+
+    def has_content(self, content_digest: bytes) -> bool:
+        """Return whether a stored job with content_digest, of any release, is this job."""
+        if content_digest == self.manifest.content_digest:
+            return True
+        return self.compute_expanded_digest is not None and content_digest == self.compute_expanded_digest()
 
 
 class _InlineExecutor(Executor):
@@ -56,19 +65,23 @@ class _InlineExecutor(Executor):
         return future
 
 
-def compile_job_file(path: str | os.PathLike[str], scheduler_count: int) -> CompiledJob:
+def compile_job_file(
+    path: str | os.PathLike[str], scheduler_count: int, listener: FileListener | None = None
+) -> CompiledJob:
     """Validate and compile the job file at path, or raise InvalidInputError."""
     path = Path(path)
-    return compile_blocks(read_blocks(path), path.parent, scheduler_count)
+    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listener)
 
 
-def compile_blocks(blocks: Iterable[bytes], base_directory: Path, scheduler_count: int) -> CompiledJob:
+def compile_blocks(
+    blocks: Iterable[bytes], base_directory: Path, scheduler_count: int, listener: FileListener | None = None
+) -> CompiledJob:
     """Compile the job file that blocks form. Paths of external files are relative to base_directory."""
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
     header, table = _load_table(blocks)
     partition_count = choose_partition_count(len(table), scheduler_count)
-    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH)
+    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listener)
 
 
 def compile_tasks(
@@ -97,7 +110,12 @@ def _load_table(blocks: Iterable[bytes]) -> tuple[Header, TaskTable]:
 
 
 def _compile_table(
-    header: Header, table: TaskTable, base_directory: Path, partitions: int | Sequence[int], hub_reach: int
+    header: Header,
+    table: TaskTable,
+    base_directory: Path,
+    partitions: int | Sequence[int],
+    hub_reach: int,
+    listener: FileListener | None = None,
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
     images = ImagePinner(header, base_directory)
@@ -112,9 +130,11 @@ def _compile_table(
         flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
         if table.file_declarations:
             forward.result()  # Report a cycle before the files are read.
-        files, specs = pin_files(table, base_directory, executor)
-        files |= images.paths
-        content_digest = executor.submit(_compute_content_digest, header.name, settings, table, specs)
+        pinner = FilePinner(table)
+        specs = pinner.pin_files(base_directory, executor, listener)
+        files, directory_blobs = pinner.paths | images.paths, pinner.manifests.blobs
+        compute_digest = partial(_compute_content_digest, header.name, settings, table)
+        content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
         if isinstance(partitions, int):
             layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions)
         else:
@@ -132,14 +152,16 @@ def _compile_table(
             partition_starts=layout.starts,
             graph_digests=list(graphs),
             names_digests=list(names),
-            file_digests=sorted(files),
+            file_digests=sorted(files.keys() | directory_blobs.keys()),
             settings=settings,
             level_count=int(levels.max()) + 1,
         )
     finally:
         executor.shutdown(cancel_futures=True)
     manifest_digest, manifest_blob = _address_blob(MANIFEST_FORMAT.encode(manifest))
-    return CompiledJob(manifest, manifest_digest, {**graphs, **names, manifest_digest: manifest_blob}, files)
+    blobs = {**graphs, **names, **directory_blobs, manifest_digest: manifest_blob}
+    compute_expanded_digest = partial(compute_digest, pinner.iterate_expanded_specs) if directory_blobs else None
+    return CompiledJob(manifest, manifest_digest, blobs, files, compute_expanded_digest)
 
 
 def _encode_settings(header: Header, table: TaskTable, image: ExternalFile | None) -> bytes:
@@ -179,13 +201,17 @@ def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Arr
     return flags
 
 
-def _compute_content_digest(name: str, settings: bytes, table: TaskTable, specs: RaggedArray) -> bytes:
+def _compute_content_digest(
+    name: str, settings: bytes, table: TaskTable, iterate_specs: Callable[[], Iterable[bytes | memoryview]]
+) -> bytes:
     """Return a digest that depends on neither the JSON formatting nor the partition count."""
-    columns: list[Array] = [specs.values, table.inputs.lengths, table.inputs.values, table.groups]
+    columns: list[Array] = [table.inputs.lengths, table.inputs.values, table.groups]
     columns += [table.group_names.values, table.publish, table.cpus, table.memory_mb]
     if table.max_failed_inputs.any():  # A job without the field keeps the digest that it is stored under.
         columns.append(table.max_failed_inputs)
-    digest = sha256(msgpack.encode((name, settings, list(map(len, columns)))))
+    digest = sha256(msgpack.encode((name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
+    for part in iterate_specs():
+        digest.update(part)
     for column in columns:
         digest.update(column.data)
     return digest.digest()

@@ -8,8 +8,8 @@ from pathlib import Path
 from msgspec import UNSET
 
 from forerun.errors import InvalidInputError
-from forerun.job.pinning import pin_file
 from forerun.job.schema import Header, quote_value
+from forerun.job.sources import hash_file
 from forerun.job.spec import CommandSpec, ExternalFile, encode_command
 from forerun.job.table import TaskTable
 
@@ -56,13 +56,14 @@ class ImagePinner:
             try:
                 path = (self._base_directory / declared_path).resolve(strict=True)
                 _validate_archive(path)
-                image = self._images[declared_path] = pin_file(_IMAGE_NAME, path)
+                content = hash_file(str(path))
             except (OSError, RuntimeError, ValueError) as error:
                 raise ValueError(
                     f"image: cannot read {quote_value(declared_path)}: {error}; "
                     "expected the path of a tar archive from `docker save`, `podman save` or `skopeo copy`"
                 ) from error
-            self.paths[image.digest] = path
+            self._images[declared_path] = ExternalFile(_IMAGE_NAME, content.digest, content.size)
+            self.paths[content.digest] = path
         return self._images[declared_path]
 
 

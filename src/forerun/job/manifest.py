@@ -13,7 +13,7 @@ class JobManifest(Struct, frozen=True):
     partition_starts: list[int]  # First task index of each partition, followed by the task count.
     graph_digests: list[bytes]  # One encoded PartitionGraph per partition.
     names_digests: list[bytes]  # One encoded PartitionNames per partition.
-    file_digests: list[bytes]  # External files that are stored with the job.
+    file_digests: list[bytes]  # External files and directory manifests that are stored with the job.
     settings: bytes  # MessagePack encoding of JobSettings.
     level_count: int
     reuse_digests: list[bytes] = []  # One encoded ReusePlan per partition, if the job reuses results.

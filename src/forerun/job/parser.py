@@ -36,7 +36,8 @@ from forerun.job.spec import CommandSpec, OutputRule, SyntheticSpec, encode_comm
 PUBLISH_UNSET = 2
 LINES_PER_BATCH = 256  # The objects of a batch stay in the L2 cache while each column makes its pass over them.
 
-FileDeclaration = tuple[tuple[str, FileSource], ...]  # The items of a task's "files" field.
+FileItems = tuple[tuple[str, FileSource], ...]  # The items of a task's "files" field.
+FileDeclaration = tuple[FileItems, bytes]  # With an encoding of the fields that follow files in its spec.
 ToolDeclaration = tuple[str | None, tuple[str, ...]]  # A task's "image" and "mounts" fields.
 
 # What bash would expand: braces, extglob and character classes. An optional pattern would silently match nothing.
@@ -112,7 +113,7 @@ class _Columns:
         self._max_failed_inputs = array("i")
         self._spec_sizes = array("i")
         self._specs: list[bytes] = []  # One item per batch.
-        self._file_declarations: dict[FileDeclaration, list[int]] = {}
+        self._file_declarations: dict[bytes, tuple[FileDeclaration, list[int]]] = {}  # By their encoding.
         self._tool_declarations: dict[ToolDeclaration, list[int]] = {}
 
     def add_tasks(self, tasks: list[TaskLine], line_numbers: list[int]) -> None:
@@ -149,7 +150,7 @@ class _Columns:
             max_failed_inputs=self._max_failed_inputs.tobytes(),
             spec_sizes=self._spec_sizes.tobytes(),
             specs=b"".join(self._specs),
-            file_declarations=list(self._file_declarations.items()),
+            file_declarations=list(self._file_declarations.values()),
             tool_declarations=list(self._tool_declarations.items()),
         )
 
@@ -160,11 +161,14 @@ class _Columns:
             if task.image is not None or task.mounts:
                 self._tool_declarations.setdefault((task.image, tuple(task.mounts or ())), []).append(index)
             if task.files:
-                declaration = tuple(
-                    (name, FileSource(source) if isinstance(source, str) else source)
-                    for name, source in task.files.items()
-                )
-                self._file_declarations.setdefault(declaration, []).append(index)
+                later_fields = _encode_spec((task.timeout_s, task.image, task.mounts, task.environment))
+                if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
+                    items = tuple(
+                        (name, FileSource(source) if isinstance(source, str) else source)
+                        for name, source in task.files.items()
+                    )
+                    self._file_declarations[key] = (items, later_fields), []
+                self._file_declarations[key][1].append(index)
 
     def _add_groups(self, groups: list[str | None], line_numbers: list[int]) -> None:
         indices = self._group_indices
@@ -272,7 +276,8 @@ def _create_command_spec(task: TaskLine) -> CommandSpec:
         raise ValueError(f"command has {size:,} bytes; the limit is {limits.MAX_COMMAND_BYTES:,}")
     outputs = list(map(_parse_output, task.outputs or ()))
     _validate_working_directory(tuple(outputs), tuple(task.files or ()))
-    spec = CommandSpec(task.id, task.audit_delay_ms or 0, task.corrupt_attempts, command, outputs, [], task.timeout_s)
+    audit_delay_ms = task.audit_delay_ms or (0.0 if task.files else 0)  # The content digest covers the zero's type.
+    spec = CommandSpec(task.id, audit_delay_ms, task.corrupt_attempts, command, outputs, [], task.timeout_s)
     if task.mounts or task.environment:
         spec.mounts, spec.environment = sorted(set(task.mounts or ())), dict(sorted((task.environment or {}).items()))
         validate_mounts_and_environment(spec.mounts, spec.environment)

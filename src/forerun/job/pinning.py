@@ -1,182 +1,179 @@
-"""Pins the external files of command tasks by digest."""
+"""Pins the external files of command tasks by digest, and writes them into the tasks' specs."""
 
-import hashlib
 import os
-import stat
-import threading
-from collections.abc import Iterator
-from concurrent.futures import CancelledError, Executor
-from itertools import islice
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Executor
+from functools import cache
 from pathlib import Path
 
+import numpy as np
+from msgspec import structs
+
 from forerun.job import limits
-from forerun.job.arrays import RaggedArray
+from forerun.job.arrays import Array, RaggedArray
+from forerun.job.directories import prefix_names
+from forerun.job.manifest_builder import ManifestBuilder, PinnedDirectory
+from forerun.job.parser import FileItems
 from forerun.job.paths import find_path_violation
-from forerun.job.schema import LineError, quote_value
-from forerun.job.spec import CommandSpec, ExternalFile, encode_command
+from forerun.job.schema import FileSource, LineError, quote_value
+from forerun.job.sources import FileContent, SourceEntry, UnreadableFileError, hash_files, list_source
+from forerun.job.spec import CommandSpec, DeclaredFile, ExternalFile
+from forerun.job.splicing import SpecSplicer
 from forerun.job.table import TaskTable
 
-# For each regular file of a source: the suffix of its name, and its real path. A suffix that ends in "/" comes with
-# nothing for an empty directory, and with the target for a link to a directory.
-Listing = list[tuple[str, str]]
-FileContent = tuple[bytes, int, bool, int]  # SHA-256, size, whether the file is executable, and mtime_ns.
+# Takes the digest and the path of a large file for the stores, as soon as it is hashed. Called from several threads.
+FileListener = Callable[[bytes, Path], None]
 
-HASH_BLOCK_BYTES = 1 << 20
-_MIN_THREADED_HASH_BYTES = 256 << 10  # With smaller files, threads lose more time to the GIL than they gain.
-_REMEDY = "list a large directory in `mounts`, or pass an archive"
+MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
 
 
-def pin_files(table: TaskTable, base_directory: Path, executor: Executor) -> tuple[dict[bytes, Path], RaggedArray]:
-    """Write the external files into table.specs.
+class FilePinner:
+    """Lists and hashes each distinct source of one job once."""
 
-    Return the paths of those that the stores must hold, and the specs without mtime_ranks, which identify the job.
-    """
-    if not table.file_declarations:
-        return {}, table.specs
-    # Every source is listed before any is hashed, so that a missing file is reported at once.
-    listings, first_rows = _list_sources(table, base_directory)
-    contents = _hash_files(table, first_rows, executor)
-    stored_paths: dict[bytes, str] = {}
-    specs: dict[int, bytes] = {}
-    ranked_specs: dict[int, bytes] = {}
-    for declaration, rows in table.file_declarations.items():
-        files = []
-        mtimes: dict[str, int] = {}
-        for name, source in declaration:
-            for suffix, path in listings[source.path]:
-                if suffix and (violation := find_path_violation(name + suffix.removesuffix("/"))):
-                    raise table.create_error(rows[0], f"files: {quote_value(name + suffix)} {violation}")
-                if suffix.endswith("/"):
-                    files.append(ExternalFile(name + suffix, path.encode(), 0))
-                    continue
-                digest, size, executable, mtimes[name + suffix] = contents[path]
-                files.append(ExternalFile(name + suffix, digest, size, executable, path if source.in_place else None))
-                if not source.in_place:
-                    stored_paths.setdefault(digest, path)
-        files.sort(key=lambda file: file.name)
-        ranks_by_mtime = {mtime: rank for rank, mtime in enumerate(sorted(set(mtimes.values())), 1)}
-        ranks = [0 if file.is_directory else ranks_by_mtime[mtimes[file.name]] for file in files]
-        for row in rows:
-            spec = table.decode_spec(row)
-            assert isinstance(spec, CommandSpec)
-            spec.files = files
-            specs[row] = encode_command(spec)
-            if len(mtimes) > 1:
-                spec.mtime_ranks = ranks
-                ranked_specs[row] = encode_command(spec)
-    unranked_specs = table.specs = table.replace_specs(specs)
-    table.specs = table.replace_specs(ranked_specs)
-    return {digest: Path(path) for digest, path in stored_paths.items()}, unranked_specs
+    def __init__(self, table: TaskTable) -> None:
+        self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
+        self.manifests = ManifestBuilder()
+        self._table = table
+        self._declarations = [(items, rows) for (items, _), rows in table.file_declarations.items()]
+        self._listings: dict[str, list[SourceEntry]] = {}
+        self._contents: dict[str, FileContent] = {}
+        self._directories: dict[FileSource, PinnedDirectory] = {}
+        self._unpinned_specs = table.specs
 
+    def pin_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
+        """Write the external files into table.specs.
 
-def pin_file(name: str, path: Path) -> ExternalFile:
-    """Describe one stored file, or raise OSError or ValueError."""
-    digest, size, _, _ = _hash_file(str(path), threading.Event())
-    return ExternalFile(name, digest, size)
+        Return the specs that identify the job: without modification times and paths as submitted.
+        """
+        if not self._declarations:
+            return self._table.specs
+        # Every source is listed before any is hashed, so that a missing file is reported at once.
+        self._hash_sources(self._list_sources(base_directory), executor, listener)
+        splicer = self._create_splicer()
+        complete, identifying = [], []
+        for index, (items, rows) in enumerate(self._declarations):
+            spec = splicer.decode_spec(index)
+            pinned_spec = self._pin_spec(spec, items, rows[0])
+            complete.append(splicer.encode_fields(index, pinned_spec))
+            # No file has a name with an empty segment.
+            placeholders = [
+                ExternalFile(f"{name}//", each.content_digest, 0) for name, each in self._list_large_directories(items)
+            ]
+            spec.files = pinned_spec.files + placeholders
+            identifying.append(splicer.encode_fields(index, spec))
+        self._table.specs = splicer.join_specs(complete)
+        return splicer.join_specs(identifying)
 
+    def iterate_expanded_specs(self) -> Iterator[bytes]:
+        """Yield the identifying specs in parts, with every directory's files in place of its manifest."""
+        splicer = self._create_splicer()
+        prefix_directory = cache(lambda name, directory: prefix_names(name, directory.files))
 
-def _list_sources(table: TaskTable, base_directory: Path) -> tuple[dict[str, Listing], dict[str, int]]:
-    """Return the listing of each declared path, and the first row that uses each real path."""
-    listings: dict[str, Listing] = {}
-    first_rows: dict[str, int] = {}
-    total_count = 0
-    for declaration, rows in table.file_declarations.items():
-        for _, source in declaration:
-            if source.path not in listings:
-                try:
-                    listings[source.path] = _list_source(base_directory, source.path)
-                except (OSError, ValueError) as error:
-                    raise _create_file_error(table, rows[0], source.path, error) from error
-                for suffix, real_path in listings[source.path]:
-                    if not suffix.endswith("/"):
-                        first_rows.setdefault(real_path, rows[0])
-        file_count = sum(len(listings[source.path]) for _, source in declaration)
-        total_count += file_count * len(rows)
-        if file_count > limits.MAX_FILE_COUNT:
-            raise table.create_error(rows[0], f"files: more than {limits.MAX_FILE_COUNT:,} files; {_REMEDY}")
-        if total_count > limits.MAX_TOTAL_FILE_COUNT:
-            reason = f"more than {limits.MAX_TOTAL_FILE_COUNT:,} files, summed over all tasks"
-            raise table.create_error(rows[0], f"files: {reason}; {_REMEDY}")
-    return listings, first_rows
+        def encode_fields(index: int) -> tuple[bytes, bytes]:
+            spec, (items, rows) = splicer.decode_spec(index), self._declarations[index]
+            spec.files = self._pin_spec(spec, items, rows[0]).files
+            for name, directory in self._list_large_directories(items):
+                spec.files += prefix_directory(name, directory)
+            spec.files.sort(key=lambda file: file.name)
+            return splicer.encode_fields(index, spec)
 
+        return splicer.iterate_parts(encode_fields)
 
-def _hash_files(table: TaskTable, first_rows: dict[str, int], executor: Executor) -> dict[str, FileContent]:
-    cancelled = threading.Event()
-    contents = {}
-    try:
-        futures = {}
-        for path in first_rows:
-            if os.path.getsize(path) < _MIN_THREADED_HASH_BYTES:
-                contents[path] = _hash_file(path, cancelled)
-            else:
-                futures[path] = executor.submit(_hash_file, path, cancelled)
-        for path, future in futures.items():
-            contents[path] = future.result()
-    except (OSError, ValueError) as error:
-        raise _create_file_error(table, first_rows[path], path, error) from error
-    finally:
-        cancelled.set()  # After an error or Ctrl-C, no thread reads a large file to its end.
-    return contents
+    def _create_splicer(self) -> SpecSplicer:
+        return SpecSplicer(self._unpinned_specs, [rows for _, rows in self._declarations])
 
+    def _list_sources(self, base_directory: Path) -> dict[FileSource, int]:
+        """Return the first row that names each source."""
+        first_rows: dict[FileSource, int] = {}
+        resolve_directory = cache(os.path.realpath)
+        total_count = 0
+        for items, rows in self._declarations:
+            file_count = 0
+            for _, source in items:
+                first_rows.setdefault(source, rows[0])
+                if source.path not in self._listings:
+                    try:
+                        self._listings[source.path] = list_source(base_directory, source.path, resolve_directory)
+                    except (OSError, ValueError) as error:
+                        raise self._create_read_error(rows[0], source.path, error) from error
+                file_count += (count := len(self._listings[source.path]))
+                total_count += len(rows) * (count if count <= MAX_INLINE_ENTRY_COUNT else 1)
+            if file_count > limits.MAX_FILE_COUNT:
+                remedy = "list a large directory in `mounts`, or pass an archive"
+                raise self._table.create_error(rows[0], f"files: more than {limits.MAX_FILE_COUNT:,} files; {remedy}")
+            if total_count > limits.MAX_TOTAL_FILE_COUNT:
+                reason = f"more than {limits.MAX_TOTAL_FILE_COUNT:,} files, summed over all tasks"
+                raise self._table.create_error(rows[0], f"files: {reason}; name a directory instead of its files")
+        return first_rows
 
-def _list_source(base_directory: Path, path: str) -> Listing:
-    if not path:
-        raise ValueError("the path is empty")
-    real_path = _resolve_path(os.path.join(base_directory, path))
-    listing = list(islice(_walk_files("", real_path, ()), limits.MAX_FILE_COUNT + 1))
-    if all(suffix.endswith("/") for suffix, _ in listing):
-        raise ValueError("the directory contains no files")
-    for entry in listing:
-        "".join(entry).encode()  # Raises for a file name that is not UTF-8.
-    return listing
+    def _hash_sources(
+        self, first_rows: dict[FileSource, int], executor: Executor, listener: FileListener | None
+    ) -> None:
+        sizes: dict[str, int] = {}
+        rows: dict[str, int] = {}
+        stored_paths: dict[str, None] = {}
+        for source, row in first_rows.items():
+            for suffix, path, size in self._listings[source.path]:
+                if not suffix.endswith("/"):
+                    sizes[path] = size
+                    rows.setdefault(path, row)
+                    if not source.in_place:
+                        stored_paths[path] = None
 
+        def notify_listener(path: str, content: FileContent) -> None:
+            if listener and path in stored_paths:
+                listener(content.digest, Path(path))
 
-def _walk_files(suffix: str, real_path: str, ancestors: tuple[str, ...]) -> Iterator[tuple[str, str]]:
-    """Yield the entries of the Listing of real_path, following symbolic links."""
-    mode = os.stat(real_path).st_mode
-    if stat.S_ISREG(mode):
-        yield suffix, real_path
-    elif not stat.S_ISDIR(mode):
-        raise ValueError(f"{real_path!r} is neither a regular file nor a directory")
-    elif names := sorted(os.listdir(real_path)):
-        root = ancestors[0] if ancestors else real_path
-        for name in names:
-            path = os.path.join(real_path, name)
-            child = _resolve_path(path) if os.path.islink(path) else path
-            if child in (*ancestors, real_path):
-                raise ValueError(f"{path!r} leads back to {child!r} and forms a loop")
-            if child != path and real_path == root + suffix and child.startswith(f"{root}/") and os.path.isdir(child):
-                # If this link were expanded, `find` would list every file of its target twice.
-                yield f"{suffix}/{name}/", os.path.relpath(child, real_path)
-            else:
-                yield from _walk_files(f"{suffix}/{name}", child, (*ancestors, real_path))
-    else:
-        yield f"{suffix}/", ""
+        try:
+            self._contents = hash_files(sizes, executor, notify_listener)
+        except UnreadableFileError as error:
+            raise self._create_read_error(rows[error.path], error.path, error) from error
+        for path in stored_paths:
+            self.paths.setdefault(self._contents[path].digest, Path(path))
+        for source in first_rows:
+            if (entries := self._listings[source.path])[0].suffix:
+                self._directories[source] = PinnedDirectory(entries, self._contents, source.in_place)
 
+    def _list_large_directories(self, items: FileItems) -> tuple[tuple[str, PinnedDirectory], ...]:
+        large = [item for item in items if len(self._listings[item[1].path]) > MAX_INLINE_ENTRY_COUNT]
+        return tuple([(name, self._directories[source]) for name, source in sorted(large)])
 
-def _resolve_path(path: str) -> str:
-    try:
-        return os.path.realpath(path, strict=True)
-    except OSError as error:
-        if not os.path.islink(path):
-            raise
-        raise ValueError(
-            f"cannot follow the symbolic link {path!r} to {os.readlink(path)!r}: {error.strerror}"
-        ) from error
+    def _pin_spec(self, spec: CommandSpec, items: FileItems, row: int) -> CommandSpec:
+        entries: list[tuple[ExternalFile, int | None]] = []
+        declared_files = []
+        for name, source in sorted(items):
+            if (directory := self._directories.get(source)) is None:
+                path = self._listings[source.path][0].path
+                digest, size, executable, mtime_ns = self._contents[path]
+                file = ExternalFile(name, digest, size, executable, path if source.in_place else None)
+                entries.append((file, mtime_ns))
+                declared_files.append(DeclaredFile(name, source.path))
+                continue
+            if violation := find_path_violation(longest_name := f"{name}/{directory.longest_name}"):
+                raise self._table.create_error(row, f"files: {quote_value(longest_name)} {violation}")
+            declared_files.append(DeclaredFile(name, source.path, directory.listing_digest))
+            if len(directory.files) <= MAX_INLINE_ENTRY_COUNT:
+                entries += zip(prefix_names(name, directory.files), directory.mtimes, strict=True)
+        entries.sort(key=lambda entry: entry[0].name)
+        spec = structs.replace(spec, files=[file for file, _ in entries], declared_files=declared_files)
+        mtimes = [mtime for _, mtime in entries]
+        if directories := self._list_large_directories(items):
+            spec.directories, directory_mtimes = self.manifests.describe_directories(directories)
+            spec.mtime_ranks = _rank_mtimes(mtimes, directory_mtimes)
+        elif len(mtimes) - mtimes.count(None) > 1:
+            spec.mtime_ranks = _rank_mtimes(mtimes, np.empty(0))
+        return spec
 
-
-def _hash_file(path: str, cancelled: threading.Event) -> FileContent:
-    digest = hashlib.sha256()
-    with open(path, "rb", buffering=0) as file:
-        before = os.fstat(file.fileno())
-        while block := file.read(HASH_BLOCK_BYTES):
-            if cancelled.is_set():
-                raise CancelledError
-            digest.update(block)
-        if (file.tell(), os.fstat(file.fileno()).st_mtime_ns) != (before.st_size, before.st_mtime_ns):
-            raise ValueError("the file changed while it was read")
-    return digest.digest(), before.st_size, bool(before.st_mode & stat.S_IXUSR), before.st_mtime_ns
+    def _create_read_error(self, row: int, path: str, error: Exception) -> LineError:
+        return self._table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")
 
 
-def _create_file_error(table: TaskTable, row: int, path: str, error: Exception) -> LineError:
-    return table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")
+def _rank_mtimes(mtimes: Sequence[int | None], directory_mtimes: Array) -> list[int]:
+    """Return CommandSpec.mtime_ranks. directory_mtimes are ascending and distinct."""
+    ranks: dict[int | None, int] = {None: 0}
+    for rank, mtime in enumerate(sorted({mtime for mtime in mtimes if mtime is not None}), 1):
+        earlier_count = bisect_right(directory_mtimes, mtime)
+        is_tied = earlier_count and directory_mtimes[earlier_count - 1] == mtime
+        ranks[mtime] = earlier_count * (len(mtimes) + 1) + (0 if is_tied else rank)
+    return [ranks[mtime] for mtime in mtimes]

@@ -48,6 +48,28 @@ class ExternalFile(Struct, array_like=True, frozen=True):
         return self.shared_path is None and not self.is_directory
 
 
+class ExternalDirectory(Struct, array_like=True, frozen=True):
+    """A directory from outside the job, whose entries a stored DirectoryManifest lists."""
+
+    name: str  # Relative path in the working directory.
+    digest: bytes  # Of the manifest's blob.
+    size: int  # Likewise.
+    # Pairs of a rank in the manifest, and what to add from that rank on to get ranks among all directories of the task.
+    rank_offsets: tuple[tuple[int, int], ...] = ()
+
+    @property
+    def manifest_file(self) -> ExternalFile:
+        return ExternalFile(self.name, self.digest, self.size)
+
+
+class DeclaredFile(Struct, array_like=True, frozen=True):
+    """An item of a task's "files" field, for the ledger. The command cannot see it."""
+
+    name: str
+    path: str  # As submitted.
+    directory_digest: bytes | None = None  # Of a directory's listing. The digest of a file is in CommandSpec.files.
+
+
 class OutputRule(Struct, array_like=True, frozen=True):
     """An output that is optional or a pattern. A required, literal output is a str."""
 
@@ -71,15 +93,28 @@ class CommandSpec(Struct, array_like=True, tag=1):
     files: list[ExternalFile]
     timeout_s: float | None
     # For each of files, the rank of its modification time, from 1; 0 for a directory. Empty for fewer than two files.
+    # The files of directories count with their ranks times len(files) + 1, until expand_directories merges them.
     mtime_ranks: list[int] = []
     mounts: list[str] = []  # In addition to the job's.
     environment: dict[str, str] = {}  # Overrides the job's.
     image: ExternalFile | None = None  # Overrides the job's.
+    directories: list[ExternalDirectory] = []  # Those that are too large for files, sorted by name.
+    declared_files: list[DeclaredFile] = []  # Sorted by name. Empty in partition-graph 2.
+
+    def list_declared_files(self) -> list[tuple[str, str, bytes]]:
+        """Return the name, the path as submitted and the digest of each of declared_files."""
+        digests = {file.name: file.digest for file in self.files}
+        return [(each.name, each.path, each.directory_digest or digests[each.name]) for each in self.declared_files]
+
+
+def encode_leading_fields(spec: CommandSpec) -> bytes:
+    """Return an encoding that is as long as the part of encode_command's before files."""
+    return msgpack.encode((1, spec.id, spec.audit_delay_ms, spec.corrupt_attempts, spec.command, spec.outputs))
 
 
 def encode_command(spec: CommandSpec) -> bytes:
     """Encode spec without its optional fields if all are empty: a job's content digest covers these bytes."""
-    if spec.mtime_ranks or spec.mounts or spec.environment or spec.image:
+    if spec.declared_files or spec.mtime_ranks or spec.mounts or spec.environment or spec.image:
         return msgpack.encode(spec)
     return msgpack.encode(
         (1, spec.id, spec.audit_delay_ms, spec.corrupt_attempts, spec.command, spec.outputs, spec.files, spec.timeout_s)

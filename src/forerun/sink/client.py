@@ -66,7 +66,7 @@ class SinkClient:
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs}
         reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
         job = await self._create_job(job_id, compiled.manifest_digest, blobs, build_request, reused_digests)
-        if job.content_digest != compiled.manifest.content_digest:
+        if not compiled.has_content(job.content_digest):
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
 

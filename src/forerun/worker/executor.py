@@ -27,6 +27,7 @@ from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_differenc
 from forerun.worker.disk import DiskSpaceError
 from forerun.worker.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.large_synthetic import SyntheticTaskRunner
+from forerun.worker.manifests import ManifestCache
 from forerun.worker.mounts.table import MountTable
 from forerun.worker.mounts.tree import CACHE_MARKER
 from forerun.worker.pin_log import PinKey, PinLog
@@ -64,6 +65,7 @@ class Executor:
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
         self._address = self._node.get_advertised_address(self._listener.port)
         self._fetcher = InputFetcher(self._config, self._cache, self._address)
+        self._manifests = ManifestCache(self._cache)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._mounts = MountTable(self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(
@@ -88,6 +90,8 @@ class Executor:
         files, fingerprints = [], {}
         if isinstance(spec, CommandSpec):
             settings = request.settings = get_task_settings(request.settings, spec)
+            if spec.directories:
+                spec = request.spec = await self._expand_directories(request, spec)
             files = [file for file in (*spec.files, settings.image) if file and file.is_stored]
             fingerprints = {path: each for path, each in request.mount_fingerprints.items() if path in settings.mounts}
         plan = await self._pin_inputs(request, files)
@@ -138,6 +142,7 @@ class Executor:
         pins = (self._pins.get_task_pins(job_key, partition, task) for task in tasks)
         digests = [digest for outputs in pins for blob_digests in outputs.values() for digest in blob_digests]
         self._cache.suspect_blobs(digests + self._pins.list_external_digests(job_key))
+        self._manifests.clear()
 
         async def hash_outputs() -> None:
             async with self._cache.hold_blobs(digests):
@@ -157,6 +162,7 @@ class Executor:
     def release_job(self, job_key: int) -> None:
         """Unpin every output and external file of the job."""
         self._pins.release_job(job_key)
+        self._manifests.clear()
         for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
             self.take_transferred_bytes(key)
 
@@ -195,6 +201,11 @@ class Executor:
         task = asyncio.create_task(coroutine)
         self._background_tasks.add(task)
         task.add_done_callback(self._background_tasks.discard)
+
+    async def _expand_directories(self, request: ExecutionRequest, spec: CommandSpec) -> CommandSpec:
+        plan = await self._pin_inputs(replace(request, inputs=[]), [each.manifest_file for each in spec.directories])
+        async with self._convert_errors(), self._fetcher.hold_inputs(plan):
+            return await self._manifests.expand_spec(spec)
 
     async def _pin_inputs(self, request: ExecutionRequest, external_files: list[ExternalFile]) -> InputPlan:
         plan = await plan_inputs(request.partition_key, request.inputs, external_files)

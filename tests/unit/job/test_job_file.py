@@ -14,7 +14,7 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from forerun.errors import InvalidInputError
-from forerun.job import limits, pinning
+from forerun.job import limits, sources
 from forerun.job.compiler import compile_blocks, compile_job_file, compile_tasks
 from forerun.job.schema import Header, TaskLine
 from forerun.job.spec import ExternalFile
@@ -210,8 +210,8 @@ def test_external_files_are_pinned_and_hashed_once(tmp_path, monkeypatch):
         create_task("s"),
         create_task("b", "s", command="true", files={"t": "link.bed", "r": {"path": "reads.fq", "in_place": True}}),
     ]
-    hashed_paths, hash_file = [], pinning._hash_file
-    monkeypatch.setattr(pinning, "_hash_file", lambda path, event: hashed_paths.append(path) or hash_file(path, event))
+    hashed_paths, hash_file = [], sources.hash_file
+    monkeypatch.setattr(sources, "hash_file", lambda path, event: hashed_paths.append(path) or hash_file(path, event))
     job = compile_job_file(path := write_job_file(tmp_path / "job.jsonl", lines), 1)
 
     digests = {file: sha256(file.read_bytes()).digest() for file in (bed, tool, reads)}

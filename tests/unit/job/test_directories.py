@@ -1,0 +1,123 @@
+"""An external directory is one manifest, whatever the number of tasks that name it."""
+
+import os
+import random
+from hashlib import sha256
+
+import pytest
+
+from forerun.errors import InvalidInputError
+from forerun.job import pinning
+from forerun.job.compiler import compile_tasks
+from forerun.job.directories import expand_directories, resolve_directory
+from tests.unit.job.support import create_task, decode_tasks
+
+
+def write_directory(path, file_count):
+    (path / "sub").mkdir(parents=True)
+    (path / "empty").mkdir()
+    (path / "link").symlink_to("sub")
+    paths = [path / ("sub" if index % 2 else "") / f"{index}.txt" for index in range(file_count)]
+    for index, file in enumerate(paths):
+        file.write_text(f"{index}\n")
+        os.utime(file, (index, index))
+    return paths
+
+
+def compile_commands(directory, *declarations, **fields):
+    tasks = [create_task(f"t{index}", command="true", files=each, **fields) for index, each in enumerate(declarations)]
+    return compile_tasks(tasks, base_directory=directory)
+
+
+def expand_specs(job):
+    for task in decode_tasks(job).values():
+        manifests = [resolve_directory(each, job.blobs[each.digest]) for each in task.spec.directories]
+        yield expand_directories(task.spec, manifests) if manifests else task.spec
+
+
+def test_tasks_share_one_manifest(tmp_path):
+    write_directory(tmp_path / "panel", 500)
+    for index in range(50):
+        for path in write_directory(tmp_path / f"sample{index}", 20):
+            os.utime(path, (index + 0.5, index + 0.5))
+    job = compile_commands(tmp_path, *({f"p{index}": "panel", "s": f"sample{index}"} for index in range(50)))
+    specs = [task.spec for task in decode_tasks(job).values()]
+    assert not any(spec.files for spec in specs)
+    (digest,) = {spec.directories[0].digest for spec in specs}
+    assert digest in job.manifest.list_blob_digests()
+    assert set(job.manifest.list_blob_digests()) | {job.manifest_digest} == job.blobs.keys() | job.files.keys()
+    assert sum(map(len, job.blobs.values())) < 2 * len(job.blobs[digest])
+
+
+@pytest.mark.parametrize("time_count", [1, 5, 60, 10**9])
+def test_expanded_spec_equals_one_that_lists_every_file(tmp_path, monkeypatch, time_count):
+    generator = random.Random(time_count)
+    for name, file_count in {"a": 150, "b": 150, "c": 20, "small": 4}.items():
+        for path in write_directory(tmp_path / name, file_count):
+            os.utime(path, (0, generator.randrange(time_count)))
+    sources = {"a": "a", "a.txt": "b/2.txt", "x/b": {"path": "b", "in_place": True}, "c": "c", "a0": "small", "z": "a"}
+    declarations = [dict(generator.sample([*sources.items()], generator.randint(2, 6))) for _ in range(30)]
+    job = compile_commands(tmp_path, {"a": "a"}, *declarations)
+    assert decode_tasks(job)["t0"].spec.directories
+    monkeypatch.setattr(pinning, "MAX_INLINE_ENTRY_COUNT", 1000)
+    listed_job = compile_commands(tmp_path, {"a": "a"}, *declarations)
+    for actual, expected in zip(expand_specs(job), expand_specs(listed_job), strict=True):
+        assert (actual.files, actual.mtime_ranks) == (expected.files, expected.mtime_ranks)
+        assert actual.list_declared_files() == expected.list_declared_files()
+
+
+def test_content_digest_covers_content_but_neither_times_nor_paths(tmp_path):
+    write_directory(tmp_path / "a", 40)
+    paths = write_directory(tmp_path / "b", 40)
+    os.utime(paths[3])
+    digest = compile_commands(tmp_path, {"d": "a"}).manifest.content_digest
+    assert compile_commands(tmp_path, {"d": "b"}).manifest.content_digest == digest
+    assert not compile_commands(tmp_path, {"d": {"path": "a", "in_place": True}}).has_content(digest)
+    paths[3].write_text("changed")
+    assert not compile_commands(tmp_path, {"d": "b"}).has_content(digest)
+
+
+def test_job_with_a_directory_matches_its_content_digest_from_the_first_release(tmp_path):
+    (tmp_path / "d").mkdir()
+    for index in range(40):
+        (tmp_path / "d" / str(index)).write_text(str(index))
+    tasks = [
+        create_task("a", command="true", files={"d": "d", "e": "d/1"}, timeout_s=5),
+        create_task("s"),
+        create_task("b", "s", command="true", files={"d": "d"}, audit_delay_ms=3),
+        create_task("cc", command="false", files={"d": "d"}, outputs=["x"]),
+    ]
+    digest = bytes.fromhex("f3cf3296986feb3e3c71e886fc2df99780260dd300cb771591216535e2080edc")
+    assert compile_tasks(tasks, base_directory=tmp_path).has_content(digest)
+
+
+def test_declared_files_have_submitted_paths_and_documented_digests(tmp_path):
+    write_directory(tmp_path / "d", 2)[0].chmod(0o755)
+    spec = decode_tasks(compile_commands(tmp_path, {"x": "./d/", "f": "d/link/1.txt"}))["t0"].spec
+    first, second = sha256(b"0\n"), sha256(b"1\n")
+    listing = f"0.txt\0{first.hexdigest()}*\0empty/\0\0link/\0sub\0sub/1.txt\0{second.hexdigest()}\0"
+    assert spec.list_declared_files() == [
+        ("f", "d/link/1.txt", second.digest()),
+        ("x", "./d/", sha256(listing.encode()).digest()),
+    ]
+
+
+def test_tasks_with_equal_files_keep_their_other_fields(tmp_path):
+    write_directory(tmp_path / "d", 20)
+    variants = [{}, {"timeout_s": 1}, {"environment": {"A": "1"}}, {"mounts": ["/opt"]}, {"audit_delay_ms": 2}] * 2
+    tasks = [
+        create_task("t" * size, command=f"echo {size}", files={"d": "d"}, **fields)
+        for size, fields in enumerate(variants, 28)
+    ]
+    decoded = decode_tasks(compile_tasks(tasks, base_directory=tmp_path))
+    defaults = {"command": "", "timeout_s": None, "environment": {}, "mounts": [], "audit_delay_ms": 0}
+    for task in tasks:
+        spec = decoded[task["id"]].spec
+        assert [getattr(spec, name) for name in defaults] == [task.get(*item) for item in defaults.items()]
+        assert [directory.name for directory in spec.directories] == ["d"]
+
+
+def test_name_that_makes_an_entry_too_long_is_refused(tmp_path):
+    write_directory(tmp_path / "d", 20)
+    with pytest.raises(InvalidInputError, match="has 1,030 bytes; the limit is 1,024"):
+        compile_commands(tmp_path, {"d": "d"}, {"/".join(["x" * 203] * 5): "d"})
