@@ -1,6 +1,7 @@
 """Run one generated job on forerun, Ray and Dask in turn, on the same cores, check each ledger and print a table.
 
 python -m benchmarks.peers.compare night       # CPU-bound tasks with slow audits, on 24 slots
+python -m benchmarks.peers.compare lab         # the same night with commands and files
 python -m benchmarks.peers.compare overhead    # empty tasks: verified tasks per second
 python -m benchmarks.peers.compare saturated   # few slots for the work, so speculation gains little
 """
@@ -19,7 +20,13 @@ from msgspec import json, structs
 
 from benchmarks.peers.isolation import isolate_command
 from benchmarks.peers.run_peer import PeerConfig
-from forerun.workloads.check_ledger import compute_floor_s, find_violations, load_job, read_json_lines
+from forerun.workloads.check_ledger import (
+    Expectation,
+    compute_floor_s,
+    find_record_violations,
+    load_job,
+    read_json_lines,
+)
 from forerun.workloads.generate import Workload
 
 FORERUN_SYSTEMS = {"forerun": "on", "forerun-off": "off"}  # The value of --speculation.
@@ -36,6 +43,10 @@ OVERHEAD_TUNING = {
     "dask-tasks": PeerConfig("dask_driver", "TaskBackend", coordinator_count=1, depth=1024, tick_ms=100),
     "dask-actors": PeerConfig("dask_driver", "ActorBackend", coordinator_count=12, depth=256),
 }
+COMMAND_TUNING = {
+    "ray-tasks": PeerConfig("ray_driver", "TaskBackend", coordinator_count=1, depth=2),
+    "ray-actors": PeerConfig("ray_driver", "ActorBackend", coordinator_count=1, depth=1),
+}
 
 
 @dataclass(frozen=True)
@@ -47,6 +58,7 @@ class Case:
 
 CASES = {
     "night": Case(Workload("nightly", 1600), 24, WORK_TUNING),
+    "lab": Case(Workload("lab", 160), 24, COMMAND_TUNING),
     "overhead": Case(Workload("nightly", 2000, time_scale=0), 16, OVERHEAD_TUNING),
     "saturated": Case(Workload("nightly", 1700, time_scale=0.004), 8, WORK_TUNING),
 }
@@ -64,14 +76,14 @@ def build_command(system: str, case: Case, directory: Path, arguments: argparse.
     return isolate_command([sys.executable, "-m", "benchmarks.peers.run_peer", "--config", config, *options])
 
 
-def run_system(command: list[str], directory: Path, tasks: dict[str, Any], timeout_s: int) -> dict[str, Any] | None:
+def run_system(command: list[str], directory: Path, expected: Expectation, timeout_s: int) -> dict[str, Any] | None:
     """Return the run's report, or None if it failed or its ledger has a violation."""
     timed_command = ["timeout", "--foreground", "--kill-after=20", str(timeout_s), *command]
     process = subprocess.run(timed_command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if process.returncode:
         print(f"{process.stdout[-4000:]}\nexit status {process.returncode}")
         return None
-    if violation := next(find_violations(tasks, read_json_lines(directory / "ledger.jsonl")), None):
+    if violation := next(find_record_violations(expected, read_json_lines(directory / "ledger.jsonl")), None):
         print(f"ledger violation: {violation}")
         return None
     report = json.decode((directory / "report.json").read_bytes())
@@ -103,11 +115,11 @@ def parse_arguments() -> argparse.Namespace:
     systems = [*FORERUN_SYSTEMS, *WORK_TUNING]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("case", choices=CASES)
-    parser.add_argument("--systems", nargs="+", choices=systems, default=systems)
+    parser.add_argument("--systems", nargs="+", choices=systems, help="default: all that the case has")
     parser.add_argument("--repeats", type=int, default=1, help="rounds over all systems, each with the next seed")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--samples", type=int, help="replaces the case's sample count")
-    parser.add_argument("--work", choices=["cpu", "sleep"], default="cpu", help="sleep needs fewer cores than workers")
+    parser.add_argument("--work", choices=["cpu", "sleep"], help="sleep needs fewer cores than workers; lab always sleeps")
     parser.add_argument("--workers", type=int, help="replaces the case's count of one-slot workers")
     parser.add_argument("--schedulers", type=int, help="forerun's scheduler count; default: its own choice")
     parser.add_argument("--timeout", type=int, default=600, help="seconds for one run; default 600")
@@ -116,6 +128,13 @@ def parse_arguments() -> argparse.Namespace:
     for name, minimum in ("workers", 2), ("samples", 1), ("repeats", 1):
         if (value := getattr(arguments, name)) is not None and value < minimum:
             parser.error(f"--{name} must be at least {minimum}; found {value}")
+    available = [*FORERUN_SYSTEMS, *CASES[arguments.case].tuning]
+    arguments.systems = arguments.systems or available
+    if not set(arguments.systems) <= set(available):
+        parser.error(f"--systems for {arguments.case} must be among {available}; found {arguments.systems}")
+    if (arguments.case, arguments.work) == ("lab", "cpu"):
+        parser.error("the commands of lab sleep, so --work cpu does not apply")
+    arguments.work = arguments.work or ("sleep" if arguments.case == "lab" else "cpu")
     return arguments
 
 
@@ -130,9 +149,10 @@ def main() -> int:
         for seed in range(arguments.seed, arguments.seed + arguments.repeats):
             replace(workload, seed=seed).write_job_file(directory / "job.jsonl")
             tasks = load_job(directory / "job.jsonl")
+            expected = Expectation.compute(tasks)
             for system, runs in reports.items():
                 command = build_command(system, case, directory, arguments)
-                report = run_system(command, directory, tasks, arguments.timeout)
+                report = run_system(command, directory, expected, arguments.timeout)
                 runs.append(report)
                 print(f"seed {seed} {system}:", f"{report['total_s']:.2f} s" if report else "failed", flush=True)
     print(

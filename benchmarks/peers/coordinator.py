@@ -5,7 +5,6 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from hashlib import sha256
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -13,7 +12,7 @@ import numpy as np
 from msgspec import msgpack
 
 from benchmarks.peers.backend import Backend, Launch
-from benchmarks.peers.execution import SPEC_DECODER, Result
+from benchmarks.peers.execution import SPEC_DECODER, Result, compute_ledger_digest
 from forerun.job.graph import PartitionGraph
 
 RemoteOutputs = list[tuple[int, bytes]]  # Task index and verified output.
@@ -65,10 +64,11 @@ class Coordinator:
 
     def generate_ledger(self) -> Iterator[dict[str, Any]]:
         for node, worker, auditor, committed_at in self.commits:
+            spec = SPEC_DECODER.decode(self._get_spec(node))
             yield {
-                "id": SPEC_DECODER.decode(self._get_spec(node)).id,
+                "id": spec.id,
                 "attempt": self.attempt_numbers[node],
-                "digest": sha256(self.outputs[node]).hexdigest(),
+                "digest": compute_ledger_digest(spec, self.outputs[node]).hex(),
                 "worker": f"worker-{worker}",
                 "auditor": f"worker-{auditor}",
                 "committed_at": committed_at,

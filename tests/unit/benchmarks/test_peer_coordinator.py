@@ -50,6 +50,16 @@ def test_partitions_retry_faulty_attempts_until_every_digest_is_correct(tmp_path
     assert {kind for kind, _ in violations} == {"audited on the same worker"}
 
 
+def test_lab_commands_give_the_expected_files_despite_corrupt_attempts(tmp_path, monkeypatch):
+    monkeypatch.setenv("HOME", str(tmp_path))
+    workload = Workload("lab", samples=1, time_scale=0, audit_failure_rate=0.2, output_bytes=5000)
+    workload.write_job_file(tmp_path / "job.jsonl")
+    ledger = run_tasks(workload.generate_tasks(), partition_count=2, header=workload.create_header())
+    assert any(record["attempt"] > 1 for record in ledger)
+    violations = find_violations(load_job(tmp_path / "job.jsonl"), ledger)
+    assert {kind for kind, _ in violations} == {"audited on the same worker"}
+
+
 def test_every_verdict_waits_for_the_audit_delay_of_its_attempt():
     started_at = time.time()
     first, second = run_tasks(
