@@ -25,7 +25,7 @@ from forerun.job.parser_pool import parse_chunks
 from forerun.job.partitioning import choose_partition_count, create_layout, partition_tasks
 from forerun.job.pinning import FileListener, FilePinner
 from forerun.job.reader import read_blocks, read_job, split_blocks
-from forerun.job.schema import Header
+from forerun.job.schema import ParsedHeader
 from forerun.job.spec import ExternalFile, JobSettings, encode_settings
 from forerun.job.table import TaskTable, build_table
 from forerun.machine import get_core_count
@@ -103,14 +103,14 @@ def compile_tasks(
     return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach)
 
 
-def _load_table(blocks: Iterable[bytes]) -> tuple[Header, TaskTable]:
+def _load_table(blocks: Iterable[bytes]) -> tuple[ParsedHeader, TaskTable]:
     header, chunks = read_job(blocks)
     with closing(parse_chunks(chunks)) as parsed_chunks:
         return header, build_table(parsed_chunks)
 
 
 def _compile_table(
-    header: Header,
+    header: ParsedHeader,
     table: TaskTable,
     base_directory: Path,
     partitions: int | Sequence[int],
@@ -164,7 +164,7 @@ def _compile_table(
     return CompiledJob(manifest, manifest_digest, blobs, files, compute_expanded_digest)
 
 
-def _encode_settings(header: Header, table: TaskTable, image: ExternalFile | None) -> bytes:
+def _encode_settings(header: ParsedHeader, table: TaskTable, image: ExternalFile | None) -> bytes:
     task_mounts = {path for _, mounts in table.tool_declarations for path in mounts}
     settings = JobSettings(
         header.inject.audit_failure_rate,

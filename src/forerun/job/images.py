@@ -7,8 +7,7 @@ from pathlib import Path
 
 from msgspec import UNSET
 
-from forerun.errors import InvalidInputError
-from forerun.job.schema import Header, quote_value
+from forerun.job.schema import LineError, ParsedHeader, quote_value
 from forerun.job.sources import hash_file
 from forerun.job.spec import CommandSpec, ExternalFile, encode_command
 from forerun.job.table import TaskTable
@@ -20,7 +19,7 @@ _INDEX_NAMES = ("index.json", "manifest.json")
 class ImagePinner:
     """Reads each distinct archive of one job once."""
 
-    def __init__(self, header: Header, base_directory: Path) -> None:
+    def __init__(self, header: ParsedHeader, base_directory: Path) -> None:
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
         self._header = header
         self._base_directory = base_directory
@@ -30,7 +29,7 @@ class ImagePinner:
         try:
             return None if self._header.image is UNSET else self._pin_image(self._header.image)
         except ValueError as error:
-            raise InvalidInputError(f"header: {error}") from error
+            raise LineError(self._header.line_number, f"header: {error}") from error
 
     def pin_task_images(self, table: TaskTable) -> None:
         """Write the images of single tasks into table.specs."""

@@ -8,7 +8,7 @@ from itertools import chain
 from pathlib import Path
 
 import numpy as np
-from msgspec import Raw, Struct, json
+from msgspec import Raw, Struct, json, structs
 
 from forerun.errors import InvalidInputError
 from forerun.job.limits import MAX_LINE_BYTES
@@ -16,9 +16,9 @@ from forerun.job.parser import Chunk
 from forerun.job.schema import (
     DECODE_ERRORS,
     FORMAT_VERSION,
-    Header,
     HeaderLine,
     LineError,
+    ParsedHeader,
     decode_line,
     validate_mounts_and_environment,
 )
@@ -58,7 +58,7 @@ def split_blocks(data: bytes | bytearray) -> Iterator[bytes]:
         yield bytes(memoryview(data)[start : start + CHUNK_BYTES])
 
 
-def read_job(blocks: Iterable[bytes]) -> tuple[Header, Iterator[Chunk]]:
+def read_job(blocks: Iterable[bytes]) -> tuple[ParsedHeader, Iterator[Chunk]]:
     """Return the header of the job file that blocks form, and a lazy iterator over its task lines."""
     chunks = _split_chunks(blocks)
     for chunk in chunks:
@@ -66,9 +66,9 @@ def read_job(blocks: Iterable[bytes]) -> tuple[Header, Iterator[Chunk]]:
             line_number = chunk.first_line_number + chunk.data.count(b"\n", 0, len(chunk.data) - len(content))
             line, _, remainder = content.partition(b"\n")
             if not _is_header(line):
-                return Header(), chain([chunk], chunks)
+                return ParsedHeader(), chain([chunk], chunks)
             return _parse_header(line, line_number), chain([Chunk(line_number + 1, remainder)], chunks)
-    return Header(), chunks
+    return ParsedHeader(), chunks
 
 
 def _split_chunks(blocks: Iterable[bytes]) -> Iterator[Chunk]:
@@ -95,7 +95,7 @@ def _is_header(line: bytes) -> bool:
     return "job" in fields and "id" not in fields
 
 
-def _parse_header(line: bytes, line_number: int) -> Header:
+def _parse_header(line: bytes, line_number: int) -> ParsedHeader:
     version = decode_line(line, line_number, _VersionLine).job.format_version
     if version != FORMAT_VERSION:
         raise LineError(line_number, f"found format_version {version}; this release reads version {FORMAT_VERSION}")
@@ -104,4 +104,4 @@ def _parse_header(line: bytes, line_number: int) -> Header:
         validate_mounts_and_environment(header.mounts, header.environment)
     except ValueError as error:
         raise LineError(line_number, str(error)) from None
-    return header
+    return ParsedHeader(**structs.asdict(header), line_number=line_number)

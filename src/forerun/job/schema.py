@@ -34,6 +34,10 @@ class Header(Struct, forbid_unknown_fields=True):
     image: str | UnsetType = UNSET
 
 
+class ParsedHeader(Header):
+    line_number: int = 1
+
+
 class HeaderLine(Struct, forbid_unknown_fields=True):
     job: Header
 
