@@ -37,7 +37,9 @@ def execute_command(spec: CommandSpec, inputs: bytes, is_audit: bool, corruption
     (work := root / "work").mkdir()
     (work / INPUTS_DIRECTORY).symlink_to(shared_directory)
     input_list = root / "input-list"
-    input_list.write_text("".join(f"{INPUTS_DIRECTORY}/{each.task_id}\n" for each in OUTPUT_DECODER.decode_lines(inputs)))
+    input_list.write_text(
+        "".join(f"{INPUTS_DIRECTORY}/{each.task_id}\n" for each in OUTPUT_DECODER.decode_lines(inputs))
+    )
     environment = {"PATH": os.environ["PATH"], "FORERUN_INPUT_LIST": str(input_list)}
     subprocess.run(["bash", "-euo", "pipefail", "-c", spec.command], cwd=work, env=environment, check=True)
     files = [_hash_output(work, str(name), corruption) for name in sorted(spec.outputs, key=str)]

@@ -119,7 +119,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--repeats", type=int, default=1, help="rounds over all systems, each with the next seed")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--samples", type=int, help="replaces the case's sample count")
-    parser.add_argument("--work", choices=["cpu", "sleep"], help="sleep needs fewer cores than workers; lab always sleeps")
+    parser.add_argument(
+        "--work", choices=["cpu", "sleep"], help="sleep needs fewer cores than workers; lab always sleeps"
+    )
     parser.add_argument("--workers", type=int, help="replaces the case's count of one-slot workers")
     parser.add_argument("--schedulers", type=int, help="forerun's scheduler count; default: its own choice")
     parser.add_argument("--timeout", type=int, default=600, help="seconds for one run; default 600")
