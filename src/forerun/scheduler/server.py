@@ -182,7 +182,8 @@ class SchedulerServer:
         self._start_operation(claim, self._load_partition(claim))
 
     def append_batch(self, claim: Claim, append: Append) -> None:
-        self._start_operation(claim, self._append_batch(claim, append))
+        # Not cancelled with its partition, so that the stores refuse and count the append of a replaced owner.
+        self._tasks.create_task(self._append_batch(claim, append))
 
     def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs))
