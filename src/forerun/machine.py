@@ -8,6 +8,7 @@ from pathlib import Path
 
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _TASK_MEMORY_SHARE = 0.8
+_M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
 
@@ -37,6 +38,12 @@ def limit_malloc_arenas() -> None:
 def fix_mmap_threshold() -> None:
     """Return large freed arrays to the system. By default glibc raises the threshold as it goes, and keeps them."""
     _set_malloc_option(_M_MMAP_THRESHOLD, 256 << 10)
+
+
+def retain_transfer_buffers() -> None:
+    """Reuse the memory of 1 MiB pieces instead of faulting in new pages for each; see journal/broadcast.md."""
+    _set_malloc_option(_M_MMAP_THRESHOLD, 2 << 20)
+    _set_malloc_option(_M_TRIM_THRESHOLD, 8 << 20)
 
 
 def _set_malloc_option(option: int, value: int) -> None:

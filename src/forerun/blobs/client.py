@@ -154,6 +154,12 @@ class BlobClient:
                 for digest, size in large_sizes.items():
                     await self._upload_large_blob(client, group, digest, blobs[digest], size)
 
+    async def call_server(
+        self, address: str, request: Struct, reply_type: Any = None, timeout_s: float = _BUSY_TIMEOUT_S
+    ) -> Any:
+        with self._use_client(address) as client:
+            return await self._call_server(client, request, reply_type, timeout_s)
+
     def rank_sources(self, sources: Sequence[str]) -> list[str]:
         """Return sources with those that failed recently at the end."""
         now = time.monotonic()

@@ -42,10 +42,10 @@ class _ReadHandlers:
         self._verifier: asyncio.Task[None] | None = None
 
     async def read_blobs(self, request: ReadBlobs) -> list[BlobEntry]:
-        return await _read_source(lambda: self._source.read_entries(request.digests), request.timeout_s)
+        return await read_source(lambda: self._source.read_entries(request.digests), request.timeout_s)
 
     async def read_chunk(self, request: ReadChunk) -> bytes:
-        chunk = await _read_source(lambda: self._source.read_chunk(request.digest, request.offset), request.timeout_s)
+        chunk = await read_source(lambda: self._source.read_chunk(request.digest, request.offset), request.timeout_s)
         if chunk is None:
             raise BlobUnavailableError("missing since the transfer began")
         return chunk
@@ -63,7 +63,7 @@ class _ReadHandlers:
             del self._suspected_digests[digest]
 
 
-async def _read_source(function: Callable[[], T], timeout_s: float) -> T:
+async def read_source(function: Callable[[], T], timeout_s: float) -> T:
     try:
         async with limit_total_duration(timeout_s):
             return await run_reads(function, timeout_s)

@@ -3,6 +3,7 @@
 import asyncio
 from typing import NoReturn
 
+from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.config import ClusterConfig, NodeConfig
@@ -92,6 +93,7 @@ class BlobService:
         storage, replica, writers = self._storage, self._replica, {Role.CLIENT, Role.SCHEDULER}
         register = server.register
         register_blob_handlers(server, storage, set(Role))
+        PieceServer(storage).register_handlers(server)
         register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
         register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
         register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})

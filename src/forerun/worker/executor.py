@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from forerun.blobs.files import DiskFullError
+from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
@@ -62,10 +63,12 @@ class Executor:
         await self._pins.restore_pins(self._config.cluster_id)
         self._server = RpcServer()
         register_blob_handlers(self._server, self._cache.directory, read_roles=(Role.WORKER, Role.STORE))
+        piece_server = PieceServer(self._cache.directory)
+        piece_server.register_handlers(self._server)
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
         self._address = self._node.get_advertised_address(self._listener.port)
-        self._fetcher = InputFetcher(self._config, self._cache, self._address)
         self._manifests = ManifestCache(self._cache)
+        self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._mounts = MountTable(self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(
@@ -190,7 +193,7 @@ class Executor:
         """Stop serving and save the pins. The caller has ended its executions."""
         self._listener.close()
         self._server.close()
-        self._fetcher.close()
+        await self._fetcher.close()
         self._mounts.close()
         for task in self._background_tasks:
             task.cancel()

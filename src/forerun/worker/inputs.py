@@ -10,6 +10,7 @@ from hashlib import sha256
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DiskFullError
+from forerun.blobs.pieces import PieceServer
 from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig
 from forerun.errors import BlobUnavailableError
@@ -19,6 +20,7 @@ from forerun.net.tls import Role
 from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, compute_output_digest
 from forerun.worker.blob_files import BlobCopy
 from forerun.worker.cache import MAX_FILES_ON_LOOP, BlobCache
+from forerun.worker.downloads import MIN_SWARM_BYTES, DownloadTable
 from forerun.worker.request import ExecutionError, Slot
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
@@ -60,13 +62,14 @@ async def plan_inputs(
 class InputFetcher:
     """Fetches task outputs from other workers, and external files and published outputs from the stores."""
 
-    def __init__(self, config: ClusterConfig, cache: BlobCache, own_address: str) -> None:
+    def __init__(self, config: ClusterConfig, cache: BlobCache, piece_server: PieceServer, own_address: str) -> None:
         self.transferred_bytes: Counter[PartitionKey] = Counter()
         self._cache = cache
         self._deferred_count = 0  # Executions that wait for their slot before they fetch.
         self._own_address = own_address
         self._worker_client = BlobClient(config.credentials, Role.WORKER)
         self._store_client = BlobClient(config.credentials, Role.STORE)
+        self._downloads = DownloadTable(cache, piece_server, own_address, self._worker_client)
         # Each worker has its own order, which spreads the load over the stores.
         self._store_addresses = sorted(
             (store.address for store in config.stores), key=lambda address: hash((own_address, address))
@@ -98,7 +101,8 @@ class InputFetcher:
         """Raise a WORKER_FAULT if one of the copies that hold_inputs yielded has changed."""
         _raise_if_damaged(plan, await self._cache.find_changed_blobs(copies))
 
-    def close(self) -> None:
+    async def close(self) -> None:
+        await self._downloads.close()
         self._worker_client.close()
         self._store_client.close()
 
@@ -170,12 +174,19 @@ class InputFetcher:
 
     async def _copy_blobs(self, plan: InputPlan, sources: list[str], client: BlobClient, digests: list[bytes]) -> None:
         directory = self._cache.directory
+
+        def count_bytes(byte_count: int) -> None:
+            self.transferred_bytes[plan.partition_key] += byte_count
+
         async with self._cache.reserve_space(sum(plan.files[digest].size for digest in digests)):
+            if large_digests := [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]:
+                await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
+            # A large blob that is still missing is read from one source at a time, which names each one's failure.
+            digests = directory.select_missing(digests)
             try:
                 await client.copy_blobs(digests, sources, directory)
             finally:
-                copies = directory.get_copies(digests).values()
-                self.transferred_bytes[plan.partition_key] += sum(copy.size for copy in copies)
+                count_bytes(sum(copy.size for copy in directory.get_copies(digests).values()))
 
 
 def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:

@@ -12,6 +12,7 @@ from random import Random
 from msgspec import msgpack
 
 from forerun.config import ClusterConfig, NodeConfig
+from forerun.machine import retain_transfer_buffers
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
 from forerun.net.messages import (
@@ -194,6 +195,7 @@ class WorkerServer:
 
 async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
     """Run until cancelled, or until drained after SIGTERM."""
+    retain_transfer_buffers()
     terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
     executor = Executor(config, node)

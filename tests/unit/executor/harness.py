@@ -13,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.directory import BlobDirectory
+from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import Member, NodeConfig, load_cluster_config
@@ -102,6 +103,7 @@ class Harness:
         self.store_blobs = BlobDirectory(directory / "store")
         server = RpcServer()
         register_blob_handlers(server, self.store_blobs, [Role.WORKER])
+        PieceServer(self.store_blobs).register_handlers(server)
         credentials = load_cluster_config(directory / "cluster", Role.STORE).credentials
         self.store_listener = self.call(Listener, "127.0.0.1:0", credentials, server.get_acceptors())
         self.config = replace(

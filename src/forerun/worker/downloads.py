@@ -1,0 +1,72 @@
+"""The downloads of large blobs, which outlast the executions that start them."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from forerun.blobs.client import BlobClient
+from forerun.blobs.pieces import PartialBlob, PieceServer
+from forerun.blocking import run_blocking
+from forerun.worker.cache import BlobCache
+from forerun.worker.swarm import Holder, SwarmDownload
+
+MIN_SWARM_BYTES = 4 << 20
+# A recalled execution is often followed by another with the same reference, and peers rely on the pieces.
+ABANDON_DELAY_S = 2.0
+
+_MAX_CONCURRENT_DOWNLOADS = 8
+
+
+class DownloadTable:
+    def __init__(self, cache: BlobCache, server: PieceServer, own_address: str, peer_client: BlobClient) -> None:
+        self._cache = cache
+        self._server = server
+        self._own_address = own_address
+        self._peer_client = peer_client
+        self._tasks: dict[bytes, asyncio.Task[None]] = {}
+        self._timers: dict[bytes, asyncio.TimerHandle] = {}
+        self._limit = asyncio.Semaphore(_MAX_CONCURRENT_DOWNLOADS)
+
+    async def download_blobs(
+        self, digests: list[bytes], sources: Sequence[str], client: BlobClient, count_bytes: Callable[[int], None]
+    ) -> None:
+        """Try to add digests to the cache, within BlobCache.fetch_blobs. Raises only the errors of the local disk."""
+        for digest in digests:
+            if timer := self._timers.pop(digest, None):
+                timer.cancel()
+            if digest not in self._tasks:
+                holders = [Holder(address, client) for address in sources]
+                self._tasks[digest] = asyncio.create_task(self._download_blob(digest, holders, count_bytes))
+                self._tasks[digest].add_done_callback(lambda task: task.cancelled() or task.exception())
+        tasks = [self._tasks[digest] for digest in digests]
+        try:
+            await asyncio.wait(tasks)
+        finally:
+            for digest, task in zip(digests, tasks, strict=True):
+                if not task.done():
+                    self._timers[digest] = asyncio.get_running_loop().call_later(ABANDON_DELAY_S, task.cancel)
+        if errors := [error for task in tasks if not task.cancelled() and (error := task.exception())]:
+            raise errors[0]
+
+    async def close(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+
+    async def _download_blob(self, digest: bytes, sources: list[Holder], count_bytes: Callable[[int], None]) -> None:
+        directory = self._cache.directory
+        blob = PartialBlob(directory.temporary_directory / f"pieces-{digest.hex()}")
+        download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client)
+        try:
+            async with self._cache.hold_blobs([digest]), self._limit:
+                self._server.partial_blobs[digest] = blob
+                if await download.download_blob(sources) and not directory.contains_blobs([digest]):
+                    await directory.install_file(digest, blob.path)
+        finally:
+            self._server.partial_blobs.pop(digest, None)
+            blob.notify_waiters()
+            count_bytes(download.received_bytes)
+            try:
+                await run_blocking(lambda: blob.path.unlink(missing_ok=True))
+            finally:
+                del self._tasks[digest]
+                self._timers.pop(digest, None)

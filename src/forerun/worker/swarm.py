@@ -1,0 +1,271 @@
+"""Downloads one large blob from its complete sources and from its other downloaders. See journal/broadcast.md.
+
+Only the whole blob is hashed. After a mismatch, a source supplies the digests of the pieces, which identify the corrupt
+ones and their senders.
+"""
+
+import asyncio
+import logging
+import os
+import random
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from hashlib import sha256
+
+from forerun.blobs.client import BlobClient
+from forerun.blobs.files import check_free_space, run_disk_io
+from forerun.blobs.pieces import (
+    MAX_CANDIDATE_COUNT,
+    GetPieces,
+    HashPieces,
+    PartialBlob,
+    Piece,
+    PieceServer,
+    PieceStatus,
+    ReadPiece,
+)
+from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, MIN_DISK_BYTES_PER_S, VerifyBlob
+from forerun.blocking import raise_if_cancelled, read_chunks
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError
+from forerun.net.rpc import InternalError
+
+logger = logging.getLogger(__name__)
+
+MAX_PEER_COUNT = 8
+MAX_REQUEST_COUNT = 4  # Piece requests in flight.
+PEER_TIMEOUT_S = 1.0  # After this long without a piece from a peer, busy sources are used too.
+CLAIM_TIMEOUT_S = 3.0  # After this long, the pieces of a request may be requested elsewhere.
+
+_WINDOW_PIECES = 128  # Pieces arrive in any order within this window, so hashing overlaps a long download.
+_REQUESTS_PER_SOURCE = 3
+_REMOTE_ERRORS = (ClusterUnavailableError, InternalError)
+
+
+@dataclass(eq=False)
+class Holder:
+    """A source, which the scheduler or the configuration named, or a peer, which another holder named."""
+
+    address: str
+    client: BlobClient
+    is_source: bool = True
+    bits: int = 0  # Its pieces. -1 stands for all.
+    is_busy: bool = False
+
+    def set_bitmap(self, bitmap: bytes | None) -> None:
+        self.bits = -1 if bitmap is None else int.from_bytes(bitmap, "little")
+
+
+class SwarmDownload:
+    """Fills blob, which server offers to the peers meanwhile."""
+
+    def __init__(
+        self, digest: bytes, blob: PartialBlob, server: PieceServer, own_address: str, peer_client: BlobClient
+    ) -> None:
+        self.received_bytes = 0
+        self._digest = digest
+        self._blob = blob
+        self._server = server
+        self._own_address = own_address
+        self._peer_client = peer_client
+        self._received_bits = 0  # Includes the pieces that are being written.
+        self._senders: dict[int, Holder] = {}  # By piece index.
+        self._claims: dict[object, int] = {}  # The candidate pieces of each request in flight.
+        self._tasks: dict[asyncio.Task[None], Holder] = {}
+        self._local_error: BaseException | None = None
+        self._known_addresses = {own_address}
+        self._peer_progress_at = time.monotonic()
+        self._uses_peers = True
+        self._write_lock = asyncio.Lock()
+
+    @property
+    def _piece_count(self) -> int:
+        return -(-self._blob.size // CHUNK_BYTES)
+
+    @property
+    def _is_complete(self) -> bool:
+        return 0 < self._piece_count == self._blob.bits.bit_count()
+
+    async def download_blob(self, sources: Sequence[Holder]) -> bool:
+        """Return whether the file is complete and has the digest. Raises the errors of the local disk."""
+        self._known_addresses.update(source.address for source in sources)
+        if await self._fetch_and_hash(sources):
+            return True
+        self._uses_peers = False
+        for source in random.sample(sources, len(sources)) if self._is_complete else ():
+            with suppress(*_REMOTE_ERRORS):
+                if await self._discard_corrupt_pieces(source) and await self._fetch_and_hash([source]):
+                    return True
+        return False
+
+    async def _fetch_and_hash(self, sources: Sequence[Holder]) -> bool:
+        blob, hasher, hashed_count = self._blob, sha256(), 0
+
+        def hash_present_pieces() -> int:
+            index = hashed_count
+            with open(blob.path, "rb", buffering=0) as file:
+                while blob.bits >> index & 1:
+                    raise_if_cancelled()
+                    hasher.update(os.pread(file.fileno(), CHUNK_BYTES, index * CHUNK_BYTES))
+                    index += 1
+            return index
+
+        def can_hash() -> int:
+            return blob.bits >> hashed_count & 1
+
+        for source in sources:
+            self._start_task(source, True)
+        try:
+            while not 0 < self._piece_count == hashed_count:
+                await blob.wait_until(lambda: can_hash() or self._local_error or not self._tasks, PEER_TIMEOUT_S)
+                if self._local_error:
+                    raise self._local_error
+                if can_hash():
+                    hashed_count = await run_disk_io(hash_present_pieces)
+                elif not self._tasks or (
+                    self._are_peers_stalled() and not any(each.is_source for each in self._tasks.values())
+                ):
+                    return False
+            return hasher.digest() == self._digest
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def _start_task(self, holder: Holder, is_first: bool) -> None:
+        task = asyncio.create_task(self._fetch_from_holder(holder, is_first))
+        self._tasks[task] = holder
+        task.add_done_callback(self._remove_task)
+
+    def _remove_task(self, task: asyncio.Task[None]) -> None:
+        del self._tasks[task]
+        if not task.cancelled() and (error := task.exception()) and not isinstance(error, _REMOTE_ERRORS):
+            self._local_error = error
+        self._blob.notify_waiters()
+
+    def _add_peers(self, addresses: list[str]) -> None:
+        room = MAX_PEER_COUNT - sum(not holder.is_source for holder in self._tasks.values())
+        for address in [each for each in addresses if self._uses_peers and each not in self._known_addresses][:room]:
+            self._known_addresses.add(address)
+            self._start_task(Holder(address, self._peer_client, is_source=False), True)
+
+    def _are_peers_stalled(self) -> bool:
+        has_peer_request = any(isinstance(key, Holder) for key in self._claims)
+        return not has_peer_request and time.monotonic() - self._peer_progress_at >= PEER_TIMEOUT_S
+
+    def _get_missing_bits(self) -> int:
+        """Return the missing pieces within the window."""
+        missing = ~self._blob.bits & ((1 << self._piece_count) - 1)
+        return missing & (((missing & -missing) << _WINDOW_PIECES) - 1)
+
+    def _get_requestable_bits(self, holder: Holder) -> int:
+        if len(self._claims) >= MAX_REQUEST_COUNT:
+            return 0
+        if (
+            holder.is_busy
+            and not self._are_peers_stalled()
+            and not all(each.is_source for each in self._tasks.values())
+        ):
+            return 0
+        bits = self._get_missing_bits() & holder.bits & ~self._received_bits
+        for claimed_bits in self._claims.values():
+            bits &= ~claimed_bits
+        return bits
+
+    async def _fetch_from_holder(self, holder: Holder, is_first: bool) -> None:
+        if is_first:
+            await self._update_holder(holder)
+            for _ in range(_REQUESTS_PER_SOURCE - 1 if holder.is_source and not holder.is_busy else 0):
+                self._start_task(holder, False)
+        while not self._is_complete:
+            if bits := self._get_requestable_bits(holder):
+                await self._fetch_piece(holder, bits)
+                self._add_peers(self._server.list_peers(self._digest))
+            elif self._get_missing_bits() & holder.bits:
+                await self._blob.wait_until(
+                    lambda: self._get_requestable_bits(holder) or not self._get_missing_bits() & holder.bits,
+                    PEER_TIMEOUT_S * random.uniform(0.5, 1),
+                )
+            else:
+                await self._update_holder(holder)
+
+    async def _update_holder(self, holder: Holder) -> None:
+        request = GetPieces(self._digest, self._own_address, holder.bits.bit_count())
+        status: PieceStatus = await holder.client.call_server(holder.address, request, PieceStatus)
+        if status.size and not self._blob.size:
+            self._blob.size = status.size
+            check_free_space(self._blob.path.parent, status.size)
+        if status.size not in (0, self._blob.size):
+            raise BlobUnavailableError(f"expected size {self._blob.size}, got {status.size}")
+        holder.set_bitmap(status.bitmap)
+        holder.is_busy = status.is_busy and holder.is_source
+        if holder.is_source and all(each.is_source for each in self._tasks.values()):
+            self._add_peers(status.peers)
+
+    async def _fetch_piece(self, holder: Holder, bits: int) -> None:
+        candidates = _draw_candidates(bits)
+        key = object() if holder.is_source else holder
+        self._claims[key] = sum(1 << index for index in candidates)
+        timer = asyncio.get_running_loop().call_later(CLAIM_TIMEOUT_S, self._remove_claim, key)
+        try:
+            request = ReadPiece(self._digest, self._own_address, candidates)
+            piece: Piece = await holder.client.call_server(holder.address, request, Piece)
+        finally:
+            timer.cancel()
+            self._remove_claim(key)
+        self.received_bytes += len(piece.data)
+        offset = piece.index * CHUNK_BYTES
+        if piece.index not in candidates or len(piece.data) != min(CHUNK_BYTES, self._blob.size - offset):
+            raise BlobUnavailableError(f"piece {piece.index} has an unexpected index or size")
+        holder.set_bitmap(piece.bitmap)
+        if not holder.is_source:
+            self._peer_progress_at = time.monotonic()
+        if not self._received_bits >> piece.index & 1:
+            self._received_bits |= 1 << piece.index
+            self._senders[piece.index] = holder
+            async with self._write_lock:  # Concurrent writers would spin on the lock of the inode.
+                await run_disk_io(self._write_piece, offset, piece.data)
+            self._blob.set_bits(self._blob.bits | 1 << piece.index)
+
+    def _remove_claim(self, key: object) -> None:
+        self._claims.pop(key, None)
+        self._blob.notify_waiters()
+
+    def _write_piece(self, offset: int, data: memoryview) -> None:
+        descriptor = os.open(self._blob.path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            while data:
+                byte_count = os.pwrite(descriptor, data, offset)
+                data, offset = data[byte_count:], offset + byte_count
+        finally:
+            os.close(descriptor)
+
+    async def _discard_corrupt_pieces(self, source: Holder) -> bool:
+        """Returns whether source has an intact copy to compare with."""
+        blob, timeout_s = self._blob, MAX_READ_S + self._blob.size / MIN_DISK_BYTES_PER_S
+        expected = await source.client.call_server(
+            source.address, HashPieces(self._digest), list[bytes] | None, timeout_s
+        )
+        if expected is None or len(expected) != self._piece_count:
+            return False
+        actual = await run_disk_io(lambda: [sha256(data).digest() for data in read_chunks(blob.path)])
+        corrupt_indices: dict[Holder, list[int]] = {}
+        for index, digest in enumerate(expected):
+            if actual[index : index + 1] != [digest]:
+                corrupt_indices.setdefault(self._senders[index], []).append(index)
+                blob.set_bits(blob.bits & ~(1 << index))
+        self._received_bits = blob.bits
+        for sender, indices in corrupt_indices.items():
+            message = "piece %d of blob %s from %s is corrupt (corrupt_count=%d)"
+            logger.warning(message, indices[0], self._digest.hex(), sender.address, len(indices))
+            with suppress(*_REMOTE_ERRORS):
+                await sender.client.call_server(sender.address, VerifyBlob(self._digest))
+        return True
+
+
+def _draw_candidates(bits: int) -> list[int]:
+    """Return a random share of the pieces in bits, which leaves the rest to concurrent requests."""
+    first_index = (bits & -bits).bit_length() - 1
+    indices = [index for index, bit in enumerate(reversed(f"{bits >> first_index:b}"), first_index) if bit == "1"]
+    return random.sample(indices, min(-(-len(indices) // MAX_REQUEST_COUNT), MAX_CANDIDATE_COUNT))
