@@ -52,6 +52,15 @@ echo min_depth=30 > versions/v2/panel.conf
 touch -d 2021-01-01 versions/v1/panel.conf
 touch -d 2022-01-01 versions/v2/panel.conf
 
+# Large files whose order by age is neither that of their names nor that of their sizes.
+mkdir aged
+seq 30000 > aged/a
+seq 20000 > aged/b
+seq 25000 > aged/c
+touch -d 2020-02-01 aged/a
+touch -d 2020-01-01 aged/b
+touch -d 2020-03-01 aged/c
+
 mkdir names
 for name in 'a b' ' leading' 'trailing ' -n '*' '[1]' '$(id)' "it's" 'a"b' 'a\b' a:b a,b '#1' '%s' '{x}' '~' ... \
   $'a\tb' $'a\nb' $'caf\xc3\xa9' $'cafe\xcc\x81' Sample sample .wh.sample "$(printf 'x%.0s' {1..255})"; do

@@ -7,13 +7,12 @@ import threading
 import time
 from collections.abc import Collection, Iterable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import PartialFile, hash_file
-from forerun.blocking import read_chunks
+from forerun.blobs.files import hash_file
 
 logger = logging.getLogger(__name__)
 
@@ -31,8 +30,6 @@ class BlobCopy:
     size: int
     hashed_at: float  # When the last hash started.
     suspected_at: float = -math.inf  # No execution uses the file until a hash has started after this time.
-    executable_path: Path | None = None  # A second file with mode 0755.
-    executable_lock: threading.Lock = field(default_factory=threading.Lock)
 
     @property
     def disk_bytes(self) -> int:
@@ -86,49 +83,29 @@ class BlobFiles(BlobDirectory):
                 status = _set_metadata(self.get_path(digest), 0o644)
                 self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, time.monotonic()))
 
-    def get_executable_path(self, digest: bytes) -> Path:
-        """Return a file with the blob's content and mode 0755. It is made once, and checked with the blob."""
-        if (copy := self._copies.get(digest)) is None:
-            raise FileNotFoundError(f"blob {digest.hex()} is missing")
-        with copy.executable_lock:
-            if copy.executable_path is None:
-                with PartialFile(self.temporary_directory) as file:
-                    file.path.touch()
-                    for chunk in read_chunks(self.get_path(digest)):
-                        file.append_chunk(chunk)
-                    if file.get_digest() != digest:
-                        raise OSError(f"blob {digest.hex()} is corrupt")
-                    _set_metadata(file.path, 0o755)
-                    copy.executable_path = file.path.replace(self.temporary_directory / f"executable-{digest.hex()}")
-            return copy.executable_path
-
     def hash_files(self, digests: Iterable[bytes]) -> None:
         """Hash the files of digests, and delete the damaged ones."""
         for digest, copy in self.get_copies(digests).items():
             started_at = time.monotonic()
             if not _has_digest(self.get_path(digest), digest):
                 self.delete_blob(digest)
-            elif self.is_unchanged(digest, copy) and (
-                copy.executable_path is None or _has_digest(copy.executable_path, digest)
-            ):
+            elif self.is_unchanged(digest, copy):
                 copy.hashed_at = started_at
             else:  # An execution that has the old copy may have read other content.
                 try:
                     self.register_files([digest])
                 except OSError:
                     self.delete_blob(digest)
-                _delete_file(copy.executable_path)
 
     def is_unchanged(self, digest: bytes, copy: BlobCopy) -> bool:
-        """Return whether copy is current, and its files still have their size and mtime."""
+        """Return whether copy is current, and its file still has its size and mtime."""
         try:
-            statuses = [os.stat(path) for path in (self.get_path(digest), copy.executable_path) if path]
+            status = os.stat(self.get_path(digest))
         except OSError:
             return False
         return (
-            all(abs(status.st_mtime - STAGED_MTIME_S) <= MAX_MTIME_OFFSET_S for status in statuses)
-            and all(status.st_size == copy.size for status in statuses)
-            and statuses[0].st_ino == copy.inode
+            (status.st_ino, status.st_size) == (copy.inode, copy.size)
+            and abs(status.st_mtime - STAGED_MTIME_S) <= MAX_MTIME_OFFSET_S
             and self._copies.get(digest) is copy
         )
 
@@ -140,8 +117,7 @@ class BlobFiles(BlobDirectory):
 
     def delete_blob(self, digest: bytes) -> None:
         """The blob server calls this too, for a blob that a peer found corrupt."""
-        if copy := self._replace_copy(digest, None):
-            _delete_file(copy.executable_path)
+        self._replace_copy(digest, None)
         _delete_file(self.get_path(digest))
 
     def _install_files(self, paths: Mapping[bytes, Path]) -> None:
@@ -179,9 +155,8 @@ def _has_digest(path: Path, digest: bytes) -> bool:
     return actual_digest == digest
 
 
-def _delete_file(path: Path | None) -> None:
+def _delete_file(path: Path) -> None:
     try:
-        if path is not None:
-            path.unlink(missing_ok=True)
+        path.unlink(missing_ok=True)
     except OSError as error:
         logger.error("cannot delete %s: %s", path, error)

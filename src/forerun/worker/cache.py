@@ -200,10 +200,6 @@ class BlobCache:
         """Yield the content of an inline or a cached file, within a run_blocking call."""
         return read_chunks(self.directory.get_path(file.digest)) if file.data is None else iter([file.data])
 
-    def get_executable_path(self, digest: bytes) -> Path:
-        """Return an executable file with the content of a held blob, within a run_blocking call."""
-        return self.directory.get_executable_path(digest)
-
     async def scrub_blobs(self) -> None:
         """Hash the blobs that survived a restart or were last hashed SCRUB_INTERVAL_S ago, until cancelled."""
         while True:

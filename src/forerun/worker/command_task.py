@@ -9,46 +9,76 @@ from pathlib import Path
 from forerun.blocking import run_blocking
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet
+from forerun.worker.cache import BlobCache
 from forerun.worker.command.directory import ExecutionDirectory, remove_tree
 from forerun.worker.command.runner import CommandRunner
-from forerun.worker.disk import Disk
+from forerun.worker.command.shared_files import SharedFiles
+from forerun.worker.mounts.host_programs import HostPrograms
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.runner import ProducedOutput
 
-# Deleting a directory at once competes for the GIL with the staging and the launch of the slot's next execution.
-_REMOVAL_DELAY_S = 0.01
+# Directories are deleted in batches, because each switch to a thread costs CPU time.
+_REMOVAL_DELAY_S = 0.05
+_SHARED_FILES_INTERVAL_S = 0.5
+_UNPACKED_SIZE_FACTOR = 4  # The compressed layers, and their content.
 
 
 class CommandTaskRunner:
     """Implements TaskRunner, with scratch directories below root."""
 
-    def __init__(self, runner: CommandRunner, root: Path, disk: Disk) -> None:
-        self._runner = runner
+    def __init__(self, cache: BlobCache, host_programs: HostPrograms, private_paths: list[Path], root: Path) -> None:
+        self._shared_files = SharedFiles(cache.directory, root)
+        self._runner = CommandRunner(self._shared_files, host_programs, private_paths)
         self._root = root
-        self._disk = disk
+        self._cache = cache
         self._execution_numbers = itertools.count()
+        self._finished_directories: list[Path] = []
         self._removals: set[asyncio.Task[None]] = set()
+        self._shared_files_task: asyncio.Task[None] | None = None
 
     @asynccontextmanager
     async def run_task(self, request: ExecutionRequest) -> AsyncIterator[ProducedOutput]:
         directory = ExecutionDirectory(self._root / str(next(self._execution_numbers)))
         try:
-            files = await self._runner.run_command(request, directory)
+            if (image := request.settings.image) and not self._shared_files.has_directory(image.digest):
+                async with self._cache.reserve_space(image.size * _UNPACKED_SIZE_FACTOR):
+                    pass  # Once the image is unpacked, the cache's budget follows the free space.
+            files, record = await self._runner.run_command(request, directory)
             blob_paths = {file.digest: directory.get_output_path(file.digest) for file in files if file.data is None}
-            yield ProducedOutput(FileSet(files, request.spec.id), blob_paths)
+            yield ProducedOutput(FileSet(files, request.spec.id), blob_paths, record)
         except BaseException as error:
             await run_blocking(remove_tree, directory.root)  # Frees a full disk before the next execution starts.
             if isinstance(error, ExecutionError) and error.kind is ErrorKind.OUT_OF_SPACE:
-                raise self._disk.build_full_error(str(error)) from error
+                await run_blocking(self._shared_files.remove_idle_directories, True)
+                raise self._cache.disk.build_full_error(str(error)) from error
             raise
-        removal = asyncio.create_task(_remove_tree_after_delay(directory.root))
-        self._removals.add(removal)
-        removal.add_done_callback(self._removals.discard)
+        finally:
+            if self._shared_files.has_directories and self._shared_files_task is None:
+                self._shared_files_task = asyncio.create_task(self._expire_shared_files())
+        if not self._finished_directories:
+            self._removals.add(removal := asyncio.create_task(self._remove_finished_directories()))
+            removal.add_done_callback(self._removals.discard)
+        self._finished_directories.append(directory.root)
 
     async def close(self) -> None:
+        if self._shared_files_task is not None:
+            self._shared_files_task.cancel()
+            await asyncio.wait([self._shared_files_task])
         await asyncio.gather(self._runner.close(), *self._removals)
+        await run_blocking(self._shared_files.remove_idle_directories, True)
+
+    async def _remove_finished_directories(self) -> None:
+        await asyncio.sleep(_REMOVAL_DELAY_S)
+        directories, self._finished_directories = self._finished_directories, []
+        await run_blocking(_remove_trees, directories)
+
+    async def _expire_shared_files(self) -> None:
+        while self._shared_files.has_directories:
+            await asyncio.sleep(_SHARED_FILES_INTERVAL_S)
+            await run_blocking(self._shared_files.remove_idle_directories, False)
+        self._shared_files_task = None
 
 
-async def _remove_tree_after_delay(path: Path) -> None:
-    await asyncio.sleep(_REMOVAL_DELAY_S)
-    await run_blocking(remove_tree, path)
+def _remove_trees(paths: list[Path]) -> None:
+    for path in paths:
+        remove_tree(path)

@@ -22,7 +22,6 @@ from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.worker.cache import BlobCache
 from forerun.worker.command.directory import remove_tree
-from forerun.worker.command.runner import CommandRunner
 from forerun.worker.command_task import CommandTaskRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
 from forerun.worker.disk import DiskSpaceError
@@ -71,9 +70,7 @@ class Executor:
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._mounts = MountTable(self._root / "mounts", private_paths)
-        self._command_runner = CommandTaskRunner(
-            CommandRunner(self._cache, private_paths), scratch_root, self._cache.disk
-        )
+        self._command_runner = CommandTaskRunner(self._cache, self._mounts.host_programs, private_paths, scratch_root)
         self._runners: dict[type, TaskRunner] = {
             CommandSpec: self._command_runner,
             SyntheticSpec: SyntheticTaskRunner(self._cache),

@@ -36,8 +36,10 @@ def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None
     )
 
 
-def create_command(command, outputs=("out",), task_id="task", files=(), timeout_s=None, **options):
-    return create_request(CommandSpec(task_id, 0, 0, command, list(outputs), list(files), timeout_s), **options)
+def create_command(command, outputs=("out",), task_id="task", files=(), timeout_s=None, mtime_ranks=(), **options):
+    files = sorted(files, key=lambda file: file.name)
+    spec = CommandSpec(task_id, 0, 0, command, list(outputs), files, timeout_s, list(mtime_ranks))
+    return create_request(spec, **options)
 
 
 def create_inline_input(task_id, path, data):

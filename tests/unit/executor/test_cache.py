@@ -9,7 +9,6 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from forerun.blocking import run_blocking
 from forerun.job.spec import SyntheticSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import compute_output_digest
@@ -243,22 +242,6 @@ def test_recomputation_replaces_a_damaged_copy_but_not_an_intact_one(worker):
     corrupt_silently(get_path(worker, output))
     worker.run_command(PRODUCER)
     assert worker.read_stdout(CONSUMER, inputs=[output]) == "400000\n"
-
-
-def test_executable_copy_is_made_once_and_checked_with_its_blob(harness, worker):
-    output = worker.run_command(PRODUCER, task=FIRST_INPUT_TASK)
-
-    def get_executable_path():
-        return harness.runner.run(run_blocking(worker.executor._cache.get_executable_path, output.files[0].digest))
-
-    status = get_executable_path().stat()
-    assert worker.get_error("false", inputs=[output]).kind == ErrorKind.TASK_FAILED
-    assert (get_executable_path().stat().st_ctime_ns, status.st_mode & 0o777) == (status.st_ctime_ns, 0o755)
-    corrupt_silently(get_executable_path())
-    assert worker.get_error("false", inputs=[output]).kind == ErrorKind.WORKER_FAULT
-    assert get_executable_path().read_bytes() == get_path(worker, output).read_bytes()
-    harness.call(worker.executor.release_job, JOB_KEY)
-    harness.wait_until(lambda: worker.list_files() == [])
 
 
 def test_wrong_reported_size_neither_fails_a_consumer_nor_loses_the_copy(harness, worker, peer):

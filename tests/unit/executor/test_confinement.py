@@ -10,6 +10,7 @@ import pytest
 
 from forerun.net.messages import ErrorKind
 from forerun.worker.command import sandbox
+from forerun.worker.command.launcher.seccomp import CALLS_BY_NUMBER
 
 
 def test_path_environment_and_identity_are_equal_on_two_workers(worker, peer, monkeypatch):
@@ -34,18 +35,36 @@ def test_only_an_unconfined_command_reaches_the_network(worker, confined):
         assert worker.read_stdout(command, confined=confined) == ("" if confined else "connected\n")
 
 
-def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tmp_path):
+@pytest.mark.parametrize("size", [1, 100_000], ids=["copied", "mounted"])
+def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tmp_path, size):
     tools = tmp_path / "tools"
     tools.mkdir()
-    source = worker.run_command("seq 5000 > out", task_id="source")
-    files = [harness.store_file("stored", b"1"), harness.share_file("shared", b"2")]
+    source = worker.run_command(f"printf %{size}s > out", task_id="source")
+    files = [harness.store_file("stored", b"1" * size), harness.share_file("shared", b"2" * size)]
     paths = (
         "new /tmp/new /var/tmp/new /dev/shm/new inputs/source/out inputs/new stored shared ../new ../command.sh "
         f"/new /dev/new /etc/new {quote(str(tools))}/new"
     )
     command = f'for path in {paths}; do if (echo x >> "$path"); then echo "$path"; fi; done; test ! -w /usr'
     written = worker.read_stdout(f"exec 2> /dev/null; {command}", inputs=[source], files=files, mounts=[str(tools)])
-    assert written.split() == ["new", "/tmp/new", "/var/tmp/new", "/dev/shm/new", "inputs/new"]
+    assert written.split() == [
+        "new",
+        "/tmp/new",
+        "/var/tmp/new",
+        "/dev/shm/new",
+        "inputs/source/out",
+        "inputs/new",
+        "stored",
+        "shared",
+    ]
+    sizes = worker.read_stdout("stat -c %s inputs/source/out stored shared", inputs=[source], files=files)
+    assert list(map(int, sizes.split())) == [size] * 3
+
+
+def test_commands_share_no_keyring(worker):
+    number = next(number for number, call in CALLS_BY_NUMBER.items() if call.name == "add_key")
+    script = f"@a = qw(user name x); print syscall({number}, $a[0], $a[1], $a[2], 1, -4)"  # -4 is the user's keyring.
+    assert worker.read_stdout(f"perl -e '{script}'") == "-1"
 
 
 def test_temporary_directories_are_distinct(worker):
@@ -60,7 +79,7 @@ def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harn
         readlink /proc/1/fd/* || echo hidden
         echo /proc/[0-9]*
     """
-    for files in ([], [harness.store_file("stored", b"")]):
+    for files in ([], [harness.store_file("stored", bytes(100_000))]):
         assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/2"]
     assert " ro," in worker.read_stdout("grep ' /dev/null ' /proc/self/mountinfo")
 

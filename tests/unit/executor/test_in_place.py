@@ -7,7 +7,7 @@ import pytest
 
 from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
-from forerun.worker.command import in_place, in_place_directories
+from forerun.worker.command import external_files, in_place
 from forerun.worker.command.sandbox import Sandbox
 
 
@@ -23,7 +23,7 @@ def hashed_paths(monkeypatch):
 @pytest.fixture
 def run_files(harness, monkeypatch):
     """The pinned entries of a directory that is large enough to be mounted whole."""
-    monkeypatch.setattr(in_place_directories, "MAX_SEPARATE_MOUNT_COUNT", 2)
+    monkeypatch.setattr(external_files, "MAX_SEPARATE_FILE_COUNT", 2)
     (harness.directory / "run" / "empty").mkdir(parents=True)
     return [harness.share_file("run/a", b"a"), ExternalFile("run/empty/", b"", 0), harness.share_file("run/s/b", b"b")]
 
@@ -84,7 +84,7 @@ def test_directory_of_3200_files_is_one_mount(harness, worker, monkeypatch):
 
 
 def test_outputs_may_refer_to_a_mounted_directory(worker, run_files):
-    contents = worker.read_outputs("test ! -w run; mkdir out; mv run out; ln -s run/s/b out/link", files=run_files)
+    contents = worker.read_outputs("mkdir out; mv run out; ln -s run/s/b out/link", files=run_files)
     assert contents == {"out/link": b"b", "out/run/a": b"a", "out/run/empty/": b"", "out/run/s/b": b"b"}
 
 

@@ -316,3 +316,16 @@ def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
     # The mount exists only in a private namespace.
     namespace = [find_program("bwrap", "bubblewrap"), "--unshare-user", "--cap-add", "ALL", "--dev-bind", "/", "/"]
     assert subprocess.check_output([*namespace, sys.executable, "-c", script, root, tmp_path / "digests"]) == b"False\n"
+
+
+def test_misread_digest_is_replaced_while_the_scheduler_keeps_asking(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0)
+    monkeypatch.setattr(table, "MIN_REHASH_DELAY_S", 0)
+    root, worker = install_tool(tmp_path / "tools"), harness.start_worker()
+    pinned = get_fingerprint(harness.start_worker(), root)
+    with monkeypatch.context() as patch:
+        patch.setattr(scanner, "hash_entry", lambda *_: b"misread")
+        assert get_fingerprint(worker, root) != pinned
+    assert [get_fingerprint(worker, root) == pinned for _ in range(3)] == [False, False, True]
+    (root / "share" / "tool" / "data").touch()  # The digests of bin now come from the saved file.
+    assert get_fingerprint(worker, root) == pinned

@@ -6,7 +6,8 @@ import pytest
 
 from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
-from forerun.worker.command import staging
+from forerun.worker.command import external_files, staging
+from forerun.worker.command.process import SupervisorConnection
 from tests.unit.executor.harness import create_inline_input
 
 LARGE_DATA = b"ACGT\n" * 100_000
@@ -67,12 +68,55 @@ def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness
         assert contents == {"out/a": LARGE_DATA + b"x", "out/b": b"bx"}
 
 
-def test_ignored_write_to_a_staged_file_fails_the_task(harness, worker):
-    files = [harness.store_file("data/file", b"1\n2\n")]
-    error = worker.get_error("sort -r -o data/file data/file && true; seq 9000 >&2; cp data/file out", files=files)
-    assert error.kind == ErrorKind.TASK_FAILED
-    assert "ignored a failed write to 'file'" in str(error)
-    assert worker.read_stdout("touch /etc/file.cache || cat data/file", files=files) == "1\n2\n"
+@pytest.mark.parametrize(
+    "change",
+    [
+        "echo x >> d/f",
+        "mv d e; cd e; sort -ru -o f f; cd ..; mv e d",
+        "ln d/f link",
+        'ln -s "$PWD/d/f" $TMPDIR/link; echo x > $TMPDIR/link',
+        "exec 5< d/f; echo x > /dev/fd/5",
+        "chmod +x d/f",
+        "touch -c -d @7 d/f; stat -c %Y d/f",
+        "perl -e 'truncate \"d/f\", 2'",
+        "test -w d/f && echo writable",
+    ],
+)
+def test_hidden_change_to_a_mounted_file_has_the_effect_that_it_has_on_a_copy(harness, worker, change):
+    command = f"({change}) 2> /dev/null || true; stat -c '%a %h %s' d/f; cksum d/f"
+    for file in (harness.store_file("d/f", LARGE_DATA), harness.share_file("d/f", LARGE_DATA)):
+        original = worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file])
+        changed = worker.read_stdout(command, files=[file])
+        assert original != changed == worker.read_stdout(command, files=[file], confined=False)
+        assert worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file]) == original
+
+
+def test_only_the_changed_file_is_copied(harness, worker):
+    files = [harness.share_file(name, LARGE_DATA) for name in "ab"]
+    inode = worker.read_stdout("echo x >> a; stat -c %i b", files=files)
+    assert int(inode) == os.stat(files[1].shared_path).st_ino
+
+
+def test_without_interception_every_file_is_a_copy(harness, worker, monkeypatch):
+    initialize = SupervisorConnection.__init__
+    monkeypatch.setattr(SupervisorConnection, "__init__", lambda self, socket, _: initialize(self, socket, False))
+    file = harness.share_file("a", LARGE_DATA)
+    assert int(worker.read_stdout("stat -c %i a", files=[file])) != os.stat(file.shared_path).st_ino
+
+
+def test_large_stored_directory_is_built_once_and_never_changed(harness, monkeypatch):
+    worker = harness.start_worker(disk_mb=None)
+    monkeypatch.setattr(external_files, "MAX_SEPARATE_FILE_COUNT", 2)
+    shared = [harness.store_file(f"d/{name}", name.encode()) for name in ("a", "b", "c/d")]
+
+    def run_with_sample(sample, command):
+        return worker.read_stdout(command, files=[*shared, harness.store_file("e", sample)], mtime_ranks=[3, 1, 2, 4])
+
+    identity = run_with_sample(b"1", "stat -c '%i %z' d/a")
+    for change in ("echo x > d/a", "rm d/a", "mv d/a d/z", "mkdir d/z", "ln -s a d/z", "mkfifo d/z", "ln e d/z"):
+        assert run_with_sample(b"2", f"{change} 2> /dev/null && echo changed") == "changed\n"
+    assert run_with_sample(b"3", "cat $(ls -t d/[ab] d/c/d e); ls d") == "3ac/dba\nb\nc\n"
+    assert run_with_sample(b"4", "stat -c '%i %z' d/a") == identity
 
 
 def test_other_executions_do_not_change_an_input_that_is_being_read(harness, worker):
@@ -97,18 +141,18 @@ def test_large_input_is_not_copied_for_each_execution(harness, worker, mode):
 
 def test_files_beyond_the_mount_limit_are_copied(harness, worker, monkeypatch):
     monkeypatch.setattr(staging, "MAX_FILE_MOUNT_COUNT", 1)
-    monkeypatch.setattr(staging, "MAX_SMALL_FILE_MOUNT_COUNT", 0)
-    files = [harness.store_file("a", b"1"), harness.share_file("b", b"22"), harness.store_file("c", LARGE_DATA)]
-    assert worker.read_stdout("head -qc 3 a b c; find a b c ! -writable", files=files) == "122ACGc\n"
+    files = [harness.share_file("a", LARGE_DATA), harness.share_file("b", LARGE_DATA * 2)]
+    inodes = map(int, worker.read_stdout("cat a a | cmp - b; stat -c %i a b", files=files).split())
+    assert [next(inodes) == os.stat(file.shared_path).st_ino for file in files] == [False, True]
 
 
-@pytest.mark.parametrize("line_count", [10, 5000, 50_000], ids=["inline", "copied", "mounted"])
+@pytest.mark.parametrize("line_count", [5000, 50_000], ids=["copied", "mounted"])
 @pytest.mark.parametrize("final_command", ["true", "false"])
 def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker, line_count, final_command):
     source = worker.run_command(f"seq {line_count} > out", task_id="source")
     command = f"wc -l inputs/source/out > out; {final_command}"
     with harness.pause_command(worker, "true", command, inputs=[source]) as task:
-        os.truncate(next(worker.data_dir.rglob("*.copy"), worker.get_blob_path(source.files[0].digest)), 2)
+        os.truncate(worker.get_blob_path(source.files[0].digest), 2)
     assert task.exception().kind == ErrorKind.WORKER_FAULT
 
 
@@ -122,11 +166,35 @@ def test_input_can_be_indexed_replaced_and_moved(worker, confined, line_count):
         assert contents == {"out/up/a": content, "out/up/a.fai": b"1\n", "out/up/b": content}
 
 
-def test_different_files_of_one_size_have_different_modification_times(harness, worker, confined):
-    inputs = [create_inline_input(name, "depth", data) for name, data in (("a", b"10"), ("b", b"10"), ("c", b"30"))]
-    files = [harness.store_file("x", b"20"), harness.store_file("x.tbi", b"index")]
-    times = worker.read_stdout("stat -c %Y inputs/*/depth x x.tbi", inputs=inputs, files=files, confined=confined)
-    assert [int(time) - 946_684_800 for time in times.split()] == [0, 0, 1, 2, 2]
+@pytest.mark.parametrize("size", [2, 100_000])
+def test_different_files_of_one_size_are_dated_apart_and_no_index_is_older(worker, confined, size):
+    inputs = [
+        worker.run_command(
+            f"printf %{size}s {name} > x.bam; printf %{size + 1}s | tee x.bai > x.bam.bai",
+            outputs=["x.bam", "x.bai", "x.bam.bai"],
+            task_id=name,
+        )
+        for name in "abc"
+    ]
+    command = """
+        for d in inputs/*; do [[ ! $d/x.bai -ot $d/x.bam && ! $d/x.bam.bai -ot $d/x.bam ]]; done
+        stat -c %Y inputs/*/x.bam | sort -u | wc -l
+    """
+    assert worker.read_stdout(command, inputs=inputs, confined=confined) == "3\n"
+
+
+def test_concurrent_tasks_each_see_their_submitted_order_of_stored_files(harness, worker):
+    files = [harness.store_file(name, LARGE_DATA * size) for name, size in (("a", 1), ("b", 2), ("c", 0))]
+    with harness.pause_command(worker, "true", "ls -t a b c > out", files=files, mtime_ranks=[1, 3, 2]) as task:
+        assert worker.read_stdout("ls -t a b c", files=files, mtime_ranks=[2, 1, 3]).split() == [*"cab"]
+    assert task.result().output.files[0].data.split() == [b"b", b"c", b"a"]
+
+
+def test_stored_files_keep_their_order_relative_to_in_place_files(harness, worker):
+    files = [harness.share_file(name, b"") if name in "bd" else harness.store_file(name, b"") for name in "abcde"]
+    for file, mtime in ((files[1], 1.6e9), (files[3], 1.6e9 + 0.5)):
+        os.utime(file.shared_path, (mtime, mtime))
+    assert worker.read_stdout("ls -t ?", files=files, mtime_ranks=[1, 2, 3, 4, 5]).split() == [*"edcba"]
 
 
 def test_join_of_40000_inputs_reads_the_input_list_in_order(worker):

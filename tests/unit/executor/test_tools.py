@@ -25,7 +25,22 @@ def test_jvm_sees_the_cpus_and_the_memory_of_the_task(worker, confined):
     options = {"cpus": 3, "memory_mb": 1000, "environment": {"JAVA_TOOL_OPTIONS": "-Dsite=7"}}
     cpu_count, heap_mb, site = map(int, worker.read_stdout(command, confined=confined, **options).split())
     assert (cpu_count, site) == (3, 7)
-    assert 700 < heap_mb <= 750
+    assert heap_mb == pytest.approx(245 if confined else 725, abs=25)
+
+
+@require_program("java")
+def test_notice_about_jvm_options_never_reaches_an_output(worker):
+    command = "java -version 2>&1"
+    assert "Picked up" not in worker.read_stdout(command, cpus=2, memory_mb=1000)
+    error = worker.get_error(f"({command}) > out", cpus=2, memory_mb=1000, confined=False)
+    assert "output 'out' contains the JVM's notice" in str(error)
+
+
+@require_program("javac")
+def test_task_without_memory_mb_sees_only_its_cpus(worker):
+    command = create_java_command("System.out.println(Runtime.getRuntime().availableProcessors());")
+    command += "; env -u OMP_NUM_THREADS nproc; getconf _NPROCESSORS_ONLN; grep -c ^processor /proc/cpuinfo"
+    assert worker.read_stdout(command).split() == ["1"] * 4
 
 
 @require_program("javac")
@@ -41,7 +56,7 @@ def test_jvm_and_df_find_the_free_space(harness, worker):
         'System.out.println(java.nio.file.Files.getFileStore(java.nio.file.Path.of("/tmp")).getUsableSpace() > 0);'
     )
     command += "; (($(df --output=avail . | tail -n 1) > 0))"
-    assert worker.read_stdout(command, files=[harness.store_file("stored", b"")]) == "true\n"
+    assert worker.read_stdout(command, files=[harness.store_file("stored", bytes(100_000))]) == "true\n"
 
 
 @require_program("fastqc")

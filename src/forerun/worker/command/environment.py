@@ -1,9 +1,14 @@
 """The environment variables of a command. Nothing is inherited from the worker."""
 
+import os
 from pathlib import Path
 
+from forerun.blocking import read_chunks
 from forerun.net.messages import ErrorKind
+from forerun.worker.command.image_root import Image
 from forerun.worker.command.launcher.protocol import SANDBOX_USER_NAME, SHELL
+from forerun.worker.command.output_listing import build_output_error
+from forerun.worker.command.task_files import Node
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 # nproc, OpenBLAS and MKL follow OMP_NUM_THREADS too.
@@ -14,37 +19,55 @@ _MIN_HEAP_PERCENT = 25
 _MAX_HEAP_PERCENT = 75
 
 
-def build_environment(request: ExecutionRequest, temporary_directory: Path, input_list: Path) -> dict[str, str]:
+def build_environment(
+    request: ExecutionRequest, image: Image | None, temporary_directory: Path, input_list: Path, jvm_options: str
+) -> dict[str, str]:
     job_environment = request.settings.environment
     if any("\0" in name + value for name, value in job_environment.items()):
         raise ExecutionError(ErrorKind.PERMANENT, "an environment variable contains a NUL character")
     environment = {
         "PATH": "/usr/local/bin:/usr/bin:/bin",
-        "HOME": str(temporary_directory),
-        "TMPDIR": str(temporary_directory),
-        "USER": SANDBOX_USER_NAME,
-        "SHELL": SHELL,
         "LANG": "C.UTF-8",
         "TZ": "UTC",
         "PYTHONHASHSEED": "0",
+        **(image.environment if image else {}),
+        "HOME": str(temporary_directory),
+        "TMPDIR": str(temporary_directory),
+        "USER": SANDBOX_USER_NAME,
+        "SHELL": image.shell if image else SHELL,
         **dict.fromkeys(_CPU_COUNT_VARIABLES, str(request.cpus)),
         "FORERUN_MEMORY_MB": str(request.memory_mb),
         "FORERUN_TASK_ID": request.spec.id,
         "FORERUN_INPUT_LIST": str(input_list),
         **job_environment,
     }
-    # A JVM announces the variable on stderr, so a task that declares no resources is spared it.
-    if request.memory_mb or request.cpus > 1:
-        # The last occurrence of an option applies, so the job's own options override these.
-        options = f"{_build_jvm_options(request)} {job_environment.get(_JVM_VARIABLE, '')}"
-        environment[_JVM_VARIABLE] = options.rstrip()
+    if jvm_options:  # The last occurrence of an option applies, so the job's own options override these.
+        environment[_JVM_VARIABLE] = f"{jvm_options} {environment.get(_JVM_VARIABLE, '')}".rstrip()
     return environment
 
 
-def _build_jvm_options(request: ExecutionRequest) -> str:
-    """Return options that size a JVM's thread pools and default heap for the task instead of the host."""
+def build_jvm_options(request: ExecutionRequest) -> str:
+    """Return options that size a JVM for the task, for use where its system calls are not intercepted."""
+    if not request.memory_mb and request.cpus == 1:  # A JVM announces the options on stderr.
+        return ""
     options = f"-XX:ActiveProcessorCount={request.cpus}"
     if memory_mb := request.memory_mb:
         heap_percent = min(max(100 * (memory_mb - _JVM_NON_HEAP_MB) // memory_mb, _MIN_HEAP_PERCENT), _MAX_HEAP_PERCENT)
         options += f" -XX:MaxRAM={memory_mb}m -XX:MaxRAMPercentage={heap_percent}.0"  # Java 8 requires the fraction.
     return options
+
+
+def check_no_jvm_announcement(entries: dict[str, Node], jvm_options: str) -> None:
+    """Fail a task whose outputs hold a line that only jvm_options made a JVM print. Blocks."""
+    announcement = f"Picked up {_JVM_VARIABLE}: {jvm_options}".encode()
+    for path, node in entries.items():
+        if node.is_directory or not os.access(node.host_path, os.R_OK):
+            continue
+        data = b""
+        for chunk in read_chunks(Path(node.host_path)):
+            if announcement in (data := data[-len(announcement) :] + chunk):
+                raise build_output_error(
+                    path,
+                    f"contains the JVM's notice {announcement.decode()!r} about the task's cpus and memory_mb; "
+                    f"filter that line, or run `env -u {_JVM_VARIABLE} java`",
+                )

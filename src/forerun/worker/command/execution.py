@@ -1,20 +1,21 @@
-"""The blocking steps of one execution: staging before its command, and collection after it."""
+"""The blocking steps of one start of a command: staging before it, and collection after it."""
 
 import errno
 import os
-from enum import IntEnum
+from contextlib import ExitStack
 
+from forerun.job.paths import INPUTS_DIRECTORY
 from forerun.job.spec import CommandSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet, OutputFile
-from forerun.worker.cache import BlobCache
 from forerun.worker.command.collection import collect_outputs
 from forerun.worker.command.directory import ExecutionDirectory
-from forerun.worker.command.environment import build_environment
-from forerun.worker.command.failure import check_no_write_was_refused, classify_failure
-from forerun.worker.command.in_place import InPlaceFile
-from forerun.worker.command.in_place_directories import InPlaceDirectory, find_in_place_directories
-from forerun.worker.command.launcher.protocol import SHELL, Launch, ProcessResult
+from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
+from forerun.worker.command.external_files import ExternalLayout
+from forerun.worker.command.failure import classify_failure
+from forerun.worker.command.files import write_file
+from forerun.worker.command.images import hold_image
+from forerun.worker.command.launcher.protocol import SHELL, UNKNOWN_FILE, Guard, Launch, ProcessResult
 from forerun.worker.command.output_listing import OutputLister
 from forerun.worker.command.sandbox import (
     SANDBOX_DIRECTORY,
@@ -23,80 +24,97 @@ from forerun.worker.command.sandbox import (
     list_mount_points,
     map_visible_temporary_directories,
 )
-from forerun.worker.command.staging import StagedFiles, Stager
+from forerun.worker.command.shared_files import SharedFiles
+from forerun.worker.command.staging import StagedFiles, Stager, StagingPolicy
 from forerun.worker.command.task_files import TaskFiles
+from forerun.worker.command.timestamps import STAGED_MTIME_NS
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
-
-
-class StagingMode(IntEnum):
-    """How files are staged. Each mode costs more than the one before, and is closer to a plain directory."""
-
-    DIRECTORY_MOUNTS = 0  # A large in-place directory is one read-only mount.
-    FILE_MOUNTS = 1  # Every directory is writable.
-    COPIES = 2  # Every file can be hard-linked.
-
-
-# The messages by which a command shows that it needs a later mode, even if its script ignores the error.
-_REQUIRED_MODES = {os.strerror(errno.EROFS): StagingMode.FILE_MOUNTS, os.strerror(errno.EXDEV): StagingMode.COPIES}
 
 
 class CommandExecution:
     """sandbox is None if the command is unconfined."""
 
     def __init__(
-        self, request: ExecutionRequest, spec: CommandSpec, directory: ExecutionDirectory, sandbox: Sandbox | None
+        self,
+        request: ExecutionRequest,
+        spec: CommandSpec,
+        directory: ExecutionDirectory,
+        shared_files: SharedFiles,
+        sandbox: Sandbox | None,
     ) -> None:
         self._request = request
         self._spec = spec
         self._directory = directory
+        self._shared_files = shared_files
         self._sandbox = sandbox
-        has_mounts = sandbox is not None and (request.inputs or spec.files)
-        self._mode = StagingMode.DIRECTORY_MOUNTS if has_mounts else StagingMode.COPIES
-        self._in_place_directories: list[InPlaceDirectory] = []
+        self._policy = StagingPolicy()
+        self._jvm_options = ""
 
-    def advance_staging_mode(self, result: ProcessResult) -> bool:
-        """Return whether the command must start again in a later mode. Being confined, it has had no side effect."""
-        if result.outcome == "aborted":
-            self._mode = _REQUIRED_MODES[result.detail]
-        elif self._in_place_directories and result.outcome == "exited" and result.exit_status in range(1, 128):
-            self._mode = StagingMode.FILE_MOUNTS  # The message may have gone to a log file.
-        else:
-            return False
-        return True
+    @property
+    def mounts_directories(self) -> bool:
+        return self._policy.mounts_directories
 
-    def prepare_launch(self, cache: BlobCache, in_place_files: dict[str, InPlaceFile]) -> tuple[StagedFiles, Launch]:
-        request, sandbox = self._request, self._sandbox
+    def disable_interception(self) -> None:
+        """Adapt to a supervisor that can neither notice a write to a mount nor report the task's resources."""
+        self._policy.copy_everything()
+        self._jvm_options = build_jvm_options(self._request)
+
+    def prepare_launch(self, layout: ExternalLayout, holds: ExitStack) -> tuple[StagedFiles, Launch]:
+        request, sandbox, directory = self._request, self._sandbox, self._directory
         inputs = [value for value in request.inputs if isinstance(value, FileSet)]
         assert len(inputs) == len(request.inputs), "every input of a command must be a FileSet"
-        may_mount_directories = self._mode is StagingMode.DIRECTORY_MOUNTS
-        self._in_place_directories = (
-            find_in_place_directories(self._spec, in_place_files) if may_mount_directories else []
-        )
-        if not self._in_place_directories:
-            self._mode = max(self._mode, StagingMode.FILE_MOUNTS)
-        stager = Stager(self._directory, cache, uses_mounts=self._mode is not StagingMode.COPIES)
-        staged = stager.stage_execution(self._spec, inputs, in_place_files, self._in_place_directories)
+        if sandbox is not None:
+            sandbox.check_in_place_files(layout)
+        archive = request.settings.image
+        image = holds.enter_context(hold_image(self._shared_files, archive.digest)) if archive else None
+        directory.create_directories()
+        staged = Stager(directory, self._shared_files, self._policy, holds).stage_files(inputs, layout)
+        visible_directory = ExecutionDirectory(directory.root.resolve()) if sandbox is None else SANDBOX_DIRECTORY
+        texts = {str(visible_directory.script): self._spec.command}
+        # With a newline in an id, the list would name other paths. A command that needs it then fails instead.
+        if not any("\n" in each.task_id for each in inputs):
+            texts[str(visible_directory.input_list)] = "".join(
+                f"{INPUTS_DIRECTORY}/{each.task_id}\n" for each in inputs
+            )
         if sandbox is None:
-            visible_directory = ExecutionDirectory(self._directory.root.resolve())
             temporary_directory, mounts = visible_directory.temporary, []
+            for path, text in texts.items():
+                write_file(path, text.encode(), 0o644, STAGED_MTIME_NS)
         else:
-            for file in in_place_files.values():
-                sandbox.check_is_public(file.path, file.real_path)
-            visible_directory, temporary_directory = SANDBOX_DIRECTORY, SANDBOX_TEMPORARY_DIRECTORY
-            mounts = sandbox.list_mounts(request.settings, self._directory, staged.mounts)
+            temporary_directory = SANDBOX_TEMPORARY_DIRECTORY
+            mounts = sandbox.list_mounts(request.settings, image, directory, staged.mounts)
+            mounts += [("text", text, path) for path, text in texts.items()]
         return staged, Launch(
-            arguments=[SHELL, "-euo", "pipefail", str(visible_directory.script)],
-            environment=build_environment(request, temporary_directory, visible_directory.input_list),
+            arguments=[image.shell if image else SHELL, "-euo", "pipefail", str(visible_directory.script)],
+            environment=build_environment(
+                request, image, temporary_directory, visible_directory.input_list, self._jvm_options
+            ),
             working_directory=str(visible_directory.work),
             timeout_s=self._spec.timeout_s,
+            cpus=request.cpus,
             memory_mb=request.memory_mb,
             idle_timeout_s=IDLE_TIMEOUT_S,
             mounts=mounts,
-            has_removable_mounts=bool(staged.mounts),
-            abort_messages=[message for message, mode in _REQUIRED_MODES.items() if mode > self._mode],
+            guard=int(
+                Guard.DIRECTORIES if staged.has_directory_mounts else Guard.FILES if staged.mounts else Guard.NONE
+            ),
         )
+
+    def needs_restart(self, staged: StagedFiles, result: ProcessResult) -> bool:
+        """Return whether the command must start again with fewer mounts. Being confined, it has had no side effect."""
+        # A signal can interrupt an intercepted call, which a program may not expect of a local file.
+        was_interrupted = bool(staged.mounts and result.exit_status) and os.strerror(errno.EINTR) in result.stderr_text
+        return result.outcome == "blocked" or (result.outcome == "exited" and was_interrupted)
+
+    def reduce_mounts(self, staged: StagedFiles, result: ProcessResult) -> None:
+        if file := staged.find_mounted_file(result.blocked_file):
+            self._policy.copy_file(file)
+        elif staged.has_directory_mounts and result.blocked_file != UNKNOWN_FILE:
+            self._policy.expand_directories()
+        else:
+            self._policy.copy_everything()
 
     def collect_result(self, staged: StagedFiles, launch: Launch, result: ProcessResult) -> list[OutputFile]:
         files = TaskFiles(self._map_visible_paths(), staged.mount_sources)
@@ -108,13 +126,12 @@ class CommandExecution:
         try:
             if result.outcome != "exited" or result.exit_status != 0:
                 raise classify_failure(result, launch, self._directory.root)
-            check_no_write_was_refused(result, staged.mounts)
             entries = OutputLister(files, work, self._spec, staged.external_versions).list_outputs()
+            if self._jvm_options:
+                check_no_jvm_announcement(entries, self._jvm_options)
             return collect_outputs(self._directory, entries, self._request.corruption)
         finally:  # After the collection, which reads an input if an output links to it.
             staged.verify_unchanged()
-            for in_place_directory in self._in_place_directories:
-                in_place_directory.verify_unchanged()
 
     def _map_visible_paths(self) -> dict[str, str]:
         """Return the host_paths of TaskFiles."""
@@ -127,7 +144,7 @@ class CommandExecution:
         temporary_directories = map_visible_temporary_directories(settings, directory)
         return {
             str(SANDBOX_DIRECTORY.work): str(directory.work),
-            **{path: str(source) for path, source in temporary_directories.items()},
+            **temporary_directories,
             # Of a mount in a temporary directory, only the empty mount point is left.
             **{str(path): "" for path in list_mount_points(settings)},
         }

@@ -2,10 +2,8 @@
 
 import errno
 import os
-import re
 import shutil
 import signal
-from collections.abc import Iterable
 from pathlib import Path
 
 from forerun.net.messages import ErrorKind
@@ -16,13 +14,13 @@ from forerun.worker.request import ExecutionError
 MAX_QUOTED_COMMAND_LENGTH = 4096
 
 _FULL_DISK_BYTES = 1 << 20
-_FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
+FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
 _SANDBOX_HINTS = {
-    errno.EROFS: "input files, external files and mounts are read-only; change a copy instead",
-    errno.EXDEV: "an input or external file cannot be hard-linked; use `ln -s` or `cp`",
+    errno.EROFS: "a command may write only to its working directory and to /tmp, /var/tmp and /dev/shm",
+    errno.EXDEV: "a hard link cannot lead into or out of the working directory; use `ln -s` or `cp`",
     errno.ELOOP: "if the path is an automounted directory, list that directory itself in `mounts`",
 }
 
@@ -35,7 +33,8 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
         case "not-started":
             return ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}")
         case "lost" | "cancelled":
-            return ExecutionError(ErrorKind.TERMINATED, "the command's supervisor was killed, and not by the worker")
+            cause = f"failed: {result.detail}" if result.detail else "was killed, and not by the worker"
+            return ExecutionError(ErrorKind.TERMINATED, f"the command's supervisor {cause}")
         case "memory":
             reason = f"out of memory: the command exceeded memory_mb={launch.memory_mb}"
             return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
@@ -48,7 +47,7 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
                 f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
-        case "exited" | "aborted":
+        case "exited" | "blocked":
             return _classify_exit_status(result, launch, scratch_directory)
 
 
@@ -62,12 +61,12 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
         return ExecutionError(
             ErrorKind.TERMINATED, f"the command got a {fatal_signal.name} that the worker did not send"
         )
-    if launch.memory_mb and any(message in result.stderr_tail + result.stdout_tail for message in _FULL_HEAP_MESSAGES):
+    if launch.memory_mb and any(message in result.stderr_text + result.stdout_text for message in _FULL_HEAP_MESSAGES):
         reason = f"out of memory: a JVM filled its heap under memory_mb={launch.memory_mb}"
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
     # Many tools delete their partial files after a failed write, so the free space alone does not tell.
     if shutil.disk_usage(scratch_directory).free < _FULL_DISK_BYTES or any(
-        message in result.stderr_tail for message in _FULL_DISK_MESSAGES
+        message in result.stderr_text for message in FULL_DISK_MESSAGES
     ):
         return ExecutionError(ErrorKind.OUT_OF_SPACE, "the worker's disk is full")
     reason = "the command failed"
@@ -78,17 +77,8 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
         )
     elif fatal_signal is not None:
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
-    hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_tail]
+    hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_text]
     return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]))
-
-
-def check_no_write_was_refused(result: ProcessResult, mounted_names: Iterable[str]) -> None:
-    """Fail a script that continued after a refused write to a staged file: its outputs would lack that change."""
-    for line in result.read_only_errors:
-        for name in map(os.path.basename, mounted_names):
-            if name in line and re.search(rf"(?<![\w.-]){re.escape(name)}(?![\w./-]| system)", line):
-                reason = f"the script ignored a failed write to {name!r}: {line}\nhint: {_SANDBOX_HINTS[errno.EROFS]}"
-                raise ExecutionError(ErrorKind.TASK_FAILED, reason)
 
 
 def format_failure(reason: str, command: str, result: ProcessResult | None) -> str:
@@ -97,7 +87,7 @@ def format_failure(reason: str, command: str, result: ProcessResult | None) -> s
     lines = [reason, f"command: {command.strip()}"]
     if result is not None and result.exit_status is not None:
         lines.append(f"exit status: {result.exit_status}")
-        if result.stdout_tail:
-            lines.append(f"end of stdout:\n{result.stdout_tail.rstrip()}")
-        lines.append(f"end of stderr:\n{result.stderr_tail.rstrip()}" if result.stderr_tail else "stderr is empty")
+        if result.stdout_text:
+            lines.append(f"end of stdout:\n{result.stdout_text.rstrip()}")
+        lines.append(f"end of stderr:\n{result.stderr_text.rstrip()}" if result.stderr_text else "stderr is empty")
     return "\n".join(lines)

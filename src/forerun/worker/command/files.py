@@ -1,6 +1,7 @@
 """File operations that staging, collection and the check of in-place files share. All of them block."""
 
 import os
+from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.blocking import raise_if_cancelled
@@ -34,3 +35,33 @@ def copy_content(source: str, destination_fd: int) -> None:
     with open(source, "rb", buffering=0) as file:
         while os.sendfile(destination_fd, file.fileno(), None, _COPY_CHUNK_BYTES):
             raise_if_cancelled()
+
+
+def write_file(path: str, content: bytes | str, mode: int, mtime_ns: int) -> None:
+    """Create path with content, which is bytes or the path of a file that has them."""
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+    try:
+        if isinstance(content, str):
+            copy_content(content, fd)
+        else:
+            while content:
+                content = content[os.write(fd, content) :]
+        os.fchmod(fd, mode)
+        os.utime(fd, ns=(mtime_ns, mtime_ns))
+    finally:
+        os.close(fd)
+
+
+def create_directory(path: str) -> None:
+    os.mkdir(path)
+    os.chmod(path, 0o755)  # Whatever the worker's umask is.
+
+
+def drop_cached_pages(path: str | bytes) -> None:
+    """Make the next read of path come from the disk, because the page cache would repeat a misread."""
+    with suppress(OSError):
+        fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK | os.O_NOFOLLOW)
+        try:
+            os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+        finally:
+            os.close(fd)

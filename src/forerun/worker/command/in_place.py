@@ -5,6 +5,7 @@ import os
 import stat
 import time
 from collections import OrderedDict
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -13,7 +14,7 @@ from forerun.blobs.files import hash_file
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
-from forerun.worker.command.files import FileVersion, get_version
+from forerun.worker.command.files import FileVersion, drop_cached_pages, get_version
 from forerun.worker.request import ExecutionError
 
 # Two writes this close together may leave equal timestamps. Lustre's resolution, the coarsest in use, is 1 s.
@@ -40,28 +41,28 @@ class InPlaceVerifier:
         self._verified: OrderedDict[InPlaceFile, None] = OrderedDict()  # Least recently used first.
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
-    async def verify_files(self, files: list[ExternalFile]) -> dict[str, InPlaceFile]:
+    async def verify_files(self, files: Sequence[ExternalFile]) -> dict[str, InPlaceFile]:
         """Return the in-place files among files by name, or raise ExecutionError if one differs from its pin."""
         if all(file.shared_path is None for file in files):
             return {}
         current_files = await run_blocking(_inspect_files, files)
-        unverified = [file for file in current_files.values() if not self._is_verified(file)]
+        unverified = [file for file in current_files.values() if not self.is_verified(file)]
         # Concurrent executions share the hash of a large file. Small files share one switch to a thread.
         batches = [[file] for file in unverified if file.version.size > CHUNK_BYTES]
         batches.append([file for file in unverified if file.version.size <= CHUNK_BYTES])
         for batch in filter(None, batches):
             async with self._locks.setdefault(batch[0].path, asyncio.Lock()):
-                await self._hash_files([file for file in batch if not self._is_verified(file)])
+                await self._hash_files([file for file in batch if not self.is_verified(file)])
         return current_files
 
-    async def verify_unchanged(self, files: list[ExternalFile], earlier_files: dict[str, InPlaceFile]) -> None:
+    async def verify_unchanged(self, files: Sequence[ExternalFile], earlier_files: dict[str, InPlaceFile]) -> None:
         """Raise ExecutionError if a file was written since verify_files returned it, even if it was restored."""
         for name, file in (await self.verify_files(files)).items():
             if file != earlier_files[name]:
                 reason = f"in-place file {file.path!r} was modified while the task ran"
                 raise ExecutionError(ErrorKind.TASK_FAILED, reason)
 
-    def _is_verified(self, file: InPlaceFile) -> bool:
+    def is_verified(self, file: InPlaceFile) -> bool:
         if is_verified := file in self._verified:
             self._verified.move_to_end(file)
         return is_verified
@@ -76,7 +77,7 @@ class InPlaceVerifier:
             self._verified.popitem(last=False)
 
 
-def _inspect_files(files: list[ExternalFile]) -> dict[str, InPlaceFile]:
+def _inspect_files(files: Sequence[ExternalFile]) -> dict[str, InPlaceFile]:
     current_files = {}
     for file in files:
         if (path := file.shared_path) is None:
@@ -100,8 +101,7 @@ def _check_digests(files: list[InPlaceFile]) -> None:
     for file in files:
         try:
             if hash_file(Path(file.path))[0] != file.digest:
-                with open(file.path, "rb") as stream:  # Otherwise the page cache would repeat a misread.
-                    os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                drop_cached_pages(file.real_path)
                 raise _build_change_error(file.path, file.version.size, file.digest)
         except OSError as error:
             raise _build_read_error(file.path, error) from error

@@ -1,84 +1,95 @@
-"""Finds the directories of in-place files that one mount can stand for."""
+"""Checks the directories of in-place files that one mount can stand for."""
 
 import os
+from collections import OrderedDict
 from typing import NamedTuple
 
-from forerun.job.spec import CommandSpec, list_output_rules
+from forerun.blocking import run_blocking
+from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
-from forerun.worker.command.files import FileVersion, get_version, read_version
-from forerun.worker.command.in_place import InPlaceFile
+from forerun.worker.command.files import FileVersion, get_version
+from forerun.worker.command.in_place import InPlaceFile, InPlaceVerifier
+from forerun.worker.mounts.tree import read_status
 from forerun.worker.request import ExecutionError
 
-# Up to this many files are mounted one by one. Their directory then stays writable, so a tool can add an index to it.
-MAX_SEPARATE_MOUNT_COUNT = 256
+_MAX_CACHED_FILE_COUNT = 200_000
 
 
 class InPlaceDirectory(NamedTuple):
     """A directory on the shared filesystem that holds exactly the pinned entries, and no symbolic link."""
 
-    name: str  # In the working directory.
     source: str
-    entry_names: list[str]  # The names of the ExternalFiles in it.
-    versions: dict[str, FileVersion]  # Of source and its subdirectories, which change with any new entry.
+    entries: tuple[ExternalFile, ...]
+    files: dict[str, InPlaceFile]  # By name in the working directory.
+    versions: dict[bytes, FileVersion]  # By path, of every file and directory. A new entry changes its directory's.
 
-    def verify_unchanged(self) -> None:
-        """Raise ExecutionError if the command may have seen other entries than the pinned ones. Blocks."""
-        for path, version in self.versions.items():
-            if read_version(path) != version:
-                reason = f"in-place directory {path!r} changed while the command ran"
-                raise ExecutionError(ErrorKind.WORKER_FAULT, reason)
-
-
-def find_in_place_directories(spec: CommandSpec, in_place_files: dict[str, InPlaceFile]) -> list[InPlaceDirectory]:
-    """Return the outermost large directories of spec.files that can be mounted whole. Blocks."""
-    directories = []
-    output_paths = [rule.path for rule in list_output_rules(spec.outputs)]
-    pending = [("", [file.name for file in spec.files])]
-    while pending:
-        prefix, names = pending.pop()
-        subdirectories: dict[str, list[str]] = {}
-        for name in names:
-            if end := name.find("/", len(prefix)) + 1:
-                subdirectories.setdefault(name[:end], []).append(name)
-        for prefix, names in subdirectories.items():
-            if len(names) <= MAX_SEPARATE_MOUNT_COUNT:
-                continue
-            has_outputs = any(path.startswith(prefix) for path in output_paths)
-            if not has_outputs and (directory := _match_directory(prefix.removesuffix("/"), names, in_place_files)):
-                directories.append(directory)
-            else:
-                pending.append((prefix, names))
-    return directories
+    def is_unchanged(self) -> bool:
+        """Blocks."""
+        try:
+            return all(get_version(read_status(path)) == version for path, version in self.versions.items())
+        except OSError:
+            return False
 
 
-def _match_directory(name: str, entry_names: list[str], files: dict[str, InPlaceFile]) -> InPlaceDirectory | None:
+class InPlaceDirectoryVerifier:
+    """Lists and hashes a directory once per worker. After that, a check takes one lstat per entry."""
+
+    def __init__(self, file_verifier: InPlaceVerifier) -> None:
+        self._file_verifier = file_verifier
+        # By first entry, least recently used first.
+        self._directories: OrderedDict[ExternalFile, InPlaceDirectory] = OrderedDict()
+
+    async def verify_directory(self, name: str, entries: tuple[ExternalFile, ...]) -> InPlaceDirectory | None:
+        """Return the directory that holds entries, if any, or raise ExecutionError if a file differs from its pin."""
+        if (directory := self._directories.get(entries[0])) and directory.entries == entries:
+            self._directories.move_to_end(entries[0])
+            if await run_blocking(directory.is_unchanged):
+                return directory
+        files = await self._file_verifier.verify_files(entries)
+        directory = await run_blocking(_match_directory, name, entries, files)
+        if directory is not None and all(map(self._file_verifier.is_verified, files.values())):
+            while sum(len(each.entries) for each in self._directories.values()) > _MAX_CACHED_FILE_COUNT:
+                self._directories.popitem(last=False)
+            self._directories[entries[0]] = directory
+        return directory
+
+    async def verify_unchanged(self, directory: InPlaceDirectory) -> None:
+        if not await run_blocking(directory.is_unchanged):
+            await self._file_verifier.verify_unchanged(directory.entries, directory.files)
+            reason = f"in-place directory {directory.source!r} changed while the command ran"
+            raise ExecutionError(ErrorKind.WORKER_FAULT, reason)
+
+
+def _match_directory(
+    name: str, entries: tuple[ExternalFile, ...], files: dict[str, InPlaceFile]
+) -> InPlaceDirectory | None:
     sources = set()
-    for entry_name in entry_names:
-        suffix = entry_name.removeprefix(name)
-        if not suffix.endswith("/"):
-            if entry_name not in files or not files[entry_name].real_path.endswith(suffix):
+    for entry in entries:
+        suffix = entry.name.removeprefix(name)
+        if not entry.is_directory:
+            if entry.name not in files or not files[entry.name].real_path.endswith(suffix):
                 return None
-            sources.add(files[entry_name].real_path.removesuffix(suffix))
+            sources.add(files[entry.name].real_path.removesuffix(suffix))
     if len(sources) != 1:
         return None
     (source,) = sources
-    versions = {}
-    for suffix, expected_names in _list_expected_entries(name, entry_names).items():
+    versions = {os.fsencode(file.real_path): file.version for file in files.values()}
+    for suffix, expected_names in _list_expected_entries(name, entries).items():
         path = source + suffix
         try:
-            versions[path] = get_version(os.lstat(path))
+            versions[os.fsencode(path)] = get_version(os.lstat(path))
             if os.path.islink(path) or set(os.listdir(path)) != expected_names:
                 return None
         except OSError:
             return None
-    return InPlaceDirectory(name, source, entry_names, versions)
+    return InPlaceDirectory(source, entries, files, versions)
 
 
-def _list_expected_entries(name: str, entry_names: list[str]) -> dict[str, set[str]]:
+def _list_expected_entries(name: str, entries: tuple[ExternalFile, ...]) -> dict[str, set[str]]:
     """Return the listing of each directory, by the suffix that its path adds to name."""
     listings: dict[str, set[str]] = {}
-    for entry_name in entry_names:
-        suffix = entry_name.removeprefix(name)
+    for entry in entries:
+        suffix = entry.name.removeprefix(name)
         while suffix:
             suffix, _, child = suffix.rpartition("/")
             listings.setdefault(suffix, set()).update([child] if child else [])

@@ -8,13 +8,20 @@ import socket
 import subprocess
 import sys
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import forerun
 from forerun.blocking import run_blocking, wait_for_completion
-from forerun.worker.command.launcher.protocol import READY_MESSAGE, Launch, ProcessResult, encode_message
+from forerun.worker.command.launcher.protocol import (
+    INTERCEPTING_MESSAGE,
+    READY_MESSAGE,
+    START_MESSAGE,
+    Launch,
+    ProcessResult,
+    encode_message,
+)
 
 # A worker without commands keeps no second Python process and no copy of /etc in memory.
 LAUNCHER_IDLE_TIMEOUT_S = 3.0
@@ -43,13 +50,21 @@ def build_launcher_command() -> list[str]:
 class SupervisorConnection:
     """A supervisor that waits for its command."""
 
-    def __init__(self, connection: socket.socket) -> None:
+    def __init__(self, connection: socket.socket, can_intercept: bool) -> None:
+        self.can_intercept = can_intercept
         self._connection = connection
         connection.setblocking(False)
 
-    async def run_command(self, launch: Launch) -> ProcessResult:
-        """Run launch. Whether this returns or is cancelled, the process tree is gone afterwards."""
-        exchange = asyncio.create_task(self._exchange_messages(launch))
+    async def send_launch(self, launch: Launch) -> None:
+        """Have the supervisor complete the sandbox. The script does not start yet."""
+        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
+            await asyncio.get_running_loop().sock_sendall(self._connection, encode_message(launch))
+
+    async def run_command(self) -> ProcessResult:
+        """Start the script. Whether this returns or is cancelled, the process tree is gone afterwards."""
+        with suppress(ConnectionError):
+            await asyncio.get_running_loop().sock_sendall(self._connection, START_MESSAGE)
+        exchange = asyncio.create_task(self._receive_result())
 
         def kill_command() -> None:
             self._connection.shutdown(socket.SHUT_WR)
@@ -59,10 +74,8 @@ class SupervisorConnection:
 
         return await wait_for_completion(exchange, kill_command)
 
-    async def _exchange_messages(self, launch: Launch) -> ProcessResult:
+    async def _receive_result(self) -> ProcessResult:
         loop = asyncio.get_running_loop()
-        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
-            await loop.sock_sendall(self._connection, encode_message(launch))
         reply = b""
         with suppress(ConnectionError):
             while data := await loop.sock_recv(self._connection, _RECEIVE_BYTES):
@@ -83,16 +96,19 @@ class Launcher:
         self._stops: set[asyncio.Task[None]] = set()
 
     @asynccontextmanager
-    async def start_supervisor(self) -> AsyncIterator[SupervisorConnection]:
-        """Yield at once; the supervisor prepares its sandbox while the caller prepares the command."""
+    async def start_supervisor(self, standard_fds: Sequence[int] = ()) -> AsyncIterator[SupervisorConnection]:
+        """Yield at once; the supervisor prepares its sandbox while the caller prepares the command.
+
+        standard_fds, if given, become the command's stdin, stdout and stderr.
+        """
         process = None
         try:
             connection, supervisor_end = socket.socketpair()
             with connection:
                 with supervisor_end:
-                    process = await self._pass_connection(supervisor_end)
+                    process = await self._pass_descriptors([supervisor_end.fileno(), *standard_fds])
                 self._connection_counts[process] += 1
-                yield SupervisorConnection(connection)
+                yield SupervisorConnection(connection, process.can_intercept)
         finally:
             if process is not None:
                 self._connection_counts[process] -= 1
@@ -105,16 +121,16 @@ class Launcher:
         self._retire_process()
         await asyncio.gather(*self._stops)
 
-    async def _pass_connection(self, connection: socket.socket) -> "_LauncherProcess":
+    async def _pass_descriptors(self, fds: list[int]) -> "_LauncherProcess":
         """A failed start is not cached, so a repaired host needs no restart of the worker."""
         async with self._lock:
             if (process := self._process) is not None and not process.has_outdated_mounts():
                 with suppress(ConnectionError):  # The launcher was killed.
-                    await process.pass_connection(connection)
+                    await process.pass_descriptors(fds)
                     return process
             self._retire_process()
             process = await run_blocking(self._start_process, await asyncio.to_thread(self._build_command))
-            await process.pass_connection(connection)
+            await process.pass_descriptors(fds)
             return process
 
     def _start_process(self, command: list[str]) -> "_LauncherProcess":
@@ -155,7 +171,9 @@ class _LauncherProcess:
             )
         assert self._process.stderr is not None
         with self._process.stderr as stderr:
-            if self._socket.recv(len(READY_MESSAGE)) != READY_MESSAGE:
+            greeting = self._socket.recv(_RECEIVE_BYTES)
+            self.can_intercept = greeting == INTERCEPTING_MESSAGE
+            if greeting not in (READY_MESSAGE, INTERCEPTING_MESSAGE):
                 self.stop()
                 message = stderr.read().decode(errors="replace").strip()
                 raise LauncherError(message or f"the launcher exited with status {self._process.returncode}")
@@ -167,10 +185,10 @@ class _LauncherProcess:
         poller.register(self._mount_table, select.POLLPRI)
         return bool(poller.poll(0))
 
-    async def pass_connection(self, connection: socket.socket) -> None:
+    async def pass_descriptors(self, fds: list[int]) -> None:
         while True:
             try:
-                socket.send_fds(self._socket, [b"\0"], [connection.fileno()])
+                socket.send_fds(self._socket, [b"\0"], fds)
                 return
             except BlockingIOError:
                 await asyncio.sleep(_FULL_QUEUE_DELAY_S)

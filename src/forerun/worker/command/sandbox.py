@@ -10,6 +10,9 @@ from forerun.job.spec import JobSettings
 from forerun.net.messages import ErrorKind
 from forerun.programs import find_program
 from forerun.worker.command.directory import ExecutionDirectory
+from forerun.worker.command.external_files import ExternalLayout
+from forerun.worker.command.image_root import Image, list_image_mounts, resolve_path
+from forerun.worker.command.launcher.confinement import CONFIGURATION_COPY
 from forerun.worker.command.launcher.protocol import SANDBOX_HOST_NAME, SANDBOX_USER_ID, Mount
 from forerun.worker.command.process import LauncherError, build_launcher_command
 from forerun.worker.request import ExecutionError
@@ -26,11 +29,12 @@ _BUBBLEWRAP_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--new-session", "--as-pid-1", "--cap-add", "ALL", "--dev-bind", "/", "/"),
     *("--uid", str(SANDBOX_USER_ID), "--gid", str(SANDBOX_USER_ID), "--hostname", SANDBOX_HOST_NAME),
 )
+_TOPOLOGY_DIRECTORY = "/sys/devices/system"
 _SYSTEM_DIRECTORIES = (
     *("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64"),
     # What system packages generate when they are installed, and the processor's topology.
     *("/var/lib/dpkg", "/var/lib/rpm", "/var/lib/texmf", "/var/lib/ghostscript", "/var/cache/fontconfig"),
-    "/sys/devices/system",
+    _TOPOLOGY_DIRECTORY,
 )
 _RESERVED_PATHS = (SANDBOX_DIRECTORY.root, Path("/proc"), Path("/dev"))
 
@@ -44,7 +48,7 @@ class Sandbox:
 
     @cached_property
     def _system_mounts(self) -> list[Mount]:
-        mounts: list[Mount] = []
+        mounts: list[Mount] = [("read-only", CONFIGURATION_COPY, "/etc")]
         for path in map(Path, _SYSTEM_DIRECTORIES):
             if path.is_symlink() and path.parent == Path("/"):
                 mounts.append(("symlink", os.readlink(path), str(path)))
@@ -61,22 +65,30 @@ class Sandbox:
         return [str(program), *_BUBBLEWRAP_OPTIONS, *build_launcher_command(), *arguments]
 
     def list_mounts(
-        self, settings: JobSettings, directory: ExecutionDirectory, staged_mounts: dict[str, str]
+        self, settings: JobSettings, image: Image | None, directory: ExecutionDirectory, staged_mounts: dict[str, str]
     ) -> list[Mount]:
         """staged_mounts maps paths in the working directory to their sources."""
         temporary_directories = map_visible_temporary_directories(settings, directory)
-        mounts: list[Mount] = [("writable", str(source), path) for path, source in temporary_directories.items()]
-        mounts += self._system_mounts
-        mounts += self._list_declared_mounts(settings)
-        mounts.append(("read-only", str(directory.script), str(SANDBOX_DIRECTORY.script)))
-        if directory.input_list.exists():
-            mounts.append(("read-only", str(directory.input_list), str(SANDBOX_DIRECTORY.input_list)))
+        mounts: list[Mount] = [("writable", source, path) for path, source in temporary_directories.items()]
+        if image is None:
+            mounts += self._system_mounts + self._list_declared_mounts(settings, _SYSTEM_DIRECTORIES)
+        else:
+            mounts += [mount for mount in self._system_mounts if mount[2] == _TOPOLOGY_DIRECTORY]
+            mounts = _add_image(image, mounts + self._list_declared_mounts(settings, (_TOPOLOGY_DIRECTORY,)))
         work = str(SANDBOX_DIRECTORY.work)
         mounts.append(("writable", str(directory.work), work))
         mounts += [("read-only", source, f"{work}/{name}") for name, source in staged_mounts.items()]
         return mounts
 
-    def check_is_public(self, path: str, real_path: str) -> None:
+    def check_in_place_files(self, layout: ExternalLayout) -> None:
+        for file in layout.in_place_files.values():
+            self._check_is_public(file.path, file.real_path)
+        for directory in layout.in_place_directories.values():
+            inner_paths = [str(path) for path in self._private_paths if path.is_relative_to(directory.source)]
+            for path in (directory.source, *filter(os.path.exists, inner_paths)):
+                self._check_is_public(directory.source, path)
+
+    def _check_is_public(self, path: str, real_path: str) -> None:
         """Refuse to mount path if it resolves to a private path or into one."""
         for private_path in self._private_paths:
             if f"{real_path}/".startswith(f"{private_path}/"):
@@ -85,10 +97,11 @@ class Sandbox:
                     f"cannot mount {path!r}: {str(private_path)!r} holds the cluster's keys or data",
                 )
 
-    def _list_declared_mounts(self, settings: JobSettings) -> list[Mount]:
+    def _list_declared_mounts(self, settings: JobSettings, system_directories: tuple[str, ...]) -> list[Mount]:
         mounts: list[Mount] = []
-        paths = list_mount_points(settings)
-        visible_paths = {*paths, *map(Path, _SYSTEM_DIRECTORIES)}
+        if not (paths := list_mount_points(settings)):
+            return mounts
+        visible_paths = {*paths, *map(Path, system_directories)}
         for path in paths:
             if is_reserved_mount(path) or is_reserved_mount(path.resolve()):
                 raise ExecutionError(
@@ -96,7 +109,7 @@ class Sandbox:
                     f"cannot mount {str(path)!r}: the sandbox has its own /, /tmp, /dev, /proc and /forerun",
                 )
             host_mounts = self._list_host_mounts(path)
-            if visible_paths.isdisjoint(path.parents) and str(path) not in _SYSTEM_DIRECTORIES:
+            if visible_paths.isdisjoint(path.parents) and str(path) not in system_directories:
                 mounts += host_mounts
         return mounts
 
@@ -106,7 +119,7 @@ class Sandbox:
         if not (os.path.exists(f"{path}/.") or path.exists()):
             raise ExecutionError(ErrorKind.TASK_FAILED, f"cannot mount {str(path)!r}: not found on this worker")
         source = path.resolve()
-        self.check_is_public(str(path), str(source))
+        self._check_is_public(str(path), str(source))
         # The sandbox's /etc has the host's symbolic links, which need their targets.
         destination = source if path.is_relative_to("/etc") else path
         mounts: list[Mount] = [("read-only", str(source), str(destination))]
@@ -116,12 +129,29 @@ class Sandbox:
         return mounts
 
 
+def _add_image(image: Image, mounts: list[Mount]) -> list[Mount]:
+    """Return the mounts of the image, followed by mounts with the image's symbolic links resolved."""
+    resolved_mounts: list[Mount] = []
+    for kind, source, path in mounts:
+        try:
+            destination = path if kind == "writable" and path != "/var/tmp" else resolve_path(image.root, path)
+            if destination != path and is_reserved_mount(Path(destination)):
+                if kind == "writable":  # /var/tmp is a link to /tmp.
+                    continue
+                raise ValueError(f"it leads to {destination!r}")
+        except ValueError as error:
+            raise ExecutionError(ErrorKind.PERMANENT, f"cannot mount {path!r} in the image: {error}") from error
+        resolved_mounts.append((kind, source, destination))
+    destinations = [str(SANDBOX_DIRECTORY.root), *(path for _, _, path in resolved_mounts)]
+    return list_image_mounts(image.root, destinations) + resolved_mounts
+
+
 def list_mount_points(settings: JobSettings) -> list[Path]:
     """Return the job's mounts, normalized and sorted."""
     return sorted({Path("/", os.path.normpath(mount).lstrip("/")) for mount in settings.mounts})
 
 
-def map_visible_temporary_directories(settings: JobSettings, directory: ExecutionDirectory) -> dict[str, Path]:
+def map_visible_temporary_directories(settings: JobSettings, directory: ExecutionDirectory) -> dict[str, str]:
     """Return those of directory.map_temporary_directories that no mount of the job covers."""
     prefixes = tuple(f"{path}/" for path in list_mount_points(settings))
     directories = directory.map_temporary_directories()

@@ -10,7 +10,7 @@ import stat
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-_MAX_LINK_COUNT = 40  # In one lookup, as in Linux.
+MAX_LINK_COUNT = 40  # In one lookup, as in Linux.
 
 
 class BadLinkError(Exception):
@@ -68,7 +68,7 @@ class TaskFiles:
 
     def _resolve_path(self, node: Node, path: str) -> Node:
         pending: list[str] = []  # The next segment is last.
-        for _ in range(_MAX_LINK_COUNT):
+        for _ in range(MAX_LINK_COUNT):
             if path.startswith("/"):
                 node = self._root
             pending += reversed(path.split("/"))

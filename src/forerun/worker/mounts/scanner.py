@@ -13,6 +13,7 @@ from typing import NamedTuple
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.outputs import DIGEST_BYTES
+from forerun.worker.command.files import drop_cached_pages
 from forerun.worker.command.in_place import TIMESTAMP_RESOLUTION_S
 from forerun.worker.command.sandbox import is_reserved_mount
 from forerun.worker.mounts.content import HashBudget, hash_entry
@@ -64,17 +65,22 @@ class MountScanner:
         self._write_digest = b""  # The same without ctimes, which a new hard link changes too.
         self._rewrite_count = 0
         self._rewritten_at = 0.0
+        self._needs_rehash = False
 
     @property
     def is_watched(self) -> bool:
         return bool(self._watch_set.descriptors)
+
+    def request_rehash(self) -> None:
+        """Make the next scan read the files from the disk again. Any thread may call this, and it does not block."""
+        self._needs_rehash = True
 
     def read_state(self) -> MountState:
         """Return a state that reflects every change made before this call."""
         try:
             identity = self._read_identity()
             is_current = identity == self._identity and time.monotonic() < self._next_scan_at
-            if not (self._watcher.is_unchanged(self._watch_set) and is_current):
+            if self._needs_rehash or not (self._watcher.is_unchanged(self._watch_set) and is_current):
                 self._identity = identity
                 self._scan_mount()
         except OSError as error:
@@ -116,9 +122,10 @@ class MountScanner:
                 logger.warning("no inotify watches are left for mount %s, so it is scanned after executions", root)
         scan_s = time.monotonic() - started_at
         fingerprint = self._state.fingerprint
-        if stat_digest != self._stat_digest:
+        is_rehash, self._needs_rehash = self._needs_rehash, False
+        if is_rehash or stat_digest != self._stat_digest:
             has_image = not filesystems.isdisjoint(IMAGE_FILESYSTEMS)
-            fingerprint, is_reusable = self._hash_content(walk, has_image)
+            fingerprint, is_reusable = self._hash_content(walk, has_image, is_rehash)
             self._stat_digest = stat_digest if is_reusable else b""
             scan_s = time.monotonic() - started_at if has_image else scan_s
         self._next_scan_at = time.monotonic() + max(_MIN_SCAN_INTERVAL_S, scan_s / _MAX_SCAN_TIME_SHARE)
@@ -139,14 +146,14 @@ class MountScanner:
             ctime_hasher.update(ctimes)
         return write_hasher.digest(), write_hasher.digest() + ctime_hasher.digest()
 
-    def _hash_content(self, walk: _Walk, has_image: bool) -> tuple[bytes, bool]:
+    def _hash_content(self, walk: _Walk, has_image: bool, is_rehash: bool) -> tuple[bytes, bool]:
         """Return the fingerprint, and whether equal stat data will imply equal content."""
         budget = HashBudget()
         for group in walk(self._record_progress):
             for path, status in group.files:
                 budget.add_file(path, status)
         budget.allocate()
-        saved_digests = {} if has_image else self._load_digests()
+        saved_digests = {} if has_image or is_rehash else self._load_digests()
         digests = {}
         hasher = sha256()
         is_reusable = not has_image
@@ -154,13 +161,15 @@ class MountScanner:
             block_counts = [budget.get_block_count(path, status) for path, status in group.files]
             key = sha256(b"".join(_encode_stat_data(group)) + repr(block_counts).encode()).digest()
             now = time.time()
+            for path, _ in group.files if is_rehash else ():
+                drop_cached_pages(group.root + path)
             digest = saved_digests.get(key) or self._hash_group(group, block_counts)
             hasher.update(digest)
             if any(abs(now - status.st_ctime) < TIMESTAMP_RESOLUTION_S for _, status in group.files):
                 is_reusable = False
             else:
                 digests[key] = digest
-        if digests != saved_digests:
+        if is_rehash or digests != saved_digests:
             self._save_digests(digests)
         return hasher.digest(), is_reusable
 

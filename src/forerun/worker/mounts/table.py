@@ -9,7 +9,9 @@ from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
+from forerun.job.spec import HOST_PROGRAMS
 from forerun.net.messages import ErrorKind
+from forerun.worker.mounts.host_programs import HostPrograms
 from forerun.worker.mounts.scanner import MountScanner, MountState
 from forerun.worker.mounts.threads import DaemonThreadPool
 from forerun.worker.mounts.watcher import ChangeWatcher
@@ -20,6 +22,12 @@ logger = logging.getLogger(__name__)
 STALL_TIMEOUT_S = 30.0
 IDLE_TIMEOUT_S = 3600.0
 RECENT_STATE_S = 1.0
+# A scheduler keeps asking for a fingerprint that differs from its pin. After this long, the mount is hashed again.
+MIN_REHASH_DELAY_S = 5.0
+
+_MIN_MISMATCH_COUNT = 3
+_REHASH_DELAY_FACTOR = 8
+_MAX_REHASH_DELAY_S = 3600.0
 
 
 class _MountMonitor:
@@ -33,6 +41,10 @@ class _MountMonitor:
         self._task: asyncio.Task[None] | None = None
         self._is_stalled = False
         self._scanned_at = time.monotonic()
+        self._mismatch_count = 0  # Queries and refused executions since the last rehash or accepted execution.
+        self._first_mismatch_at = 0.0
+        self._confirmed_fingerprint = b""  # Equal to a pin, so two domains have read it.
+        self._rehash_delay_s = MIN_REHASH_DELAY_S
 
     @property
     def is_idle(self) -> bool:
@@ -41,9 +53,19 @@ class _MountMonitor:
     async def read_recent_state(self, fingerprint: bytes) -> MountState:
         """Like read_state, but an unwatched mount that just had fingerprint is not scanned again."""
         is_recent = time.monotonic() - self._scanned_at < RECENT_STATE_S
-        if is_recent and self._last_state.fingerprint == fingerprint and not self._scanner.is_watched:
-            return self._last_state
-        return await self.read_state()
+        state = self._last_state
+        if not is_recent or state.fingerprint != fingerprint or self._scanner.is_watched:
+            state = await self.read_state()
+        if state.fingerprint == fingerprint:
+            self._mismatch_count, self._rehash_delay_s = 0, MIN_REHASH_DELAY_S
+            self._confirmed_fingerprint = fingerprint
+        else:
+            self._record_mismatch()
+        return state
+
+    async def answer_query(self) -> bytes:
+        self._record_mismatch()
+        return (await self.read_state()).fingerprint
 
     async def read_state(self) -> MountState:
         """Return the result of a scan that starts after this call."""
@@ -58,6 +80,19 @@ class _MountMonitor:
             self._scanner.close()
         else:
             self._task.cancel()
+
+    def _record_mismatch(self) -> None:
+        """Hash the mount again at growing intervals, because its cached digests may come from a misread."""
+        if self._last_state.fingerprint in (b"", self._confirmed_fingerprint):
+            return
+        now = time.monotonic()
+        if not self._mismatch_count:
+            self._first_mismatch_at = now
+        self._mismatch_count += 1
+        if self._mismatch_count >= _MIN_MISMATCH_COUNT and now - self._first_mismatch_at >= self._rehash_delay_s:
+            self._scanner.request_rehash()
+            self._mismatch_count = 0
+            self._rehash_delay_s = min(self._rehash_delay_s * _REHASH_DELAY_FACTOR, _MAX_REHASH_DELAY_S)
 
     async def _serve_waiters(self) -> None:
         while self._waiters:
@@ -103,9 +138,15 @@ class MountTable:
         self._threads = DaemonThreadPool()
         self._monitors: dict[str, _MountMonitor] = {}
         self._guarded_mounts: list[Mapping[str, bytes]] = []  # Of each running execution.
+        self.host_programs = HostPrograms(private_paths, self._get_watcher)
 
     async def get_fingerprints(self, paths: list[str]) -> dict[str, bytes]:
-        fingerprints = {path: (await self._get_monitor(path).read_state()).fingerprint for path in paths}
+        fingerprints = {}
+        for path in paths:
+            if path == HOST_PROGRAMS:
+                fingerprints[path] = await self.host_programs.read_fingerprint()
+            else:
+                fingerprints[path] = await self._get_monitor(path).answer_query()
         for path, monitor in list(self._monitors.items()):
             if monitor.is_idle and not any(path in mounts for mounts in self._guarded_mounts):
                 self._monitors.pop(path).close()
@@ -143,11 +184,14 @@ class MountTable:
         if self._watcher is not None:
             self._watcher.close()
 
+    def _get_watcher(self) -> ChangeWatcher:
+        self._watcher = self._watcher or ChangeWatcher()
+        return self._watcher
+
     def _get_monitor(self, path: str) -> _MountMonitor:
         if path not in self._monitors:
-            self._watcher = self._watcher or ChangeWatcher()
             digests_path = self._directory / sha256(path.encode()).hexdigest()
-            scanner = MountScanner(path, self._private_paths, digests_path, self._watcher)
+            scanner = MountScanner(path, self._private_paths, digests_path, self._get_watcher())
             self._monitors[path] = _MountMonitor(scanner, self._threads)
         return self._monitors[path]
 

@@ -77,7 +77,7 @@ def _group_files(root: bytes, paths: list[bytes]) -> Iterator[FileGroup]:
     files = []
     for path in paths:
         try:
-            status = _read_status(root + path)
+            status = read_status(root + path)
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             continue
         if stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
@@ -86,7 +86,7 @@ def _group_files(root: bytes, paths: list[bytes]) -> Iterator[FileGroup]:
         yield FileGroup(root, files)
 
 
-def _read_status(path: bytes) -> os.stat_result:
+def read_status(path: bytes) -> os.stat_result:
     status = os.lstat(path)
     if status.st_size < MIN_REVALIDATED_BYTES or not stat.S_ISREG(status.st_mode):
         return status

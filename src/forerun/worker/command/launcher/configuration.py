@@ -11,23 +11,16 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.protocol import SANDBOX_HOST_NAME, SANDBOX_USER_ID, SANDBOX_USER_NAME, SHELL
+from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION
 
 _SCAN_INTERVAL_S = 2
 _MAX_COPIED_BYTES = 1 << 20  # The copy is in memory, so a larger file is mounted.
 
-_ACCOUNTS = {SANDBOX_USER_NAME: SANDBOX_USER_ID, "root": 0, "nobody": 65534}
-_GENERATED_FILES = {
-    "passwd": "".join(f"{name}:x:{number}:{number}::/tmp:{SHELL}\n" for name, number in _ACCOUNTS.items()),
-    "group": "".join(f"{name}:x:{number}:\n" for name, number in _ACCOUNTS.items()),
-    "hosts": f"127.0.0.1 localhost {SANDBOX_HOST_NAME}\n",
-    "hostname": f"{SANDBOX_HOST_NAME}\n",
-    "nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
-}
 # These differ between hosts, and so would the outputs that depend on them.
 _HOST_SPECIFIC_NAMES = (
     *("machine-id", "hostid", "mailname", "localtime", "timezone", "resolv.conf", "ld.so.preload"),
     *("passwd-", "group-", "subuid", "subgid", "subuid-", "subgid-", "selinux", "udev"),
+    *("adjtime", "machine-info", "network", "NetworkManager", "sysconfig", "iscsi", "nvme", "lvm", "mdadm", "crypttab"),
 )
 # These serve only services and network clients, and often hold credentials although they are world-readable.
 _CREDENTIAL_NAMES = (
@@ -42,8 +35,7 @@ class ConfigurationCopy:
     def __init__(self, source: str, destination: str, private_paths: list[str]) -> None:
         self._source = source
         self._destination = destination
-        excluded_names = (*_GENERATED_FILES, *_HOST_SPECIFIC_NAMES, *_CREDENTIAL_NAMES)
-        self._excluded_paths = {*private_paths, *(f"{source}/{name}" for name in excluded_names)}
+        self._private_paths = private_paths
         self._change_times: dict[str, int] | None = None
         self._next_scan_at = 0.0
 
@@ -51,7 +43,7 @@ class ConfigurationCopy:
         """Replace the tmpfs if source has changed. The running commands keep the old one."""
         if time.monotonic() < self._next_scan_at:
             return
-        entries = dict(self._scan_directory(self._source, os.stat(self._source).st_dev))
+        entries = scan_configuration(self._source, self._private_paths)
         change_times = {path: status.st_ctime_ns for path, status in entries.items()}
         if change_times != self._change_times:
             if self._change_times is not None:
@@ -60,16 +52,22 @@ class ConfigurationCopy:
             for path, status in entries.items():
                 with suppress(FileNotFoundError, PermissionError):
                     _copy_entry(path, status, self._destination + path.removeprefix(self._source))
-            for name, content in _GENERATED_FILES.items():
+            for name, content in GENERATED_CONFIGURATION.items():
                 with open(f"{self._destination}/{name}", "xb") as file:
                     file.write(content.encode())
             self._change_times = change_times
         self._next_scan_at = time.monotonic() + _SCAN_INTERVAL_S
 
-    def _scan_directory(self, directory: str, device: int) -> Iterator[tuple[str, os.stat_result]]:
-        """Yield the public entries, parents first. Other filesystems, such as a container's secrets, are skipped."""
+
+def scan_configuration(source: str, private_paths: list[str]) -> dict[str, os.stat_result]:
+    """Return the public entries, parents first. Other filesystems, such as a container's secrets, are skipped."""
+    excluded_names = (*GENERATED_CONFIGURATION, *_HOST_SPECIFIC_NAMES, *_CREDENTIAL_NAMES)
+    excluded_paths = {*private_paths, *(f"{source}/{name}" for name in excluded_names)}
+    device = os.stat(source).st_dev
+
+    def scan_directory(directory: str) -> Iterator[tuple[str, os.stat_result]]:
         for name in os.listdir(directory):
-            if (path := f"{directory}/{name}") in self._excluded_paths:
+            if (path := f"{directory}/{name}") in excluded_paths:
                 continue
             with suppress(FileNotFoundError, PermissionError):
                 status = os.lstat(path)
@@ -78,7 +76,9 @@ class ConfigurationCopy:
                     yield path, status
                 elif stat.S_ISDIR(mode) and mode & stat.S_IROTH and mode & stat.S_IXOTH and status.st_dev == device:
                     yield path, status
-                    yield from self._scan_directory(path, device)
+                    yield from scan_directory(path)
+
+    return dict(scan_directory(source))
 
 
 def _copy_entry(source: str, status: os.stat_result, destination: str) -> None:

@@ -14,6 +14,7 @@ from forerun.worker.command.launcher.protocol import Launch, Mount
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"
 _ROOT = f"{_TEMPLATE}/root"
+CONFIGURATION_COPY = f"{_TEMPLATE}/etc"
 
 _MOUNT_TABLE_ESCAPES = {ord(character): f"\\{ord(character):03o}" for character in " \t\n\\"}
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
@@ -36,11 +37,13 @@ class Confinement:
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
                 linux.set_process_option(linux.PR_CAPBSET_DROP, capability)
+        with open("/proc/cpuinfo", "rb") as file:
+            self._processor_descriptions = file.read().decode(errors="replace").strip().split("\n\n")
         linux.mount_filesystem("tmpfs", _TEMPLATE)
         for name in ("root", "dev", "etc"):
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
-        self._configuration = ConfigurationCopy(configuration_directory, f"{_TEMPLATE}/etc", private_paths)
+        self._configuration = ConfigurationCopy(configuration_directory, CONFIGURATION_COPY, private_paths)
         self._configuration.refresh_copy()
 
     def fork_supervisor(self) -> int:
@@ -55,18 +58,18 @@ class Confinement:
         linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWNET | linux.CLONE_NEWIPC)
         linux.enable_loopback()
         linux.mount_filesystem("tmpfs", _ROOT, "mode=755")
-        for name in ("proc", "dev", "etc"):
+        for name in ("proc", "dev"):
             os.mkdir(f"{_ROOT}/{name}")
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        for name in ("dev", "etc"):
-            linux.bind_tree(f"{_TEMPLATE}/{name}", f"{_ROOT}/{name}")
+        linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
         linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
 
     def enter_sandbox(self, launch: Launch) -> None:
         """In a supervisor, add launch.mounts, and give up the host's files and all capabilities."""
         for mount in launch.mounts:
             _add_mount(mount)
-        if launch.has_removable_mounts:
+        self._limit_processors(launch.cpus)
+        if launch.guard:
             _replace_mount_table(launch)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
@@ -78,12 +81,28 @@ class Confinement:
             linux.clear_mount_attributes(f"{_ROOT}/dev/{name}", linux.MOUNT_ATTR_NODEV)
         linux.clear_mount_attributes(f"{_ROOT}/dev/pts", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NODEV)
         linux.replace_root(_ROOT)
-        if launch.has_removable_mounts:
+        if launch.guard:
             self._leave_mount_namespace()
         os.close(self._mount_namespace_fd)
         os.close(self._pid_namespace_fd)
         linux.drop_capabilities()
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # The command cannot trace this process or open its files.
+
+    def _limit_processors(self, cpus: int) -> None:
+        """Cover the files from which programs count processors. Interceptor answers sched_getaffinity."""
+        descriptions = self._processor_descriptions[:cpus]
+        texts = {
+            "/proc/cpuinfo": "".join(f"{description}\n\n" for description in descriptions),
+            "/sys/devices/system/cpu/online": f"0-{len(descriptions) - 1}\n" if len(descriptions) > 1 else "0\n",
+        }
+        for path, text in texts.items():
+            if not os.access(source := f"{_TEMPLATE}/{path.rpartition('/')[2]}-{len(descriptions)}", os.F_OK):
+                # Other supervisors share the directory, and replacing the file would detach their mounts.
+                _write_text(private_path := f"{source}-{os.urandom(8).hex()}", text)
+                with suppress(FileExistsError):
+                    os.link(private_path, source)
+            with suppress(FileNotFoundError):
+                linux.bind_tree(source, _ROOT + path)
 
     def _leave_mount_namespace(self) -> None:
         """Keep the sandbox as the root directory, but as a member of another mount namespace.
@@ -115,13 +134,13 @@ def _replace_mount_table(launch: Launch) -> None:
     paths = {"/": "ro"} | {
         destination: "rw" if kind == "writable" else "ro"
         for kind, _, destination in launch.mounts
-        if kind != "symlink" and not destination.startswith(f"{launch.working_directory}/")
+        if kind not in ("symlink", "text") and not destination.startswith(f"{launch.working_directory}/")
     }
     table_path = f"{_ROOT}/.mounts"
-    with open(table_path, "x") as table:
-        table.writelines(
-            f"none {path.translate(_MOUNT_TABLE_ESCAPES)} none {mode} 0 0\n" for path, mode in paths.items()
-        )
+    _write_text(
+        table_path,
+        "".join(f"none {path.translate(_MOUNT_TABLE_ESCAPES)} none {mode} 0 0\n" for path, mode in paths.items()),
+    )
     link_fd = os.open(f"{_ROOT}/proc/mounts", os.O_PATH | os.O_NOFOLLOW)
     linux.bind_tree(table_path, f"/proc/self/fd/{link_fd}")
     os.close(link_fd)
@@ -130,18 +149,31 @@ def _replace_mount_table(launch: Launch) -> None:
 def _add_mount(mount: Mount) -> None:
     kind, source, destination = mount
     path = _ROOT + destination
-    if kind == "symlink":
-        os.symlink(source, path)
-    elif kind == "mask" and os.path.isdir(path):
-        linux.mount_filesystem("tmpfs", path, "mode=755")
-    elif kind == "mask":
-        with suppress(FileNotFoundError):
+    if kind == "mask":
+        if os.path.isdir(path):
+            linux.mount_filesystem("tmpfs", path, "mode=755")
+        elif os.path.exists(path):
             linux.bind_tree(os.devnull, path)
-    else:
-        if not os.access(path, os.F_OK):
-            os.makedirs(os.path.dirname(path), exist_ok=True)
-            if os.path.isdir(source):
-                os.mkdir(path)
-            else:
-                os.mknod(path)
-        linux.bind_tree(source, path)
+        return
+    if kind in ("symlink", "text") or not os.access(path, os.F_OK):
+        _create_parents(path)
+        if kind == "symlink":
+            return os.symlink(source, path)
+        if kind == "text":
+            return _write_text(path, source)
+        if os.access(f"{source}/", os.F_OK):
+            os.mkdir(path)
+        else:
+            os.mknod(path)
+    linux.bind_tree(source, path)
+
+
+def _create_parents(path: str) -> None:
+    if not os.access(parent := path.rpartition("/")[0], os.F_OK):
+        _create_parents(parent)
+        os.mkdir(parent)
+
+
+def _write_text(path: str, text: str) -> None:
+    with open(path, "xb") as file:
+        file.write(text.encode(errors="surrogateescape"))

@@ -1,6 +1,7 @@
 """The Linux system calls that Python 3.11 does not wrap. Each raises OSError."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import socket
@@ -29,19 +30,26 @@ _SYS_MOUNT_SETATTR = 442  # Equal on all current architectures. glibc wraps it o
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
+_SECCOMP_SET_MODE_FILTER = 1
+_FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG_NEW_LISTENER.
+_WAIT_KILLABLE_RECV = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_BUFFER_BYTES = 4096
+_buffer = ctypes.create_string_buffer(_BUFFER_BYTES)  # Shared, because a supervisor has one thread.
 
 
-def _call_libc(name: str, *arguments: int | str | bytes | None) -> None:
+def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
     values = [
         ctypes.c_long(value) if isinstance(value, int) else os.fsencode(value) if isinstance(value, str) else value
         for value in arguments
     ]
-    if getattr(_libc, name)(*values) < 0:
+    result: int = getattr(_libc, name)(*values)
+    if result < 0:
         error_number = ctypes.get_errno()
         paths = ", ".join(repr(value) for value in arguments if isinstance(value, str))
         raise OSError(error_number, f"{name}({paths}): {os.strerror(error_number)}")
+    return result
 
 
 def unshare_namespaces(flags: int) -> None:
@@ -98,3 +106,35 @@ def replace_root(path: str) -> None:
 def enable_loopback() -> None:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as control_socket:
         fcntl.ioctl(control_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", b"lo", _IFF_UP))
+
+
+def install_filter(seccomp_number: int, program: bytes) -> int:
+    """Install a seccomp filter, and return the descriptor of its notifications."""
+    _buffer.raw = program
+    header = struct.pack("HP", len(program) // 8, ctypes.addressof(_buffer))
+    try:
+        return _call_libc(
+            "syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE_RECV, header
+        )
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+    return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
+
+
+def read_memory(pid: int, address: int, size: int) -> bytes:
+    """Read up to _BUFFER_BYTES. The result is shorter than size if the mapping at address ends earlier."""
+    size = _transfer_memory("process_vm_readv", pid, address, size)
+    return _buffer.raw[:size]
+
+
+def write_memory(pid: int, address: int, data: bytes) -> None:
+    _buffer.raw = data
+    _transfer_memory("process_vm_writev", pid, address, len(data))
+
+
+def _transfer_memory(name: str, pid: int, address: int, size: int) -> int:
+    local, remote = (
+        struct.pack("PN", start, min(size, _BUFFER_BYTES)) for start in (ctypes.addressof(_buffer), address)
+    )
+    return _call_libc(name, pid, local, 1, remote, 1, 0)

@@ -4,6 +4,8 @@ import os
 from typing import NamedTuple
 
 _CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
+_PEAK_TOLERANCE_FACTOR = 1.02
+_PEAK_TOLERANCE_KB = 8192
 _MAX_DESCRIBED_PROCESS_COUNT = 10
 _MAX_COMMAND_LINE_BYTES = 200
 
@@ -21,6 +23,8 @@ class ProcessTree:
     """The descendants of this process, which must adopt its orphans as a subreaper or through a PID namespace."""
 
     def __init__(self) -> None:
+        self.peak_memory_kb = 0
+        self._confirmed_rss_kb = 0
         self._previous_pids: set[int] = set()
         self._unrelated_pids: set[int] = set()
         self._descendants: set[int] = set()
@@ -42,13 +46,15 @@ class ProcessTree:
         self._previous_pids = pids
         return set(self._descendants)
 
-    def exceeds_memory(self, limit_mb: int) -> bool:
-        """Return whether the descendants' anonymous and shared memory exceeds limit_mb. Page cache is not counted."""
+    def sample_memory(self, limit_kb: float) -> None:
+        """Update peak_memory_kb, the descendants' anonymous and shared memory. It is exact above limit_kb."""
         pids = self.list_descendants()
-        if sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids) <= limit_mb * 1024:
-            return False
+        rss_kb = sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids)
         # RSS counts a page once for every forked process that maps it. PSS does not, but costs a page table walk.
-        return sum(_sum_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:")) for pid in pids) > limit_mb * 1024
+        if rss_kb > min(limit_kb, self._confirmed_rss_kb * _PEAK_TOLERANCE_FACTOR + _PEAK_TOLERANCE_KB):
+            self._confirmed_rss_kb = rss_kb
+            pss_kb = sum(_sum_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:")) for pid in pids)
+            self.peak_memory_kb = max(self.peak_memory_kb, pss_kb)
 
     def measure_usage(self) -> Usage:
         pids = self.list_descendants()

@@ -1,22 +1,38 @@
 """The messages between a worker and a supervisor.
 
 The worker passes one end of a socket pair to the launcher, which forks a supervisor for it. The worker sends one
-Launch. The supervisor answers with one ProcessResult after every process of the command has ended. End of file from the
-worker, which its death also causes, makes the supervisor kill them.
+Launch, and START_MESSAGE once a slot is free. The supervisor answers with one ProcessResult after every process of the
+command has ended. End of file from the worker, which its death also causes, makes the supervisor kill them.
 """
 
 import marshal
+from enum import IntEnum
 from typing import Literal, NamedTuple
 
 READY_MESSAGE = b"ready"
+INTERCEPTING_MESSAGE = b"intercepting"  # Replaces READY_MESSAGE if the supervisors intercept system calls.
+START_MESSAGE = b"s"
 
 SANDBOX_USER_NAME = "forerun"
 SANDBOX_USER_ID = 1000
 SANDBOX_HOST_NAME = "forerun"
 SHELL = "/bin/bash"
 
-# (kind, source on the host, destination in the sandbox). The source of a "symlink" is its target; a "mask" has none.
-Mount = tuple[Literal["read-only", "writable", "mask", "symlink"], str, str]
+_ACCOUNTS = {SANDBOX_USER_NAME: SANDBOX_USER_ID, "root": 0, "nobody": 65534}
+GENERATED_CONFIGURATION = {
+    "passwd": "".join(f"{name}:x:{number}:{number}::/tmp:{SHELL}\n" for name, number in _ACCOUNTS.items()),
+    "group": "".join(f"{name}:x:{number}:\n" for name, number in _ACCOUNTS.items()),
+    "hosts": f"127.0.0.1 localhost {SANDBOX_HOST_NAME}\n",
+    "hostname": f"{SANDBOX_HOST_NAME}\n",
+    "nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
+}
+
+# (kind, source on the host, destination in the sandbox). The source of a "symlink" is its target, and that of a "text"
+# is the content of a new file. A "mask" has none.
+Mount = tuple[Literal["read-only", "writable", "mask", "symlink", "text"], str, str]
+
+FileIdentity = tuple[int, int]  # Device and inode.
+UNKNOWN_FILE = (0, 0)
 
 Outcome = Literal[
     "exited",  # The script has exited, and so has every other process unless the script failed.
@@ -24,11 +40,19 @@ Outcome = Literal[
     "timeout",
     "memory",
     "idle",  # The script succeeded, but left processes that made no progress.
-    "aborted",  # The command printed one of abort_messages.
+    "blocked",  # The command was about to change a mounted input.
     "no-sandbox",  # The host does not allow confinement.
     "not-started",
     "lost",  # The supervisor itself was killed.
 ]
+
+
+class Guard(IntEnum):
+    """The most that is mounted in the working directory."""
+
+    NONE = 0
+    FILES = 1
+    DIRECTORIES = 2
 
 
 class Launch(NamedTuple):
@@ -36,20 +60,31 @@ class Launch(NamedTuple):
     environment: dict[str, str]
     working_directory: str
     timeout_s: float | None
+    cpus: int
     memory_mb: int  # 0 means no limit.
     idle_timeout_s: float  # For the processes that outlive the script.
     mounts: list[Mount]  # In order. Empty for an unconfined command.
-    has_removable_mounts: bool  # The command may rename and delete the mount points in its writable directories.
-    abort_messages: list[str]  # The command is killed when one of them appears on stdout or stderr.
+    guard: int  # The value of a Guard.
 
 
 class ProcessResult(NamedTuple):
     outcome: Outcome
-    detail: str = ""  # The remaining processes, the abort message, or why the command was not started.
+    detail: str = ""  # The remaining processes, or why the command was not started.
     exit_status: int | None = None  # Of the script; 128 + n after signal n.
-    stdout_tail: str = ""
-    stderr_tail: str = ""
-    read_only_errors: tuple[str, ...] = ()  # The first distinct lines of stdout and stderr that report EROFS.
+    stdout_tail: bytes = b""
+    stderr_tail: bytes = b""
+    blocked_file: FileIdentity = UNKNOWN_FILE
+    duration_s: float = 0.0
+    cpu_s: float = 0.0
+    peak_memory_mb: float = 0.0
+
+    @property
+    def stdout_text(self) -> str:
+        return self.stdout_tail.decode(errors="replace")
+
+    @property
+    def stderr_text(self) -> str:
+        return self.stderr_tail.decode(errors="replace")
 
 
 def encode_message(message: Launch | ProcessResult) -> bytes:

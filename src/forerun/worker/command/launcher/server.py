@@ -1,5 +1,6 @@
 """The launcher's main loop. Its stdin is a socket on which the worker passes a connection for each execution."""
 
+import fcntl
 import gc
 import marshal
 import os
@@ -9,8 +10,18 @@ import sys
 from contextlib import suppress
 
 from forerun.worker.command.launcher.confinement import Confinement
-from forerun.worker.command.launcher.protocol import READY_MESSAGE, Launch, ProcessResult, encode_message
+from forerun.worker.command.launcher.interception import Interceptor, can_intercept
+from forerun.worker.command.launcher.protocol import (
+    INTERCEPTING_MESSAGE,
+    READY_MESSAGE,
+    START_MESSAGE,
+    Launch,
+    ProcessResult,
+    encode_message,
+)
 from forerun.worker.command.launcher.supervisor import Supervisor
+
+_TIOCSCTTY = 0x540E
 
 
 def serve_worker(arguments: list[str]) -> None:
@@ -20,6 +31,7 @@ def serve_worker(arguments: list[str]) -> None:
     """
     os.umask(0o022)
     try:
+        intercepts = bool(arguments) and can_intercept()
         confinement = Confinement(arguments[0], arguments[1:]) if arguments else None
     except OSError as error:
         sys.exit(str(error))
@@ -31,15 +43,17 @@ def serve_worker(arguments: list[str]) -> None:
     with socket.socket(fileno=os.dup(sys.stdin.fileno())) as worker_socket, suppress(ConnectionError):
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
-        worker_socket.send(READY_MESSAGE)
-        while fds := socket.recv_fds(worker_socket, 1, 1)[1]:
+        worker_socket.send(INTERCEPTING_MESSAGE if intercepts else READY_MESSAGE)
+        while fds := socket.recv_fds(worker_socket, 1, 4)[1]:
             with socket.socket(fileno=fds[0]) as connection:
                 if _fork_supervisor(connection, confinement):
                     try:
                         worker_socket.close()
-                        _serve_connection(connection, confinement)
+                        _serve_connection(connection, fds[1:], confinement, intercepts)
                     finally:
                         os._exit(0)
+            for fd in fds[1:]:
+                os.close(fd)
 
 
 def _fork_supervisor(connection: socket.socket, confinement: Confinement | None) -> bool:
@@ -62,26 +76,40 @@ def _reap_supervisors(*_: object) -> None:
             pass
 
 
-def _serve_connection(connection: socket.socket, confinement: Confinement | None) -> None:
+def _serve_connection(
+    connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
+) -> None:
     signal.signal(signal.SIGCHLD, _ignore_signal)
     os.setsid()
-    connection.set_inheritable(False)
-    connection.sendall(encode_message(_run_command(connection, confinement)))
+    for fd in (connection.fileno(), *standard_fds):
+        os.set_inheritable(fd, False)
+    if standard_fds and os.isatty(standard_fds[0]):
+        fcntl.ioctl(standard_fds[0], _TIOCSCTTY)
+    try:
+        result = _run_command(connection, standard_fds, confinement, intercepts)
+    except Exception as error:  # A supervisor has no stderr.
+        result = ProcessResult("lost", repr(error))
+    connection.sendall(encode_message(result))
     connection.shutdown(socket.SHUT_RDWR)  # The worker need not wait for the exit, in which the kernel unmounts.
 
 
-def _run_command(connection: socket.socket, confinement: Confinement | None) -> ProcessResult:
+def _run_command(
+    connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
+) -> ProcessResult:
     try:
         if confinement is not None:
             confinement.create_sandbox()
     except OSError as error:
         return ProcessResult("no-sandbox", str(error))
-    with connection.makefile("rb") as stream:
-        launch = Launch(*marshal.load(stream))
+    stream = connection.makefile("rb")
+    launch = Launch(*marshal.load(stream))
     try:
         if confinement is not None:
             confinement.enter_sandbox(launch)
-        supervisor = Supervisor(launch, connection.fileno())
+        supervisor = Supervisor(launch, connection.fileno(), Interceptor(launch) if intercepts else None)
+        if stream.read(len(START_MESSAGE)) != START_MESSAGE:
+            return ProcessResult("cancelled")
+        supervisor.start_script(standard_fds)
     except (OSError, ValueError) as error:
         return ProcessResult("not-started", str(error))
     return supervisor.wait_for_result()

@@ -1,7 +1,8 @@
 """Runs one script, waits for every process that it starts, and enforces its limits."""
 
-import errno
+import math
 import os
+import resource
 import select
 import signal
 import time
@@ -9,13 +10,12 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.idleness import IdlenessDetector
+from forerun.worker.command.launcher.interception import Interceptor
 from forerun.worker.command.launcher.process_tree import ProcessTree
-from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
+from forerun.worker.command.launcher.protocol import UNKNOWN_FILE, FileIdentity, Launch, Outcome, ProcessResult
 
 _TAIL_BYTES = 4096
 _MAX_PIPE_BYTES = 1 << 20
-_READ_ONLY_MESSAGE = os.strerror(errno.EROFS).encode()
-_MAX_READ_ONLY_ERROR_COUNT = 100
 _POLL_INTERVAL_S = 0.1
 # After a failure, lets `exec 2> >(tee log >&2)` pass the error message on.
 _FAILURE_GRACE_PERIOD_S = 0.5
@@ -23,16 +23,16 @@ _RESETTABLE_SIGNALS = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}
 
 
 class Supervisor:
-    """Starts launch.arguments. The calling process must have no other child and no other thread."""
+    """The calling process must have no other child and no other thread."""
 
-    def __init__(self, launch: Launch, worker_fd: int) -> None:
+    def __init__(self, launch: Launch, worker_fd: int, interceptor: Interceptor | None) -> None:
         self._launch = launch
         self._worker_fd = worker_fd
+        self._interceptor = interceptor
         self._tree = ProcessTree()
         self._exit_status: int | None = None
         self._exited_at = 0.0
-        self._read_only_errors: dict[str, None] = {}
-        self._abort_message: str | None = None
+        self._blocked_file: FileIdentity | None = None
         linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
@@ -41,22 +41,30 @@ class Supervisor:
         self._poller = select.poll()
         for fd in (worker_fd, self._wakeup_fd, *self._tails):
             self._poller.register(fd, select.POLLIN)
+        if interceptor is not None:
+            self._poller.register(interceptor.fd, select.POLLIN)
+        self._standard_fds = [os.open(os.devnull, os.O_RDONLY), stdout_writer, stderr_writer]
         os.chdir(launch.working_directory)
+
+    def start_script(self, standard_fds: list[int]) -> None:
+        """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
+        self._started_at = time.monotonic()
         self._script_pid = os.posix_spawn(
-            launch.arguments[0],
-            launch.arguments,
-            launch.environment,
+            self._launch.arguments[0],
+            self._launch.arguments,
+            self._launch.environment,
             file_actions=[
-                (os.POSIX_SPAWN_DUP2, stdout_writer, 1),
-                (os.POSIX_SPAWN_DUP2, stderr_writer, 2),
-                (os.POSIX_SPAWN_OPEN, 0, os.devnull, os.O_RDONLY, 0),
+                (os.POSIX_SPAWN_DUP2, fd, index) for index, fd in enumerate(standard_fds or self._standard_fds)
             ],
             setpgroup=0,
             setsigdef=_RESETTABLE_SIGNALS,
             setsigmask=(),
         )
-        os.close(stdout_writer)
-        os.close(stderr_writer)
+        if standard_fds and os.isatty(standard_fds[0]):
+            os.tcsetpgrp(standard_fds[0], self._script_pid)
+            os.killpg(self._script_pid, signal.SIGCONT)  # A shell stops itself while it is in the background.
+        for fd in (*self._standard_fds, *standard_fds):
+            os.close(fd)
 
     def wait_for_result(self) -> ProcessResult:
         """Return once no descendant is left."""
@@ -65,27 +73,38 @@ class Supervisor:
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else ""
         finally:
             self._kill_descendants()
-        self._read_pipes(timeout_s=0)
-        stdout_tail, stderr_tail = (tail.decode(errors="replace") for tail in self._tails.values())
-        if self._abort_message is not None:
-            outcome, detail = "aborted", self._abort_message
+        duration_s = time.monotonic() - self._started_at
+        self._handle_events(timeout_s=0)
+        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
-            outcome, detail, self._exit_status, stdout_tail, stderr_tail, tuple(self._read_only_errors)
+            outcome if self._blocked_file is None else "blocked",
+            detail,
+            self._exit_status,
+            stdout_tail,
+            stderr_tail,
+            self._blocked_file or UNKNOWN_FILE,
+            round(duration_s, 6),
+            round(usage.ru_utime + usage.ru_stime, 6),
+            # Samples miss a short peak, and the kernel records only that of the largest process.
+            round(max(self._tree.peak_memory_kb, usage.ru_maxrss) / 1024, 1),
         )
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
-        started_at = measured_at = time.monotonic()
+        measured_at = self._started_at
+        limit_kb = launch.memory_mb * 1024 or math.inf
         detector = None
-        while self._reap_children() and self._abort_message is None:
+        while self._reap_children() and self._blocked_file is None:
             now = time.monotonic()
             if self._exit_status and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
-            if launch.timeout_s is not None and now - started_at >= launch.timeout_s:
+            if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
                 return "timeout"
-            if launch.memory_mb and now - measured_at >= _POLL_INTERVAL_S:
+            if now - measured_at >= _POLL_INTERVAL_S:
                 measured_at = now
-                if self._tree.exceeds_memory(launch.memory_mb):
+                self._tree.sample_memory(limit_kb)
+                if self._tree.peak_memory_kb > limit_kb:
                     return "memory"
             if self._exit_status == 0:
                 detector = detector or IdlenessDetector(launch.idle_timeout_s, now)
@@ -93,30 +112,21 @@ class Supervisor:
                     detector.add_sample(self._tree.measure_usage(), now)
                     if detector.is_idle:
                         return "idle"
-            if not self._read_pipes(_POLL_INTERVAL_S):
+            if not self._handle_events(_POLL_INTERVAL_S):
                 return "cancelled"
         return "exited"
 
-    def _read_pipes(self, timeout_s: float) -> bool:
-        """Wait for output or a signal. Return False if the worker has closed its socket."""
+    def _handle_events(self, timeout_s: float) -> bool:
+        """Wait for output, a signal or an intercepted call. Return False if the worker has closed its socket."""
         ready_fds = dict(self._poller.poll(1000 * timeout_s))
         for fd in ready_fds.keys() - {self._worker_fd}:
-            if not (data := os.read(fd, _MAX_PIPE_BYTES)):
+            if self._interceptor is not None and fd == self._interceptor.fd:
+                self._blocked_file = self._blocked_file or self._interceptor.handle_call()
+            elif not (data := os.read(fd, _MAX_PIPE_BYTES)):
                 self._poller.unregister(fd)
             elif fd in self._tails:
-                data = self._tails[fd] + data
-                self._tails[fd] = data[-_TAIL_BYTES:]
-                self._scan_output(data)
+                self._tails[fd] = (self._tails[fd] + data)[-_TAIL_BYTES:]
         return self._worker_fd not in ready_fds
-
-    def _scan_output(self, data: bytes) -> None:
-        for message in self._launch.abort_messages:
-            if message.encode() in data:
-                self._abort_message = message
-        if _READ_ONLY_MESSAGE in data:
-            for line in data.splitlines():
-                if _READ_ONLY_MESSAGE in line and len(self._read_only_errors) < _MAX_READ_ONLY_ERROR_COUNT:
-                    self._read_only_errors[line[-_TAIL_BYTES:].decode(errors="replace")] = None
 
     def _reap_children(self) -> bool:
         """Collect the children that have exited, and return whether any descendant is left."""

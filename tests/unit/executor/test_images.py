@@ -1,0 +1,79 @@
+"""Commands whose root directory is an image."""
+
+import gzip
+import os
+
+import pytest
+
+from forerun.net.messages import ErrorKind
+from tests.images import create_base_layer, create_image, create_tar
+from tests.unit.executor.harness import JOB_KEY, create_command
+
+
+def store_image(harness, *layers, **options):
+    return harness.store_file("image", create_image([create_base_layer(), *map(create_tar, layers)], **options))
+
+
+@pytest.mark.parametrize("archive_format", ["docker", "oci"])
+def test_layers_are_applied_in_order(harness, worker, archive_format):
+    lower = {"t/opaque/old": b"", "t/d": 0o500, "t/d/deleted": b"", "t/d/kept": b"", "t/file/x": b"", "t/dir": b""}
+    upper = {"t/opaque/new": b"", "t/opaque/.wh..wh..opq": b"", "t/d/.wh.deleted": b""}
+    upper |= {"t/file": b"content", "t/link": ("t/file",), "t/dir/é": b""}
+    image = store_image(harness, lower, upper, archive_format=archive_format)
+    stdout = worker.read_stdout("shopt -s dotglob; cd /t; echo */* /usr/bin/*; cat link", image=image)
+    assert stdout == "d/kept dir/é opaque/new /usr/bin/bash /usr/bin/cat /usr/bin/ls\ncontent"
+
+
+def test_compressed_archive_provides_defaults_for_the_environment(harness, worker):
+    layers = [create_base_layer(), create_tar({"opt/bin/tool": b"#!/bin/bash\necho $A $B $HOME ~forerun"})]
+    archive = create_image(layers, environment=["PATH=/opt/bin", "A=a=1", "B=image", "HOME=/root"])
+    image = harness.store_file("image", gzip.compress(archive, 1))
+    result = worker.run(create_command("tool > out", image=image, environment={"B": "job"}))
+    assert result.output.files[0].data == b"a=1 job /tmp /tmp\n"
+    assert result.command.tools == image.digest
+
+
+def test_image_is_unpacked_once_and_is_read_only(harness):
+    worker = harness.start_worker(disk_mb=None)
+    image = store_image(harness, {"marker": b"1"})
+    command = (
+        "echo 2 > /marker || echo x > /usr/new || cat /marker; echo | cat > /tmp/x > /var/tmp/x; cat data > /dev/null"
+    )
+    options = {"image": image, "files": [harness.store_file("data", bytes(100_000))]}
+    tasks = [harness.start_task(worker.executor.run(create_command(f"({command}) > out", **options))) for _ in range(4)]
+    harness.wait_until(lambda: all(task.done() for task in tasks))
+    assert {task.result().output.files[0].data for task in tasks} == {b"1"}
+    assert worker.read_stdout(command, **options) == "1"
+    assert worker.list_files().count("marker") == 1
+
+
+def test_unpacked_image_is_deleted_with_its_archive(harness, worker):
+    assert worker.read_stdout("cat /marker", image=store_image(harness, {"marker": b"1"})) == "1"
+    harness.call(worker.executor.release_job, JOB_KEY)
+    harness.wait_until(lambda: "marker" not in worker.list_files())
+
+
+def test_links_of_an_image_are_resolved_inside_it(harness, worker, tmp_path):
+    (host_directory := tmp_path / "host").mkdir()
+    links = {"etc": str(host_directory), "var/tmp": "/tmp", "usr/share": "/opt/share", "opt/share/own": b""}
+    mount = next(entry for entry in os.scandir("/usr/share") if entry.is_dir())
+    stdout = worker.read_stdout("ls /usr/share/", image=store_image(harness, links), mounts=[mount.path])
+    assert sorted(stdout.split()) == sorted([mount.name, "own"])
+    assert not list(host_directory.iterdir())
+
+
+@pytest.mark.parametrize(
+    ("archive", "message"),
+    [
+        (create_image([create_tar({"bin/sh": b""})]), "the image has none of /bin/bash"),
+        (create_image([create_tar({"a": bytes(9000)})[:5000]]), "bsdtar exited with status 1"),
+        (create_image([create_tar({"../a": b""})]), "Path contains '..'"),
+        (create_tar({"manifest.json": b"[]"}), "holds 0 images"),
+        (create_tar({"manifest.json": b'[{"Config": "../image.json", "Layers": []}]'}), "lacks '../image.json'"),
+    ],
+    ids=["no-bash", "truncated", "outside", "empty", "no-configuration"],
+)
+def test_unusable_image_fails_the_task_with_the_cause(harness, worker, archive, message):
+    error = worker.get_error("true", image=harness.store_file("image", archive))
+    assert error.kind == ErrorKind.TASK_FAILED
+    assert message in str(error)

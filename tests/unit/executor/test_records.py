@@ -1,0 +1,85 @@
+"""What a worker records of a command: its logs, its resources and the host's programs."""
+
+import os
+import shutil
+
+import pytest
+
+from forerun.job.spec import HOST_PROGRAMS, SANDBOX_VERSION
+from forerun.worker.mounts import host_scan
+from tests.unit.executor.harness import create_command
+
+PACKAGE_MTIME_S = 1_600_000_000
+
+
+@pytest.fixture
+def host_root(tmp_path, monkeypatch):
+    """A stand-in for the system directories, which only the fingerprint reads."""
+    monkeypatch.setattr(host_scan, "HOST_ROOT", str(tmp_path / "host"))
+    monkeypatch.setattr(host_scan, "user_cache_path", lambda *_, **__: tmp_path)
+    install_programs(tmp_path / "host")
+    return tmp_path / "host"
+
+
+def install_programs(root):
+    for name in ("usr/bin/tool", "usr/local/bin/script", "usr/lib/a/b/library", "usr/lib/a/b/module", "etc/tool.conf"):
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        (root / name).write_text("v1")
+        (root / name).chmod(0o644)
+    for name in ("usr/bin/tool", "usr/lib/a/b/library"):
+        os.utime(root / name, (PACKAGE_MTIME_S, PACKAGE_MTIME_S))
+
+
+def query_fingerprint(worker):
+    return worker.runner.run(worker.executor.get_mount_fingerprints([HOST_PROGRAMS]))[HOST_PROGRAMS]
+
+
+def record_fingerprint(worker):
+    return worker.run(create_command("touch out")).command.tools
+
+
+def test_record_has_the_ends_of_the_streams_and_the_resources(worker, confined):
+    wait_for_other = "open F, qq(>$ARGV[0]); select $_, $_, $_, 0.01 until -e q(a) && -e q(b)"
+    allocate = f"perl -e '$x = 1; $x x= 100 << 20; {wait_for_other}; sleep 1'"
+    burn = "perl -e '1 while (times)[0] + (times)[1] < 0.2'"
+    command = f"seq 5000; printf '\\377' >&2; {allocate} a | {allocate} b; {burn} & touch out"
+    record = worker.run(create_command(command, confined=confined)).command
+    assert (len(record.stdout), record.stdout[-5:], record.stderr) == (4096, b"5000\n", b"\xff")
+    assert record.duration_s >= 1.2
+    assert record.cpu_s >= 0.2
+    assert 185 <= record.peak_memory_mb <= 250
+    assert (len(record.tools), record.sandbox_version) == (32, SANDBOX_VERSION)
+
+
+def test_failure_has_a_record(worker):
+    assert worker.get_error("echo reason >&2; false").command.stderr == b"reason\n"
+
+
+def test_equal_installations_have_equal_fingerprints(worker, peer, host_root):
+    fingerprint = record_fingerprint(worker)
+    shutil.rmtree(host_root)
+    install_programs(host_root)
+    (host_root / "etc/machine-id").write_text("other")
+    assert query_fingerprint(peer) == record_fingerprint(peer) == fingerprint != b""
+
+
+@pytest.mark.parametrize("name", ["usr/bin/tool", "usr/local/bin/script", "etc/tool.conf"])
+def test_next_command_records_a_program_that_changed_but_kept_its_size_and_mtime(worker, host_root, name):
+    fingerprint, status = record_fingerprint(worker), os.stat(host_root / name)
+    (host_root / name).write_text("v2")
+    os.utime(host_root / name, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert record_fingerprint(worker) not in (fingerprint, b"")
+
+
+@pytest.mark.parametrize("name", ["library", "module"])
+def test_query_sees_a_change_outside_the_watched_directories(worker, host_root, name):
+    fingerprint = record_fingerprint(worker)
+    (host_root / "usr/lib/a/b" / name).write_text("v2")
+    assert fingerprint != query_fingerprint(worker) == record_fingerprint(worker)
+
+
+def test_change_during_the_command_leaves_its_tools_unknown(harness, worker, host_root):
+    record_fingerprint(worker)
+    with harness.pause_command(worker, "touch out") as task:
+        (host_root / "usr/bin/tool").write_text("v2")
+    assert task.result().command.tools == b""
