@@ -119,7 +119,7 @@ MUTATIONS = {
         "partition/replay", "if batch.run == claim.job.run for each in batch.omissions", "for each in batch.omissions"
     ),
     # Reuse
-    "reuse-on-any-inputs": edit_source("partition/reuse", "startswith(logged_digest,", 'startswith(b"",'),
+    "reuse-on-any-inputs": edit_source("partition/reuse", "has_input_digest(logged_digest,", 'has_input_digest(b"",'),
     "reuse-ignores-spec": edit_source("client/reuse/identity", "tasks[~is_equal | (", "tasks[("),
     "reuse-ignores-environment": edit_source("client/reuse/identity", "(job.settings != earlier.settings)", "False"),
     "reuse-ignores-resources": edit_source(
@@ -127,7 +127,7 @@ MUTATIONS = {
     ),
     "reuse-ignores-host-programs": edit_source("client/reuse/identity", "if has_same_programs or", "if True or"),
     "reuse-ignores-pinned-mounts": edit_source("partition/reuse", "not expected.items() <= pinned.items()", "False"),
-    "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= job_indices[origin]", "= 0"),
+    "reuse-names-the-latest-job": edit_source("client/reuse/sources", "]] = index", "]] = 0"),
     "commit-reused-result-at-once": edit_source("partition/frontier", "if vertex in self._holds.held:", "if False:"),
     "hold-ignores-other-inputs": edit_source(
         "partition/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("

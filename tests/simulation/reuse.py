@@ -7,7 +7,7 @@ from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.planner import select_candidates
-from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.sources import LogColumns, SourceJob
 from forerun.job.spec import SANDBOX_VERSION
 from forerun.sink.records import CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs
@@ -33,12 +33,12 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerpr
 def _load_source(job):
     """The simulated workers send no CommandRecord, so each command gets one with the tools of its job."""
     record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION)
-    batches = [
-        replace(batch, commands={task: record for task in batch.tasks if job.tasks[task].program.is_command})
-        for log in job.logs
-        for batch in log
-    ]
-    return SourceJob(job.record.id, JobGraph(job.manifest, job.compiled.blobs), batches)
+    columns = LogColumns(job.record.id)
+    for batch in (batch for log in job.logs for batch in log):
+        columns.add_batch(
+            replace(batch, commands={task: record for task in batch.tasks if job.tasks[task].program.is_command})
+        )
+    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), columns)
 
 
 def draw_changes(rng, lines):

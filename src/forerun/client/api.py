@@ -4,7 +4,7 @@ import os
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, Self
@@ -28,6 +28,7 @@ from forerun.sink.records import JobRecord, JobState
 from forerun.sink.schema import check_job_id
 
 if TYPE_CHECKING:
+    from forerun.client.reuse.submission import Planner
     from forerun.job.builder import Job
     from forerun.job.compiler import CompiledJob
 
@@ -143,17 +144,19 @@ class Client:
             raise InvalidInputError(
                 f"priority must be an integer from {-MAX_PRIORITY:,} to {MAX_PRIORITY:,}; found {priority!r}"
             )
-        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
-        started_at = time.time() - prepared.compile_s
-        if self._local_size:
-            from forerun.client.requirements import JobRequirements
+        with ExitStack() as stack:
+            is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
+            plan_job = stack.enter_context(self._start_planning(reuse)) if is_new else None
+            prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
+            started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
+            if self._local_size:
+                from forerun.client.requirements import JobRequirements
 
-            JobRequirements.compute(prepared.compiled).check_local_cluster(self._local_size)
-        compiled = prepared.compiled
-        if reuse and not self._loop.run(self._sink.find_job(job_id)):
-            compiled, preview = self._plan_reuse(compiled, reuse)
-            if on_preview:
-                on_preview(preview)
+                JobRequirements.compute(compiled).check_local_cluster(self._local_size)
+            if plan_job:
+                compiled, preview = plan_job(compiled)
+                if on_preview:
+                    on_preview(preview)
         record = self._loop.run(self._sink.submit_job(job_id, compiled, speculation, started_at, priority))
         prefix = f"the submission changed nothing: job {job_id!r} already exists"
         if record.speculation != speculation:
@@ -166,13 +169,14 @@ class Client:
 
     def preview_reuse(self, job: "Job | StrPath | PreparedJob", reuse: str | Sequence[str]) -> ReusePreview:
         """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
-        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
-        return self._plan_reuse(prepared.compiled, reuse)[1]
+        with self._start_planning(reuse) as plan_job:
+            prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
+            return plan_job(prepared.compiled)[1]
 
-    def _plan_reuse(self, compiled: "CompiledJob", reuse: str | Sequence[str]) -> "tuple[CompiledJob, ReusePreview]":
-        from forerun.client.reuse.submission import plan_submission
+    def _start_planning(self, reuse: str | Sequence[str]) -> AbstractContextManager["Planner"]:
+        from forerun.client.reuse.submission import start_planning
 
-        return self._loop.run(plan_submission(self._monitor, compiled, [reuse] if isinstance(reuse, str) else reuse))
+        return start_planning(self._loop, self._monitor, reuse)
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None

@@ -19,6 +19,7 @@ class ReusePlan(Struct):
     """A *row* is one candidate. Rows are sorted by node, and then by preference."""
 
     mount_fingerprints: dict[str, bytes]  # The plan is void if the job pins other ones.
+    is_urgent: bool  # False if only other partitions have tasks that run. Those are matched first.
     flags: bytes  # By node, remote inputs included.
     row_counts: Column  # By own node.
     input_digests: memoryview  # DIGEST_BYTES per row.

@@ -5,12 +5,14 @@ Like any other attempt, it is rolled back with its inputs and released after the
 """
 
 from collections import deque
+from math import ceil
 
 import numpy as np
 
 from forerun.job.codec import unpack_column
 from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
 from forerun.job.reuse import DELAYED_FLAG, UNNEEDED_FLAG, ReusePlan
+from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING, copy_to_array
 from forerun.outputs import DIGEST_BYTES, FileSet, combine_input_digests, compute_output_digest
 from forerun.partition.attempts import REPORTED, Attempt
@@ -19,7 +21,8 @@ from forerun.partition.imports import SubscriptionState
 from forerun.partition.interfaces import Claim
 from forerun.partition.retries import Site
 
-MAX_MATCHES_PER_TICK = 4096  # Bounds the time for which the scheduler answers nothing else.
+MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
+BACKGROUND_SHARE = 1 / 8
 MIN_REVIEW_INTERVAL_S = 0.05
 MIN_REVIEW_INTERVAL_PER_ATTEMPT_S = 0.00004  # Keeps reviews to a tenth of a core.
 
@@ -32,6 +35,8 @@ class ResultReuse:
         row_counts = unpack_column(plan.row_counts)
         self._row_offsets = copy_to_array(np.concatenate(([0], row_counts.cumsum())))
         self._has_candidates = bytearray((row_counts > 0).tobytes())
+        is_unneeded = np.frombuffer(plan.flags, np.uint8, len(row_counts)) & UNNEEDED_FLAG > 0
+        self._may_be_needed = (~is_unneeded | (np.frombuffer(parts.tasks.flags, np.uint8) & PUBLISH_FLAG > 0)).tobytes()
         self._digests, self._input_digests = bytes(plan.digests), bytes(plan.input_digests)
         sites = [Site(*each) for each in plan.sites]
         self._workers = list(map(sites.__getitem__, unpack_column(plan.workers).tolist()))
@@ -61,7 +66,10 @@ class ResultReuse:
             self._needed += filter(parts.holds.held.__contains__, parts.tasks.get_inputs(vertex))
 
     def run_tick(self, now: float) -> None:
-        parts, remaining_count = self._parts, MAX_MATCHES_PER_TICK
+        parts, remaining_count = (
+            self._parts,
+            ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE)),
+        )
         self._copy_needed()
         self.offer_tasks(parts.take_runnable())
         while self._unmatched and remaining_count and self._are_mounts_pinned and parts.commits.allows_launches:
@@ -76,28 +84,31 @@ class ResultReuse:
 
     def _match_tasks(self, vertices: list[int]) -> None:
         tasks, omissions, digests = self._parts.tasks, self._parts.omissions, self._parts.outputs.digests
-        row_offsets, candidate_digests = self._row_offsets, self._input_digests
-        reused, executed = [], []
+        states, missing_counts, unverified_counts = tasks.states, tasks.missing_counts, tasks.unverified_counts
+        edges, offsets = tasks.inputs, tasks.input_offsets
+        row_offsets, has_input_digest = self._row_offsets, self._input_digests.startswith
+        matches, executed = [], []
         for vertex in dict.fromkeys(vertices):
-            if tasks.states[vertex] != WAITING or tasks.missing_counts[vertex]:
+            if states[vertex] != WAITING or missing_counts[vertex]:
                 continue
-            inputs = tasks.get_inputs(vertex)
-            if not tasks.unverified_counts[vertex]:
+            inputs = edges[offsets[vertex] : offsets[vertex + 1]]
+            if not unverified_counts[vertex]:
                 input_digests = [digests[each * DIGEST_BYTES : (each + 1) * DIGEST_BYTES] for each in inputs]
             elif not all(input_digests := list(map(self._find_digest, inputs))):
                 continue  # The task is offered again when that input is committed.
             read_digest = logged_digest = combine_input_digests(input_digests)
             if vertex in omissions.omitted:
                 logged_digest = omissions.compute_input_digest(vertex, self._find_digest)
-            for row in range(row_offsets[vertex], row_offsets[vertex + 1]) if self._has_candidates[vertex] else ():
-                if candidate_digests.startswith(logged_digest, row * DIGEST_BYTES):
-                    self._open_attempt(vertex, row, read_digest)
-                    reused.append(vertex)
-                    break
+            row, end_row = row_offsets[vertex], row_offsets[vertex + 1]
+            while row < end_row and not has_input_digest(logged_digest, row * DIGEST_BYTES):
+                row += 1
+            if row < end_row and self._has_candidates[vertex]:
+                matches.append((vertex, row, read_digest))
             else:
                 executed.append(vertex)
         self._offer_for_execution(executed)
-        if reused:
+        if reused := [vertex for vertex, _, _ in matches]:
+            self._open_attempts(matches)
             tasks.mark_produced(reused)
             tasks.mark_audited(reused)
             self._parts.exports.announce_outputs(reused)
@@ -113,34 +124,36 @@ class ResultReuse:
         value = parts.outputs.values[vertex]
         return b"" if value is None else compute_output_digest(value)
 
-    def _open_attempt(self, vertex: int, row: int, input_digest: bytes) -> None:
-        parts, plan = self._parts, self._plan
-        tasks, output = parts.tasks, plan.outputs[row]
-        tasks.open_attempt(vertex)
-        parts.attempts.add_reused(
-            Attempt(
-                vertex,
-                tasks.get_attempt_id(vertex),
-                self._key,
-                tasks.hubs[vertex],
-                phase=REPORTED,
-                worker=self._workers[row],
-                auditor=self._auditors[row],
-                digest=self._digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES],
-                input_digest=input_digest,
-                audit_files=output if isinstance(output, FileSet) else None,
-                command=plan.commands.get(row),
-                reused_from=self._origins[row],
+    def _open_attempts(self, matches: list[tuple[int, int, bytes]]) -> None:
+        """Each match is a vertex, its candidate's row, and the digest of the inputs that it does not omit."""
+        parts, plan, key, digests = self._parts, self._plan, self._key, self._digests
+        tasks, store_output, add_reused = parts.tasks, parts.outputs.store_output, parts.attempts.add_reused
+        first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
+        for vertex, row, input_digest in matches:
+            tasks.open_attempt(vertex)
+            output = plan.outputs[row]
+            add_reused(
+                Attempt(
+                    vertex,
+                    numbers[vertex] << TASK_BITS | first_task + vertex,
+                    key,
+                    hubs[vertex],
+                    phase=REPORTED,
+                    worker=self._workers[row],
+                    auditor=self._auditors[row],
+                    digest=digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES],
+                    input_digest=input_digest,
+                    audit_files=output if type(output) is FileSet else None,
+                    command=plan.commands.get(row),
+                    reused_from=self._origins[row],
+                )
             )
-        )
-        if output is not None:
-            parts.outputs.store_output(vertex, output)
-            if vertex not in parts.outputs.blob_outputs:
-                return
-        if tasks.flags[vertex] & PUBLISH_FLAG or not plan.flags[vertex] & UNNEEDED_FLAG:
-            parts.holds.add_hold(vertex)
-            if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
-                self._needed.append(vertex)
+            if output is not None:
+                store_output(vertex, output)
+            if self._may_be_needed[vertex] and (output is None or vertex in parts.outputs.blob_outputs):
+                parts.holds.add_hold(vertex)
+                if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
+                    self._needed.append(vertex)
 
     # Held results
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.planner import select_candidates
-from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.sources import LogColumns, SourceJob
 from forerun.job.compiler import compile_tasks
 from forerun.job.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
@@ -38,14 +38,15 @@ def find_reasons(tmp_path):
     def find(call=None, header=None, tools=TOOLS, record=RECORD, both=None, both_headers=None, **batch_fields):
         earlier = build_graph(both or {}, both_headers or {})
         tasks, digests = list(range(len(earlier))), sha256().digest() * len(earlier)
-        outputs, workers = [FileSet([], name) for name in earlier.ids], ["worker"] * len(tasks)
+        outputs, workers = [FileSet([], name) for name in map(earlier.read_task_id, tasks)], ["worker"] * len(tasks)
         batch = CommitBatch(
             1, 0, tasks, tasks, digests, digests, workers, workers, outputs, [], {"worker": "host"}, MOUNTS
         )
         batch = replace(batch, commands={task: record for task in tasks if earlier.is_command[task]})
-        source = SourceJob("earlier", earlier, [replace(batch, **batch_fields)])
+        columns = LogColumns("earlier")
+        columns.add_batch(replace(batch, **batch_fields))
         job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}))
-        preview = select_candidates(job, [source], tools).preview
+        preview = select_candidates(job, [SourceJob(earlier, columns)], tools).preview
         return {each.reason: set(each.examples) if each.task_count < 4 else "all" for each in preview.reasons}
 
     return find

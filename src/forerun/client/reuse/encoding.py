@@ -63,6 +63,7 @@ def _build_plan(
     commands = gather_column([each.commands for each in sources])[command_rows]
     return ReusePlan(
         mount_fingerprints=tools.mount_fingerprints,
+        is_urgent=not selection.is_certain[start:stop].all() or bool(selection.is_certain.all()),
         flags=selection.flags[job.node_tasks[partition]].tobytes(),
         row_counts=pack_column(np.bincount(nodes, minlength=stop - start)),
         input_digests=gather_column([each.input_digests for each in sources]).view(np.uint8).data,

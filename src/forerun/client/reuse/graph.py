@@ -1,17 +1,19 @@
 """A whole compiled job as columns by task index."""
 
+import zlib
 from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
-from itertools import chain
+from hashlib import shake_256
 
 import numpy as np
 from msgspec import msgpack
 
 from forerun.job.arrays import Array, RaggedArray
-from forerun.job.codec import decode_graph, decode_names
+from forerun.job.codec import NAMES_FORMAT, decode_graph
 from forerun.job.graph import COMMAND_FLAG, PartitionGraph
 from forerun.job.manifest import JobManifest
+from forerun.job.parser import PackedStrings
 from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
 
 _decode_spec: Callable[[memoryview], TaskSpec] = msgpack.Decoder(TaskSpec).decode
@@ -21,7 +23,9 @@ class JobGraph:
     def __init__(self, manifest: JobManifest, blobs: Mapping[bytes, bytes]) -> None:
         """blobs holds the manifest's graphs and names."""
         with ThreadPoolExecutor() as executor:
+            ids = executor.map(_unpack_ids, map(blobs.__getitem__, manifest.names_digests))
             graphs = list(executor.map(decode_graph, map(blobs.__getitem__, manifest.graph_digests)))
+        self.ids = list(ids)  # By partition.
         self.manifest = manifest
         self.settings = msgpack.decode(manifest.settings, type=JobSettings)
         self.node_tasks = list(map(_list_node_tasks, graphs))  # For each partition, the task index of each node.
@@ -37,14 +41,9 @@ class JobGraph:
         self.levels = np.concatenate([each.levels for each in graphs])
         self.is_exported = np.concatenate([np.diff(each.export_offsets) > 0 for each in graphs])
         self.is_command = self.flags & COMMAND_FLAG > 0
-        self._names = [blobs[digest] for digest in manifest.names_digests]
 
     def __len__(self) -> int:
         return len(self.flags)
-
-    @cached_property
-    def ids(self) -> list[str]:
-        return list(chain.from_iterable(decode_names(blob).ids for blob in self._names))
 
     @cached_property
     def consumers(self) -> RaggedArray:
@@ -82,6 +81,18 @@ def compute_closure(mask: Array, list_neighbors: Callable[[Array], Array]) -> Ar
         frontier = np.unique(neighbors[~closure[neighbors]])
         closure[frontier] = True
     return closure
+
+
+def _unpack_ids(names_blob: bytes) -> PackedStrings:
+    """Hash each id as a weighted sum of its bytes, which needs no Python object for it."""
+    data = zlib.decompress(NAMES_FORMAT.decode(names_blob).ids)
+    values = np.frombuffer(data, np.uint8)
+    ends = np.flatnonzero(values == 0).astype(np.int32) + 1
+    sizes = np.diff(ends, prepend=np.int32(0))
+    weights = np.frombuffer(shake_256().digest(4 * int(sizes.max())), np.uint32)
+    positions = np.arange(len(values), dtype=np.int32) - (ends - sizes).repeat(sizes)
+    hashes = np.add.reduceat(weights.take(positions) * values, ends - sizes, dtype=np.uint32)
+    return PackedStrings(data, sizes.tobytes(), hashes.tobytes())
 
 
 def _list_node_tasks(graph: PartitionGraph) -> Array:

@@ -1,7 +1,6 @@
 """Compares everything that a task could see in an earlier job and can see now, apart from the content of its inputs."""
 
 from dataclasses import dataclass, field
-from itertools import repeat
 
 import numpy as np
 from msgspec.structs import asdict
@@ -11,6 +10,7 @@ from forerun.client.reuse.preview import Reason
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.spec import SANDBOX_VERSION, JobSettings
+from forerun.job.strings import StringColumn
 from forerun.sink.records import CommandRecord
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
@@ -86,8 +86,8 @@ def _match_ids(job: JobGraph, earlier: JobGraph) -> Array:
     """Return, for each task of job, the index of the task with its id in earlier, or -1."""
     if job.manifest.names_digests == earlier.manifest.names_digests:
         return np.arange(len(job), dtype=np.int32)
-    indices = dict(zip(earlier.ids, range(len(earlier)), strict=True))
-    return np.fromiter(map(indices.get, job.ids, repeat(-1)), np.int32, len(job))
+    first_indices = StringColumn.concatenate(earlier.ids + job.ids).find_first_occurrences()[len(earlier) :]
+    return np.where(first_indices < len(earlier), first_indices, -1)
 
 
 def _list_fields(job: JobGraph, task: int) -> dict[str, object]:

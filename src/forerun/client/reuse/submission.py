@@ -2,15 +2,18 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 
+from forerun.client.commits import iterate_batches
+from forerun.client.loop_thread import LoopThread
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.preview import ReusePreview
-from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.sources import LogColumns, SourceJob
 from forerun.errors import ClusterUnavailableError
 from forerun.job.codec import decode_manifest
 from forerun.job.compiler import CompiledJob
@@ -19,32 +22,60 @@ from forerun.net.fingerprints import GetFingerprints, WorkerFingerprints
 from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.sink.client import SinkClient
 
+Planner = Callable[[CompiledJob], tuple[CompiledJob, ReusePreview]]
+
 MAX_QUERY_COUNT = 10  # Workers reconnect to a restarted scheduler within a few of these.
 QUERY_INTERVAL_S = 0.5
 
 
-async def plan_submission(
-    monitor: ClusterMonitor, compiled: CompiledJob, source_ids: Sequence[str]
-) -> tuple[CompiledJob, ReusePreview]:
-    """Return compiled with what it may reuse from the jobs source_ids, and what that leaves to run."""
-    job = await asyncio.to_thread(JobGraph, compiled.manifest, compiled.blobs)
-    sources = [await _load_source(monitor.sink, job_id) for job_id in dict.fromkeys(source_ids)]
-    tools = await _query_tools(monitor, job, sources) if sources and job.is_command.any() else ClusterTools()
-    selection = await asyncio.to_thread(select_candidates, job, sources, tools)
-    return await asyncio.to_thread(attach_plans, compiled, job, sources, tools, selection), selection.preview
+@contextmanager
+def start_planning(loop: LoopThread, monitor: ClusterMonitor, source_ids: str | Sequence[str]) -> Iterator[Planner]:
+    """Read the jobs source_ids while the caller compiles its job, and yield the function that plans it."""
+
+    async def start_loading() -> asyncio.Future[list[SourceJob]]:
+        job_ids = [source_ids] if isinstance(source_ids, str) else dict.fromkeys(source_ids)
+        future = asyncio.gather(*(_load_source(monitor.sink, job_id) for job_id in job_ids))
+        future.add_done_callback(lambda _: future.cancelled() or future.exception())  # The caller may fail first.
+        return future
+
+    async def wait_for_sources(job: JobGraph) -> tuple[list[SourceJob], ClusterTools]:
+        sources = await loading
+        return sources, await _query_tools(
+            monitor, job, sources
+        ) if sources and job.is_command.any() else ClusterTools()
+
+    async def cancel_loading() -> None:
+        loading.cancel()
+
+    def plan_job(compiled: CompiledJob) -> tuple[CompiledJob, ReusePreview]:
+        job = JobGraph(compiled.manifest, compiled.blobs)
+        sources, tools = loop.run(wait_for_sources(job))
+        selection = select_candidates(job, sources, tools)
+        return attach_plans(compiled, job, sources, tools, selection), selection.preview
+
+    loading = loop.run(start_loading())
+    try:
+        yield plan_job
+    finally:
+        loop.run(cancel_loading())
 
 
 async def _load_source(sink: SinkClient, job_id: str) -> SourceJob:
     record, _ = await sink.get_job(job_id)
+    columns = LogColumns(job_id)
 
     async def load_graph() -> JobGraph:
         manifest = decode_manifest(await sink.read_blob(record.manifest_digest))
         blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
         return await asyncio.to_thread(JobGraph, manifest, blobs)
 
+    async def load_log(digests: list[bytes]) -> None:
+        async for batch in iterate_batches(sink, digests):
+            columns.add_batch(batch)
+
     logs = await sink.read_logs(record, dict.fromkeys(range(record.partition_count), 0))
-    graph, batches = await asyncio.gather(load_graph(), asyncio.gather(*map(sink.read_batches, logs.values())))
-    return await asyncio.to_thread(SourceJob, job_id, graph, [batch for log in batches for batch in log])
+    graph, _ = await asyncio.gather(load_graph(), asyncio.gather(*map(load_log, logs.values())))
+    return await asyncio.to_thread(SourceJob, graph, columns)
 
 
 async def _query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[SourceJob]) -> ClusterTools:
