@@ -1,0 +1,51 @@
+# Omitting failed inputs
+
+## Problem
+
+In a trial with 32 samples, two truncated FASTQs blocked every cohort step. With 40,000 samples some are always bad.
+`max_failed_inputs` must let a step run without them, but a cohort that silently lacks a good sample is a wrong result.
+
+## How an omission is represented
+
+| Option | Outcome |
+| --- | --- |
+| Give the failed task a placeholder output | Rejected on reading. Its other consumers must be blocked, so every user of an edge would need a test. |
+| Keep the edge, and skip it in dispatch, adoption, release and reference counting | Rejected on reading: four hot loops gain a branch that almost no job needs. |
+| Remove the edge from the CSR arrays | Chosen. It copies the partition's edges once per batch of losses, and no other module knows of omissions. |
+
+The first plan removed the edge when the log confirmed the omission. That is too late. A blocked task of another
+partition can have an output again for a moment: its new owner adopts its old attempt before the snapshot that blocks it
+arrives. The consumer could launch with that output between the decision and the confirmation. The edge now goes at the
+decision, and only the counter of missing inputs waits for the log.
+
+Workers digest the inputs that they read. The scheduler checks that digest as before, and logs one with 32 zero bytes in
+each omitted position, so a result without sample 2 can never be taken for one without sample 3.
+
+## Which failures qualify
+
+A failure is marked omissible when it is logged, and the mark travels with `Blocked`. Two domains are not enough by
+themselves: a batch system's signals, a dead NFS server and a missing bubblewrap each hit many domains at once. Only exit
+statuses, timeouts, memory limits and persistent audit mismatches qualify, and the first three only if no execution of
+the task ever succeeded.
+
+A task can be blocked by two failures of which one is omissible. Whichever arrives first decides, and a failover can
+change the order. Blocking the consumer on the other kind would break the rule that no failover unblocks a task. The
+consumer is *failed* instead, which is logged and also tells the user why it did not run.
+
+## Retry
+
+The partition of an omitted input must know, before it launches anything in the next run, that a consumer in another
+partition has committed without it.
+
+| Option | Outcome |
+| --- | --- |
+| The consumer's partition says so when it subscribes | Rejected: every launch would wait for every subscriber. |
+| List the omitted tasks in the partition's summary | Rejected: it passes through etcd with each commit, and grows with the failures. |
+| List the indices of the log entries that have omissions in the summary | Chosen. A new owner in a later run reads just those entries. |
+
+Only the omitted inputs stay failed. Their failed ancestors run again, because a sample's own report may need them.
+
+## Checks
+
+The simulator derives each attempt's inputs from the omissions in the sink, and checks those against the whole graph.
+Seven seeded bugs in `experiments/mutations` cover this design.
