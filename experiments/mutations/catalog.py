@@ -127,7 +127,7 @@ MUTATIONS = {
     ),
     "reuse-ignores-host-programs": edit_source("client/reuse/identity", "if has_same_programs or", "if True or"),
     "reuse-ignores-pinned-mounts": edit_source("partition/reuse", "not expected.items() <= pinned.items()", "False"),
-    "reuse-names-the-latest-job": edit_source("client/reuse/sources", "]] = index", "]] = 0"),
+    "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= len(self.job_ids)", "= 0"),
     "commit-reused-result-at-once": edit_source("partition/frontier", "if vertex in self._holds.held:", "if False:"),
     "hold-ignores-other-inputs": edit_source(
         "partition/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("

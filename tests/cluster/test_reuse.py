@@ -149,6 +149,18 @@ def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, sh
     assert run_forerun(*arguments).stdout == "previewed\n"
 
 
+def test_logs_are_read_by_several_processes_and_may_be_empty(client, monkeypatch):
+    monkeypatch.setattr("forerun.client.reuse.submission.TASKS_PER_PROCESS", 1)
+    job, stalled = Job("night"), Job("stalled")
+    job.add_synthetic("b", [job.add_synthetic("a")], audit_delay_ms=300)
+    stalled.add_synthetic("a", sleep_ms=60_000)
+    client.cancel(cancelled := client.submit(stalled))
+    first, _ = run_job(client, job, cancelled)
+
+    assert run_job(client, job, [cancelled, first])[1] == set()
+    assert client.preview_reuse(job, []).run_count == 2
+
+
 def test_unknown_job_to_reuse_is_refused(client, tmp_path):
     with pytest.raises(InvalidInputError, match="no-such-job"):
         client.submit(build_night(tmp_path), reuse=["no-such-job"])

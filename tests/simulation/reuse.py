@@ -6,8 +6,9 @@ from msgspec.structs import replace
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
-from forerun.client.reuse.sources import LogColumns, SourceJob
+from forerun.client.reuse.sources import SourceJob
 from forerun.job.spec import SANDBOX_VERSION
 from forerun.sink.records import CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs
@@ -38,7 +39,7 @@ def _load_source(job):
         columns.add_batch(
             replace(batch, commands={task: record for task in batch.tasks if job.tasks[task].program.is_command})
         )
-    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), columns)
+    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns])
 
 
 def draw_changes(rng, lines):

@@ -44,6 +44,7 @@ class SinkClient:
     """
 
     def __init__(self, config: ClusterConfig, outage_timeout_s: float = OUTAGE_TIMEOUT_S) -> None:
+        self.config = config
         self._pool = StorePool(config, outage_timeout_s)
         self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s)
         self._heartbeats: dict[str, Heartbeat] = {}

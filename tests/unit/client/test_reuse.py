@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
-from forerun.client.reuse.sources import LogColumns, SourceJob
+from forerun.client.reuse.sources import SourceJob
 from forerun.job.compiler import compile_tasks
 from forerun.job.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
@@ -46,7 +47,7 @@ def find_reasons(tmp_path):
         columns = LogColumns("earlier")
         columns.add_batch(replace(batch, **batch_fields))
         job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}))
-        preview = select_candidates(job, [SourceJob(earlier, columns)], tools).preview
+        preview = select_candidates(job, [SourceJob(earlier, [columns])], tools).preview
         return {each.reason: set(each.examples) if each.task_count < 4 else "all" for each in preview.reasons}
 
     return find

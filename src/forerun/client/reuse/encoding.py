@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.log_columns import IN_SINK
 from forerun.client.reuse.planner import Selection
-from forerun.client.reuse.sources import IN_SINK, SourceJob
+from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array
 from forerun.job.codec import pack_column
 from forerun.job.compiler import CompiledJob

@@ -7,8 +7,9 @@ import numpy as np
 
 from forerun.client.reuse.graph import JobGraph, compute_closure
 from forerun.client.reuse.identity import ClusterTools, compare_jobs
+from forerun.client.reuse.log_columns import INLINE, NOT_KEPT, ON_WORKERS
 from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, RunReason
-from forerun.client.reuse.sources import DIGEST_TYPE, INLINE, NOT_KEPT, ON_WORKERS, SourceJob
+from forerun.client.reuse.sources import DIGEST_TYPE, SourceJob
 from forerun.job.arrays import Array, compute_offsets, sort_indices
 from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
 from forerun.job.reuse import DELAYED_FLAG, UNNEEDED_FLAG

@@ -5,25 +5,29 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
-from forerun.client.commits import iterate_batches
 from forerun.client.loop_thread import LoopThread
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.log_columns import read_columns
+from forerun.client.reuse.log_process import read_columns_in_process
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.preview import ReusePreview
-from forerun.client.reuse.sources import LogColumns, SourceJob
+from forerun.client.reuse.sources import SourceJob
 from forerun.errors import ClusterUnavailableError
 from forerun.job.codec import decode_manifest
 from forerun.job.compiler import CompiledJob
 from forerun.job.spec import HOST_PROGRAMS
+from forerun.machine import get_core_count
 from forerun.net.fingerprints import GetFingerprints, WorkerFingerprints
 from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.sink.client import SinkClient
 
 Planner = Callable[[CompiledJob], tuple[CompiledJob, ReusePreview]]
 
+TASKS_PER_PROCESS = 250_000  # Reading this many commit records takes as long as starting a process.
+MAX_PROCESS_COUNT = 8
 MAX_QUERY_COUNT = 10  # Workers reconnect to a restarted scheduler within a few of these.
 QUERY_INTERVAL_S = 0.5
 
@@ -62,19 +66,18 @@ def start_planning(loop: LoopThread, monitor: ClusterMonitor, source_ids: str | 
 
 async def _load_source(sink: SinkClient, job_id: str) -> SourceJob:
     record, _ = await sink.get_job(job_id)
-    columns = LogColumns(job_id)
 
     async def load_graph() -> JobGraph:
         manifest = decode_manifest(await sink.read_blob(record.manifest_digest))
         blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
         return await asyncio.to_thread(JobGraph, manifest, blobs)
 
-    async def load_log(digests: list[bytes]) -> None:
-        async for batch in iterate_batches(sink, digests):
-            columns.add_batch(batch)
-
     logs = await sink.read_logs(record, dict.fromkeys(range(record.partition_count), 0))
-    graph, _ = await asyncio.gather(load_graph(), asyncio.gather(*map(load_log, logs.values())))
+    digests = [digest for log in logs.values() for digest in log]
+    part_count = min(record.task_count // TASKS_PER_PROCESS + 1, get_core_count(), MAX_PROCESS_COUNT)
+    read_part = read_columns_in_process if part_count > 1 else read_columns
+    parts = asyncio.gather(*(read_part(sink, job_id, digests[index::part_count]) for index in range(part_count)))
+    graph, columns = await asyncio.gather(load_graph(), parts)
     return await asyncio.to_thread(SourceJob, graph, columns)
 
 
