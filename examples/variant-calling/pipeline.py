@@ -14,6 +14,7 @@ mkdir bwa
 bwa index -p bwa/genome genome.fa
 """
 ALIGN = r"""
+gzip --test {reads}
 bwa mem -t {cpus} -K 10000000 -R '@RG\tID:{sample}.{lane}\tSM:{sample}' {index}/genome {reads} |
     grep -v '^@PG' |
     samtools fixmate --no-PG -m -u - - |
@@ -30,8 +31,10 @@ GATHER = """
 bcftools concat --no-version --file-list {parts:file} -Oz -o variants.vcf.gz
 bcftools index variants.vcf.gz
 """
+# FORERUN_INPUT_LIST leaves out the samples that have failed.
 JOIN = """
-bcftools merge --no-version --file-list {samples:file} -o cohort.vcf
+sed 's|$|/variants.vcf.gz|' "$FORERUN_INPUT_LIST" > samples.txt
+bcftools merge --no-version --file-list samples.txt -o cohort.vcf
 """
 REPORT = """
 samtools flagstat {reads} > alignment.txt
@@ -85,8 +88,14 @@ def build_job(sample_sheet: Path, genome: Path, corrupt_index: bool) -> Job:
     )
     regions = list_chromosomes(genome)
     tasks = {sample.id: add_sample_tasks(job, sample, index, regions) for sample in samples}
-    variant_files = [variants["variants.vcf.gz"] for _, variants in tasks.values()]
-    cohort = job.add_command("cohort", JOIN, samples=variant_files, outputs="cohort.vcf", publish=True)
+    cohort = job.add_command(
+        "cohort",
+        JOIN,
+        inputs=[variants for _, variants in tasks.values()],
+        max_failed_inputs=len(samples) - 2,  # bcftools merge needs two files.
+        outputs="cohort.vcf",
+        publish=True,
+    )
     for sample_id, (merge, _) in tasks.items():
         job.create_group(f"samples/{sample_id}").add_command(
             "report",

@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 
 LANE_COUNTS = {"007": 2, "NA 12878": 1, "child": 3}
+LATE_LANE_COUNTS = {"mother": 2}
 CHROMOSOME_LENGTHS = {"chr1": 12_000, "chr2": 8_000, "chr3": 5_000}
 COVERAGE = 40
 READ_LENGTH = 100
@@ -53,6 +54,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="must not exist yet")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--late-sample", action="store_true", help="add a fourth sample; the others do not change")
     arguments = parser.parse_args()
     directory, random = arguments.data_directory, Random(arguments.seed)
     if directory.exists():
@@ -64,7 +66,7 @@ def main() -> None:
     with open(directory / "samples.csv", "w") as sheet_file, open(directory / "truth.tsv", "w") as truth_file:
         sheet = csv.writer(sheet_file, lineterminator="\n")
         sheet.writerow(["sample", "lane", "fastq_1", "fastq_2"])
-        for sample, lane_count in LANE_COUNTS.items():
+        for sample, lane_count in (LANE_COUNTS | (LATE_LANE_COUNTS if arguments.late_sample else {})).items():
             haplotypes = []
             for chromosome, sequence in genome.items():
                 copies, variants = create_haplotypes(random, sequence)

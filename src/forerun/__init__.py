@@ -6,10 +6,13 @@ from typing import TYPE_CHECKING
 if TYPE_CHECKING:
     from forerun.client.api import Client, Result, start_local_cluster
     from forerun.client.explain import Explanation
+    from forerun.client.groups.ancestry import GroupLedger
+    from forerun.client.groups.status import GroupStatus
     from forerun.client.ledger import LedgerEntry
     from forerun.client.monitor import ClusterStatus
     from forerun.client.report import Failure, Report
     from forerun.client.reuse.preview import ReusePreview
+    from forerun.client.task_logs import TaskLogs
     from forerun.client.verify import Verification, verify_ledger
     from forerun.client.waiting import WaitTimeoutError
     from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
@@ -24,6 +27,8 @@ __all__ = [
     "Failure",
     "File",
     "ForerunError",
+    "GroupLedger",
+    "GroupStatus",
     "InvalidInputError",
     "Job",
     "Lane",
@@ -34,6 +39,7 @@ __all__ = [
     "Sample",
     "Task",
     "TaskGroup",
+    "TaskLogs",
     "TaskPath",
     "Verification",
     "WaitTimeoutError",
@@ -46,10 +52,13 @@ __all__ = [
 _NAMES_BY_MODULE = {
     "forerun.client.api": ["Client", "Result", "start_local_cluster"],
     "forerun.client.explain": ["Explanation"],
+    "forerun.client.groups.ancestry": ["GroupLedger"],
+    "forerun.client.groups.status": ["GroupStatus"],
     "forerun.client.ledger": ["LedgerEntry"],
     "forerun.client.monitor": ["ClusterStatus"],
     "forerun.client.report": ["Failure", "Report"],
     "forerun.client.reuse.preview": ["ReusePreview"],
+    "forerun.client.task_logs": ["TaskLogs"],
     "forerun.client.verify": ["Verification", "verify_ledger"],
     "forerun.client.waiting": ["WaitTimeoutError"],
     "forerun.errors": ["ClusterUnavailableError", "ForerunError", "InvalidInputError"],

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from forerun import Client
+from forerun import Client, verify_ledger
 from tests.cluster.support import wait_until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "variant-calling"
@@ -22,6 +22,11 @@ def run_program(*arguments):
     return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def write_job(data, job_file, *options):
+    run_program(sys.executable, EXAMPLE / "pipeline.py", data / "samples.csv", data / "genome.fa", job_file, *options)
+    return job_file
+
+
 def read_tree(root):
     return {path.relative_to(root): path.read_bytes() for path in root.rglob("*") if path.is_file()}
 
@@ -34,9 +39,7 @@ def test_results_equal_a_sequential_run_despite_a_corrupt_index_and_a_killed_wor
     data, job_file = tmp_path / "data", tmp_path / "job.jsonl"
     run_program(sys.executable, EXAMPLE / "simulate.py", data)
     run_program(EXAMPLE / "sequential.sh", data, tmp_path / "expected")
-    run_program(
-        sys.executable, EXAMPLE / "pipeline.py", data / "samples.csv", data / "genome.fa", job_file, "--corrupt-index"
-    )
+    write_job(data, job_file, "--corrupt-index")
 
     cluster = start_cluster(workers=3, slots=1)
     with Client(cluster.directory) as client:
@@ -56,3 +59,31 @@ def test_results_equal_a_sequential_run_despite_a_corrupt_index_and_a_killed_wor
         "bcftools", "query", "-i", 'GT="alt"', "-f", line_format, tmp_path / "results/cohort/cohort.vcf"
     )
     assert sorted(calls.splitlines()) == sorted((data / "truth.tsv").read_text().splitlines())
+
+
+def test_second_night_runs_only_the_repaired_lane_the_late_sample_and_their_descendants(client, tmp_path):
+    first_data, second_data = tmp_path / "first", tmp_path / "second"
+    run_program(sys.executable, EXAMPLE / "simulate.py", first_data)
+    run_program("truncate", "--size", "5000", first_data / "child_L2_R1.fastq.gz")
+    first = client.wait(client.submit(write_job(first_data, tmp_path / "first.jsonl")), timeout_s=180)
+    assert (first.state, first.omitted_inputs) == ("failed", {"cohort": ["samples/child/variants"]})
+    assert "unexpected end of file" in client.get_logs(first.job_id, "samples/child/align/2").stderr
+    assert set(client.iterate_released_groups(first.job_id)) == {"samples/007", "samples/NA 12878"}
+    client.export_group(first.job_id, "samples/007", ro_crate=tmp_path / "crate")
+    verification = verify_ledger(tmp_path / "crate/ledger.jsonl", tmp_path / "crate/results")
+    assert verification.passed and verification.omitting_count == 1
+    assert not any(b"child" in content or b"NA 12878" in content for content in read_tree(tmp_path / "crate").values())
+
+    run_program(sys.executable, EXAMPLE / "simulate.py", second_data, "--late-sample")
+    job_id = client.submit(write_job(second_data, tmp_path / "second.jsonl"), reuse=[first.job_id])
+    second = client.wait(job_id, timeout_s=180)
+    assert second.state == "succeeded", second.failures
+    client.delete(first.job_id)
+    results = client.iterate_results(job_id, published_only=False)
+    reused_ids = {result.id for result in results if result.record.reused_from == first.job_id}
+    assert {"index", "samples/007/variants", "samples/child/align/1", "samples/child/align/3"} <= reused_ids
+    assert second.reused_count == len(reused_ids) == first.committed_count - 3  # The cohort and two reports change.
+    client.export_results(job_id, ledger=tmp_path / "ledger.jsonl", output_directory=tmp_path / "results")
+    assert verify_ledger(tmp_path / "ledger.jsonl", tmp_path / "results").passed
+    run_program(EXAMPLE / "sequential.sh", second_data, tmp_path / "expected")
+    assert read_tree(tmp_path / "results") == read_tree(tmp_path / "expected")

@@ -2,25 +2,23 @@
 
 from collections.abc import Iterator, Sequence
 from datetime import datetime
-from typing import Annotated
 
-import typer
-
-from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption
-from forerun.cli.output import format_json, format_table, indent_text, print_lines
+from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption, TaskIdArgument
+from forerun.cli.output import format_json, format_table, format_usage, indent_text, print_lines
 from forerun.client.api import Client
 from forerun.client.explain import Explanation
+from forerun.client.ledger import Tools
 
 MAX_LISTED_TASKS = 50
 
 
 def explain_task(
     job_id: JobIdArgument,
-    task_id: Annotated[str, typer.Argument(metavar="TASK_ID")],
+    task_id: TaskIdArgument,
     cluster: ClusterOption,
     as_json: JsonOption = False,
 ) -> None:
-    """Show a task's inputs, attempts, worker and auditor, and what its release waits for."""
+    """Show a task's command, files, tools, inputs, worker and auditor, and what its release waits for."""
     with Client(cluster) as client:
         explanation = client.explain_task(job_id, task_id)
     print_lines(format_json(explanation).split("\n") if as_json else _format_explanation(explanation))
@@ -36,15 +34,24 @@ def _format_explanation(explanation: Explanation) -> Iterator[str]:
     if task.committed_at is not None:
         yield f"  digest {task.digest}"
         yield f"  committed at {datetime.fromtimestamp(task.committed_at).astimezone().isoformat(' ', 'milliseconds')}"
+    if explanation.reused_from:
+        yield f"  reused from job {explanation.reused_from}"
+    if explanation.duration_s is not None:
+        yield f"  {format_usage(explanation.duration_s, explanation.cpu_s, explanation.peak_memory_mb)}"
     yield from (f"  {reason}" for reason in explanation.wait_reasons)
     if explanation.history:
         yield "failed attempts:"
         yield from indent_text("\n".join(explanation.history), "  ")
-    yield f"inputs: {len(explanation.inputs):,}"
+    yield from _format_definition(explanation)
+    omitted = set(explanation.omitted_inputs or ())
+    yield f"inputs: {len(explanation.inputs):,}" + (f", of which {len(omitted):,} omitted" if omitted else "")
     uncommitted_first = sorted(explanation.inputs, key=lambda status: status.state == "committed")
     yield from _format_first_rows(
         ("TASK", "STATE", "ATTEMPT", "DIGEST"),
-        [(status.id, status.state, status.attempt, status.digest or "") for status in uncommitted_first],
+        [
+            (status.id, "omitted" if status.id in omitted else status.state, status.attempt, status.digest or "")
+            for status in uncommitted_first
+        ],
     )
     if explanation.record:
         bound = "at least " if explanation.record_truncated else ""
@@ -53,6 +60,34 @@ def _format_explanation(explanation: Explanation) -> Iterator[str]:
             ("TASK", "ATTEMPT", "AUDIT"),
             [(each.id, each.attempt, "passed" if each.audited else "pending") for each in explanation.record],
         )
+
+
+def _format_definition(explanation: Explanation) -> Iterator[str]:
+    if explanation.command is None:
+        return
+    yield "command:"
+    yield from indent_text(explanation.command.lstrip("\n"), "  ")
+    if explanation.tools and (lines := list(_format_tools(explanation.tools))):
+        yield from ["tools:", *lines]
+    if sources := explanation.external_files:
+        yield f"external files: {len(sources):,}"
+        rows = [(name, source.path or "", source.digest) for name, source in sources.items()]
+        yield from _format_first_rows(("NAME", "PATH", "DIGEST"), rows)
+    if explanation.files:
+        yield f"output files: {len(explanation.files):,}"
+        yield from _format_first_rows(("PATH", "DIGEST"), list(explanation.files.items()))
+
+
+def _format_tools(tools: Tools) -> Iterator[str]:
+    if tools.image:
+        yield f"  image {tools.image}"
+    if tools.host_programs:
+        yield f"  host programs {tools.host_programs}"
+    yield from (f"  mount {path} {fingerprint}".rstrip() for path, fingerprint in tools.mounts.items())
+    if tools.environment:
+        yield f"  environment variables {', '.join(tools.environment)}"
+    if not tools.confined:
+        yield "  not confined"
 
 
 def _format_first_rows(header: Sequence[str], rows: Sequence[Sequence[object]]) -> Iterator[str]:

@@ -1,29 +1,28 @@
-"""forerun submit, wait, results, cancel, retry and delete."""
+"""forerun submit, wait, cancel, retry and delete."""
 
 import sys
 import warnings
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NoReturn
 
 import typer
 
 from forerun.cli.options import (
     ClusterOption,
+    GroupOption,
     JobFileArgument,
     JobIdArgument,
-    LedgerOption,
-    OutputDirectoryOption,
     ReportOption,
     SpeculationOption,
     Switch,
 )
-from forerun.cli.output import format_report, print_lines, write_report
+from forerun.cli.output import format_group_status, format_report, print_lines, write_report
 from forerun.cli.progress import show_progress
 from forerun.client.api import Client, generate_job_id
 from forerun.client.destinations import check_output_file
 from forerun.client.report import Report
 from forerun.client.waiting import WaitTimeoutError
-from forerun.errors import ClusterUnavailableError, ForerunError
+from forerun.errors import ClusterUnavailableError, InvalidInputError
 
 
 def submit_job(
@@ -70,36 +69,21 @@ def wait_for_job(
     cluster: ClusterOption,
     timeout: Annotated[float | None, typer.Option(min=0, metavar="SECONDS", help="Exit 3 after this time.")] = None,
     report_path: ReportOption = None,
+    group: GroupOption = None,
 ) -> None:
-    """Show progress until the job ends. Exits 1 if it failed or was cancelled."""
+    """Show progress until the job ends, or wait until --group is released. Exits 1 if it failed or was cancelled."""
+    if group is not None and report_path:
+        raise InvalidInputError("--report describes a whole job, and cannot be combined with --group")
     if report_path:
         check_output_file(report_path)
     with Client(cluster) as client:
-        exit_with_job_status(wait_and_report(client, job_id, report_path, timeout))
-
-
-def export_results(
-    job_id: JobIdArgument,
-    cluster: ClusterOption,
-    ledger: LedgerOption = None,
-    output_directory: OutputDirectoryOption = None,
-    follow: Annotated[
-        bool, typer.Option("--follow", help="Continue until the job ends. Resumes an existing --ledger file.")
-    ] = False,
-) -> None:
-    """Export the results committed so far. Without --ledger or --output-dir, print the ledger."""
-    destination = ledger if ledger or output_directory else sys.stdout.buffer
-    with Client(cluster) as client:
-        task_count = client.get_task_count(job_id)
-        count = client.export_results(job_id, ledger=destination, output_directory=output_directory, follow=follow)
-        remainder = f"; {task_count - count:,} tasks are not committed" if count < task_count else ""
-        print(f"exported {count:,} commit records{remainder}", file=sys.stderr)
-        if follow:
-            report = client.get_report(job_id)
-            print_lines(format_report(report), sys.stderr)
-            if report.state == "succeeded" and remainder:
-                raise ForerunError(f"job {job_id!r} was retried after the export had ended; run this command again")
-            exit_with_job_status(report)
+        if group is None:
+            exit_with_job_status(wait_and_report(client, job_id, report_path, timeout))
+        status = client.wait_for_group(job_id, group, timeout_s=timeout)
+    print_lines(format_group_status(status))
+    if status.state == "waiting":
+        raise ClusterUnavailableError(f"group {group!r} was not released within the timeout of {timeout} s")
+    raise typer.Exit(0 if status.released else 1)
 
 
 def cancel_job(job_id: JobIdArgument, cluster: ClusterOption) -> None:
@@ -136,6 +120,8 @@ def wait_and_report(client: Client, job_id: str, report_path: Path | None, timeo
     except WaitTimeoutError as error:
         _output_report(error.report, report_path)
         raise
+    if report_path and report.steps is None:
+        report.steps = client.get_report(job_id, steps=True).steps
     _output_report(report, report_path)
     return report
 
@@ -146,5 +132,5 @@ def _output_report(report: Report, report_path: Path | None) -> None:
     print_lines(format_report(report))
 
 
-def exit_with_job_status(report: Report) -> None:
+def exit_with_job_status(report: Report) -> NoReturn:
     raise typer.Exit(0 if report.state == "succeeded" else 1)

@@ -14,6 +14,8 @@ class Switch(StrEnum):
 
 JobFileArgument = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="JSON Lines, optionally gzip-compressed.")]
 JobIdArgument = Annotated[str, typer.Argument(metavar="JOB_ID")]
+TaskIdArgument = Annotated[str, typer.Argument(metavar="TASK_ID")]
+GroupOption = Annotated[str | None, typer.Option(metavar="NAME", help="Only this group, usually one sample.")]
 ClusterOption = Annotated[
     Path, typer.Option(metavar="DIR", envvar="FORERUN_CLUSTER", help="A cluster directory or a connection file.")
 ]

@@ -7,12 +7,12 @@ from typing import Annotated
 
 import typer
 
-from forerun.cli.options import ClusterOption, JsonOption
-from forerun.cli.output import format_json, format_report, format_table, print_lines
+from forerun.cli.options import ClusterOption, GroupOption, JsonOption
+from forerun.cli.output import format_group_status, format_json, format_report, format_table, print_lines
 from forerun.client.api import Client
 from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterStatus
 from forerun.client.report import Report
-from forerun.errors import ClusterUnavailableError
+from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.net.status import WorkerStatus
 
 MAX_LISTED_WORKERS = 20
@@ -23,15 +23,22 @@ def show_status(
     job_id: Annotated[str | None, typer.Argument(metavar="[JOB_ID]", help="Show this job's report so far.")] = None,
     as_json: JsonOption = False,
     show_all: Annotated[bool, typer.Option("--all", help="List every worker and every job that has ended.")] = False,
+    group: GroupOption = None,
+    steps: Annotated[bool, typer.Option("--steps", help="Show time and memory by step, also for a large job.")] = False,
 ) -> None:
-    """List the jobs and nodes, or show one job, and say what running jobs wait for."""
+    """List the jobs and nodes, or show one job or one of its groups, and say what they wait for."""
+    if job_id is None and (group is not None or steps):
+        raise InvalidInputError("--group and --steps need a JOB_ID")
     with Client(cluster) as client:
         if job_id is not None:
             try:
-                report = client.get_report(job_id)
+                report = (
+                    client.get_report(job_id, steps=steps) if group is None else client.get_group_status(job_id, group)
+                )
             except ClusterUnavailableError as error:
                 raise ClusterUnavailableError("\n".join(client.get_status().problems) or error) from error
-            print_lines(format_json(report).split("\n") if as_json else format_report(report))
+            lines = format_report(report) if isinstance(report, Report) else format_group_status(report)
+            print_lines(format_json(report).split("\n") if as_json else lines)
             return
         status = client.get_status(ended_job_limit=None if show_all else DEFAULT_ENDED_JOB_LIMIT)
     print_lines(format_json(status).split("\n") if as_json else _format_cluster(status, show_all))

@@ -26,8 +26,14 @@ def verify_results(
 def print_verification(verification: Verification) -> None:
     """Print the differences and the verdict, and exit 1 if there is a difference."""
     scope = f"{verification.record_count:,} commit records and {verification.file_count:,} files"
+    if verification.group is not None:
+        scope += f" of group {verification.group}"
     if verification.passed:
-        print(f"verified {scope}")
+        print_lines([f"verified {scope}"])
+        if count := verification.reused_count:
+            print(f"{count:,} results were executed and audited in earlier jobs")
+        if count := verification.omitting_count:
+            print(f"{count:,} tasks ran without failed inputs")
         if count := verification.unknown_domain_count:
             print(f"{count:,} records have format_version 1, so their failure domains are unknown", file=sys.stderr)
         return

@@ -9,15 +9,21 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, BinaryIO, Self
 
+from forerun.client.catalog import JobCatalog
 from forerun.client.commits import iterate_commits
 from forerun.client.explain import Explanation, explain_task
 from forerun.client.export import export_results
 from forerun.client.files import check_inline_data, open_file_exporter
+from forerun.client.groups.ancestry import GroupLedger, read_group_ledger
+from forerun.client.groups.export import write_crate, write_group
+from forerun.client.groups.status import GroupStatus, get_group_status, wait_for_group
+from forerun.client.index import JobIndex
 from forerun.client.ledger import LedgerEntry
 from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor, ClusterStatus
 from forerun.client.report import Report
 from forerun.client.reuse.preview import ReusePreview
+from forerun.client.task_logs import TaskLogs, read_task_logs
 from forerun.client.waiting import watch_job
 from forerun.cluster.options import ClusterOptions, ClusterSize
 from forerun.cluster.state import read_state
@@ -104,6 +110,7 @@ class Client:
 
         self._scheduler_count = len(config.schedulers)
         self._local_size: ClusterSize | None = None  # Set by start_local_cluster.
+        self._index: JobIndex | None = None  # Of the job whose tasks or groups were requested last.
         self._loop = LoopThread()
         self._monitor = self._loop.run(create_monitor())
         self._sink = self._monitor.sink
@@ -191,9 +198,10 @@ class Client:
                 on_progress(report)
         return report
 
-    def get_report(self, job_id: str) -> Report:
-        """Return the report so far."""
-        return self._loop.run(self._monitor.create_full_report(*self._loop.run(self._sink.get_job(job_id))))
+    def get_report(self, job_id: str, *, steps: bool = False) -> Report:
+        """Return the report so far. With steps, it has the summary by step however many records that takes to read."""
+        job, summaries = self._loop.run(self._sink.get_job(job_id))
+        return self._loop.run(self._monitor.create_full_report(job, summaries, steps))
 
     def get_task_count(self, job_id: str) -> int:
         """Return the number of tasks in a job. Unlike get_report, this waits for no scheduler."""
@@ -204,8 +212,28 @@ class Client:
         return self._loop.run(self._monitor.get_cluster_status(ended_job_limit))
 
     def explain_task(self, job_id: str, task_id: str) -> Explanation:
-        """Return a task's inputs and attempts and, until it is committed, what it waits for."""
-        return self._loop.run(explain_task(self._monitor, job_id, task_id))
+        """Return a task's provenance and attempts and, until it is committed, what it waits for."""
+        return self._loop.run(explain_task(self._monitor, self._open_index(job_id), task_id))
+
+    def get_logs(self, job_id: str, task_id: str) -> TaskLogs:
+        """Return the end of stdout and stderr of a committed or failed task."""
+        return self._loop.run(read_task_logs(self._open_index(job_id), task_id))
+
+    def get_group_status(self, job_id: str, group: str) -> GroupStatus:
+        """Return whether every task of a group is committed and, if not, what the group waits for."""
+        return self._loop.run(get_group_status(self._monitor, self._open_index(job_id), group))
+
+    def wait_for_group(self, job_id: str, group: str, *, timeout_s: float | None = None) -> GroupStatus:
+        """Return the status once the group is released, failed or cancelled. After timeout_s, it is "waiting"."""
+        return self._loop.run(wait_for_group(self._monitor, self._open_index(job_id), group, timeout_s))
+
+    def iterate_released_groups(self, job_id: str, *, follow: bool = True) -> Iterator[str]:
+        """Yield each group once all of its tasks are committed. With follow, continue until the job has ended."""
+        job, _ = self._loop.run(self._sink.get_job(job_id))
+        for commits in self._loop.iterate(
+            iterate_commits(self._sink, job, follow, published_only=True, track_groups=True)
+        ):
+            yield from commits.released_groups
 
     def iterate_results(self, job_id: str, *, follow: bool = True, published_only: bool = True) -> Iterator[Result]:
         """Yield each committed task once, after its inputs. With follow, continue until the job has ended."""
@@ -241,15 +269,47 @@ class Client:
         ledger: StrPath | BinaryIO | None = None,
         output_directory: StrPath | None = None,
         follow: bool = False,
+        on_group_released: Callable[[str], object] | None = None,
     ) -> int:
         """Write the ledger and the published files committed so far, and return the number of commit records.
 
         With follow, continue until the job has ended; a ledger file from an interrupted call is resumed.
+        on_group_released is called in this thread with each group whose files and ledger lines are all written.
         """
         job, _ = self._loop.run(self._sink.get_job(job_id))
-        destination = Path(ledger) if isinstance(ledger, str | os.PathLike) else ledger
-        directory = None if output_directory is None else Path(output_directory)
-        return self._loop.run(export_results(self._sink, job, destination, directory, follow))
+        export = export_results(
+            self._sink, job, *_convert_paths(ledger, output_directory), follow, on_group_released is not None
+        )
+        for progress in self._loop.iterate(export):
+            try:
+                for group in progress.released_groups:
+                    assert on_group_released
+                    on_group_released(group)
+            except BaseException:
+                self._loop.run(export.aclose())  # Releases the export's locks.
+                raise
+        return progress.record_count
+
+    def export_group(
+        self,
+        job_id: str,
+        group: str,
+        *,
+        ledger: StrPath | BinaryIO | None = None,
+        output_directory: StrPath | None = None,
+        ro_crate: StrPath | None = None,
+    ) -> GroupLedger:
+        """Write a group's published files and the ledger of its ancestry, as far as they are committed.
+
+        Other groups appear only as digests. ro_crate is a directory that receives both as a Workflow Run RO-Crate;
+        for that, the group must be released.
+        """
+        index = self._open_index(job_id)
+        job, content = index.catalog.job, self._loop.run(read_group_ledger(index, group))
+        self._loop.run(write_group(self._sink, job, content, *_convert_paths(ledger, output_directory)))
+        if ro_crate is not None:
+            self._loop.run(write_crate(self._sink, job, content, Path(ro_crate)))
+        return content
 
     def cancel(self, job_id: str) -> JobState:
         """Stop a running job and return its final state. What is committed stays."""
@@ -266,6 +326,20 @@ class Client:
     def delete(self, job_id: str) -> None:
         """Remove a job that has ended, and all of its results, from the sink."""
         self._loop.run(self._sink.delete_job(job_id))
+
+    def _open_index(self, job_id: str) -> JobIndex:
+        job, _ = self._loop.run(self._sink.get_job(job_id))
+        index = self._index
+        if index is None or (index.catalog.job.key, index.catalog.job.submitted_at) != (job.key, job.submitted_at):
+            index = self._index = JobIndex(self._sink, self._loop.run(JobCatalog.load(self._sink, job)))
+        return index
+
+
+def _convert_paths(
+    ledger: StrPath | BinaryIO | None, output_directory: StrPath | None
+) -> tuple[Path | BinaryIO | None, Path | None]:
+    destination = Path(ledger) if isinstance(ledger, str | os.PathLike) else ledger
+    return destination, None if output_directory is None else Path(output_directory)
 
 
 @contextmanager

@@ -1,13 +1,18 @@
 """The provenance of one task: its commit record, or what keeps it from being released."""
 
-from typing import Literal
+from typing import Literal, Self
 
 from msgspec import Struct
 
 from forerun.client.catalog import JobCatalog
-from forerun.client.commits import get_row_digest, iterate_batches
+from forerun.client.definitions import decode_command, describe_command
+from forerun.client.entries import get_row_digest
+from forerun.client.index import JobIndex
+from forerun.client.ledger import ExternalSource, Tools
 from forerun.client.monitor import ClusterMonitor
+from forerun.job.graph import COMMAND_FLAG
 from forerun.net.status import ExplainTasks, TaskExplanation, TaskState
+from forerun.sink.records import CommitBatch, JobRecord
 
 MAX_RECORD_LENGTH = 100_000
 
@@ -35,6 +40,10 @@ class TaskStatus(Struct):
     worker_domain: str | None = None
     auditor_domain: str | None = None
 
+    @classmethod
+    def create(cls, task_id: str, reply: TaskExplanation | None) -> Self:
+        return cls(task_id, reply.state, reply.attempt, reply.worker, reply.auditor) if reply else cls(task_id)
+
 
 class UnverifiedAttempt(Struct, frozen=True):
     id: str
@@ -42,27 +51,42 @@ class UnverifiedAttempt(Struct, frozen=True):
     audited: bool
 
 
-class Explanation(Struct, frozen=True):
+class Explanation(Struct):
     task: TaskStatus
     inputs: list[TaskStatus]
     history: list[str]  # Why earlier attempts failed, as far as the owner or the sink knows.
     record: list[UnverifiedAttempt]  # The unverified attempts in the task's ancestry, the unaudited ones first.
     record_truncated: bool
     wait_reasons: list[str]
+    # The remaining fields are those of the ledger. Until the commit, only the first four are set, without fingerprints.
+    group: str | None = None
+    command: str | None = None
+    external_files: dict[str, ExternalSource] | None = None
+    tools: Tools | None = None
+    files: dict[str, str] | None = None
+    duration_s: float | None = None
+    cpu_s: float | None = None
+    peak_memory_mb: float | None = None
+    omitted_inputs: list[str] | None = None
+    reused_from: str | None = None
+    record_digest: str | None = None
 
 
-async def explain_task(monitor: ClusterMonitor, job_id: str, task_id: str) -> Explanation:
-    job, summaries = await monitor.sink.get_job(job_id)
-    catalog = await JobCatalog.load(monitor.sink, job)
+async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -> Explanation:
+    catalog = index.catalog
+    job, summaries = await catalog.read_progress()
     task = await catalog.find_task(task_id)
     inputs = await catalog.get_task_inputs(task)
-    statuses = {index: TaskStatus(await catalog.get_task_id(index)) for index in [task, *inputs]}
-    live = await _query_owners(monitor, catalog, list(statuses))
-    record = await _collect_record(monitor, catalog, live[task]) if task in live else []
-    for index, reply in live.items():
-        statuses[index] = TaskStatus(statuses[index].id, reply.state, reply.attempt, reply.worker, reply.auditor)
+    live = await query_owners(monitor, job, [task, *inputs])
+    record = await _collect_record(monitor, catalog, job, live[task]) if task in live else []
+    statuses = {each: TaskStatus.create(await catalog.get_task_id(each), live.get(each)) for each in [task, *inputs]}
     # The sink is read last, so a task that commits meanwhile is shown as committed.
-    await _apply_commit_records(monitor, catalog, statuses)
+    async for batch in index.read_records(list(statuses)):
+        _apply_commit_records(batch, statuses)
+    failures = index.get_failures(job.run)
+    for each in statuses.keys() & failures.keys():
+        if statuses[each].state != "committed":
+            statuses[each] = TaskStatus(statuses[each].id, "failed", failures[each].attempt, failures[each].worker)
 
     status = statuses[task]
     history = list(live[task].history) if task in live else []
@@ -70,32 +94,46 @@ async def explain_task(monitor: ClusterMonitor, job_id: str, task_id: str) -> Ex
     if status.state == "committed":
         record = []
     else:
-        report = await monitor.create_full_report(job, summaries)
-        for failure in report.failures:
-            if failure.id == task_id:
-                status = TaskStatus(task_id, "failed", failure.attempt, failure.worker)
-                history.append(failure.message)
-        failed_ids = {failure.id for failure in report.failures}
-        for index in inputs:
-            if statuses[index].id in failed_ids:
-                statuses[index].state = "failed"
-                status.state = "blocked"
+        report = await monitor.create_report(job, summaries)
+        if task in failures:
+            history.append(failures[task].message)
+        elif task not in live and (job.state == "failed" or not failures.keys().isdisjoint(inputs)):
+            status.state = "blocked"
         if status.state != "uncommitted":
             reasons.append(_STATE_REASONS[status.state])
         reasons += report.wait_reasons if job.state == "running" else [f"The job has ended as {job.state}."]
-    input_statuses = [statuses[index] for index in inputs]
-    return Explanation(status, input_statuses, history, record, len(record) >= MAX_RECORD_LENGTH, reasons)
+    input_statuses = [statuses[each] for each in inputs]
+    explanation = Explanation(status, input_statuses, history, record, len(record) >= MAX_RECORD_LENGTH, reasons)
+    await _add_provenance(index, task, explanation)
+    return explanation
 
 
-async def _query_owners(monitor: ClusterMonitor, catalog: JobCatalog, tasks: list[int]) -> dict[int, TaskExplanation]:
-    if catalog.job.state != "running" or not tasks:
+async def _add_provenance(index: JobIndex, task: int, explanation: Explanation) -> None:
+    catalog = index.catalog
+    explanation.group = (await catalog.load_job_names()).groups[task]
+    graph = (await catalog.load_inputs(catalog.find_partition(task))).command_graph
+    if graph and graph.flags[task - graph.first_task] & COMMAND_FLAG:
+        _copy_fields(describe_command(decode_command(graph, task), catalog.settings, {}, None), explanation)
+    if explanation.task.committed_at is not None:
+        _copy_fields((await index.read_entries([task]))[task].entry, explanation)
+
+
+def _copy_fields(source: Struct, explanation: Explanation) -> None:
+    names = explanation.__struct_fields__
+    for name in names[names.index("group") :]:
+        if (value := getattr(source, name, None)) is not None:
+            setattr(explanation, name, value)
+
+
+async def query_owners(monitor: ClusterMonitor, job: JobRecord, tasks: list[int]) -> dict[int, TaskExplanation]:
+    if job.state != "running" or not tasks:
         return {}
-    replies = await monitor.call_schedulers(ExplainTasks(catalog.job.key, tasks), list[TaskExplanation])
+    replies = await monitor.call_schedulers(ExplainTasks(job.key, tasks), list[TaskExplanation])
     return {explanation.task: explanation for reply in replies for explanation in reply}
 
 
 async def _collect_record(
-    monitor: ClusterMonitor, catalog: JobCatalog, start: TaskExplanation
+    monitor: ClusterMonitor, catalog: JobCatalog, job: JobRecord, start: TaskExplanation
 ) -> list[UnverifiedAttempt]:
     """Follow the record of start across partitions, breadth first."""
     attempts: set[tuple[int, int, bool]] = set()
@@ -105,7 +143,7 @@ async def _collect_record(
         attempts.update(attempt for reply in frontier for attempt in reply.record)
         remote_tasks = {task for reply in frontier for task in reply.remote_inputs} - visited
         visited |= remote_tasks
-        frontier = list((await _query_owners(monitor, catalog, sorted(remote_tasks))).values())
+        frontier = list((await query_owners(monitor, job, sorted(remote_tasks))).values())
     # An attempt can pass its audit between two replies; sorting puts its later state last.
     audited_by_attempt = {(task, attempt): audited for task, attempt, audited in sorted(attempts)}
     record = [
@@ -115,19 +153,16 @@ async def _collect_record(
     return sorted(record, key=lambda attempt: attempt.audited)
 
 
-async def _apply_commit_records(monitor: ClusterMonitor, catalog: JobCatalog, statuses: dict[int, TaskStatus]) -> None:
-    logs = await monitor.sink.read_logs(catalog.job, dict.fromkeys(map(catalog.find_partition, statuses), 0))
-    async for batch in iterate_batches(monitor.sink, [digest for log in logs.values() for digest in log]):
-        for row, task in enumerate(batch.tasks):
-            if task in statuses:
-                statuses[task] = TaskStatus(
-                    id=statuses[task].id,
-                    state="committed",
-                    attempt=batch.attempts[row],
-                    worker=batch.workers[row],
-                    auditor=batch.auditors[row],
-                    digest=get_row_digest(batch, row).hex(),
-                    committed_at=batch.committed_at,
-                    worker_domain=batch.domains.get(batch.workers[row]),
-                    auditor_domain=batch.domains.get(batch.auditors[row]),
-                )
+def _apply_commit_records(batch: CommitBatch, statuses: dict[int, TaskStatus]) -> None:
+    for row, task in enumerate(batch.tasks):
+        statuses[task] = TaskStatus(
+            id=statuses[task].id,
+            state="committed",
+            attempt=batch.attempts[row],
+            worker=batch.workers[row],
+            auditor=batch.auditors[row],
+            digest=get_row_digest(batch, row).hex(),
+            committed_at=batch.committed_at,
+            worker_domain=batch.domains.get(batch.workers[row]),
+            auditor_domain=batch.domains.get(batch.auditors[row]),
+        )

@@ -1,10 +1,11 @@
 """Exports a job's ledger and published files: as one snapshot, or continuously with crash-safe resumption."""
 
 import json
+from collections.abc import AsyncGenerator
 from contextlib import AsyncExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from forerun.client.commits import Commits, iterate_commits
 from forerun.client.files import open_file_exporter
@@ -17,10 +18,20 @@ from forerun.sink.records import JobRecord
 MAX_BUFFERED_BYTES = 32 << 20
 
 
+class ExportProgress(NamedTuple):
+    record_count: int  # So far.
+    released_groups: list[str]  # Those whose files and lines have been written since the previous value.
+
+
 async def export_results(
-    sink: SinkClient, job: JobRecord, ledger: Path | BinaryIO | None, output_directory: Path | None, follow: bool
-) -> int:
-    """Export the job's commit records and return their count.
+    sink: SinkClient,
+    job: JobRecord,
+    ledger: Path | BinaryIO | None,
+    output_directory: Path | None,
+    follow: bool,
+    track_groups: bool,
+) -> AsyncGenerator[ExportProgress, None]:
+    """Export the job's commit records. Yield the progress at the end and, with track_groups, whenever one is complete.
 
     Without follow, a ledger path is replaced atomically after the files are durable. With follow, it is appended to,
     each line after its task's files are durable. The ledger is its own cursor: lines that it has are not written again.
@@ -28,6 +39,7 @@ async def export_results(
     record_count = buffered_bytes = 0
     chunks: list[bytes] = []  # Lines that wait until their files are durable.
     existing_lines: set[bytes] = set()
+    released_groups: list[str] = []
     async with AsyncExitStack() as stack:
         exporter = None
         if output_directory:
@@ -41,7 +53,8 @@ async def export_results(
         else:
             writer = stack.enter_context(append_to_ledger(ledger))
             existing_lines = await _recover_ledger(sink, job, writer, ledger)
-        async for commits in iterate_commits(sink, job, follow, published_only=ledger is None):
+        async for commits in iterate_commits(sink, job, follow, ledger is None, track_groups):
+            released_groups += commits.released_groups
             record_count += commits.record_count
             if exporter:
                 await exporter.add_files(commits.published_files)
@@ -55,7 +68,10 @@ async def export_results(
                 writer.writelines(chunks)
                 writer.flush()
                 chunks, buffered_bytes = [], 0
-    return record_count
+            if released_groups and is_due and not is_atomic:
+                yield ExportProgress(record_count, released_groups)
+                released_groups = []
+    yield ExportProgress(record_count, released_groups)
 
 
 async def _recover_ledger(sink: SinkClient, job: JobRecord, ledger: LedgerAppender, path: Path) -> set[bytes]:

@@ -4,6 +4,7 @@ from hashlib import sha256
 from typing import NamedTuple
 
 from msgspec import DecodeError, Struct, json
+from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
 from forerun.outputs import SYNTHETIC_FILE_NAME
@@ -12,6 +13,7 @@ LEDGER_VERSION = 2
 # A commit record without failure domains keeps the line that it has always had, so an existing ledger can be resumed.
 VERSION_WITHOUT_DOMAINS = 1
 LINE_PREFIX = b'{"id":"'
+DIGEST_INPUT_PREFIX = "sha256:"  # In a group's ledger, this and the output's digest stand for a task that has no line.
 
 
 class ListedFile(NamedTuple):
@@ -23,9 +25,28 @@ class ListedFile(NamedTuple):
 
 
 class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
-    """What both executions of a command saw besides its inputs."""
+    """What a command saw besides its inputs."""
 
+    image: str | None = None  # SHA-256 of the image archive.
+    host_programs: str | None = None  # Without an image, the fingerprint of the primary worker's programs.
     mounts: dict[str, str] = {}  # Mount path -> fingerprint.
+    environment: list[str] = []  # Names only, because a value may be a secret.
+    sandbox_version: int | None = None
+    confined: bool = True
+
+
+class ExternalSource(Struct, frozen=True, gc=False):
+    """One entry of a task's "files"."""
+
+    path: str | None  # As submitted. None if the job was compiled without it.
+    digest: str  # Of the file, or of a directory's manifest.
+
+
+class Scope(Struct, frozen=True, gc=False):
+    """Marks each line of one group's ledger."""
+
+    group: str
+    task_count: int  # The lines that the ledger has once the group is released.
 
 
 class LedgerEntry(Struct, omit_defaults=True, gc=False):
@@ -50,7 +71,31 @@ class LedgerEntry(Struct, omit_defaults=True, gc=False):
     files: dict[str, str] | None = None  # Path -> digest, for a command task.
     executables: list[str] | None = None  # The paths in files that have the executable bit.
     directories: list[str] | None = None  # The empty directories of a command's output.
+    command: str | None = None
+    external_files: dict[str, ExternalSource] | None = None  # By name in the working directory.
     tools: Tools | None = None
+    duration_s: float | None = None
+    cpu_s: float | None = None
+    peak_memory_mb: float | None = None
+    omitted_inputs: list[str] | None = None  # Those of inputs that had failed.
+    reused_from: str | None = None  # The job that executed and audited the task.
+    redacted: list[str] | None = None  # In a group's ledger, the fields that differ from the job's ledger.
+    command_digest: str | None = None  # SHA-256 of a redacted command.
+    record_digest: str | None = None
+    scope: Scope | None = None
+
+    @property
+    def has_provenance(self) -> bool:
+        """Whether the line needs a record_digest."""
+        is_command = self.files is not None and self.format_version != VERSION_WITHOUT_DOMAINS
+        return is_command or bool(
+            self.reused_from
+            or self.omitted_inputs
+            or self.redacted
+            or self.command
+            or self.external_files
+            or self.tools
+        )
 
     def get_file_digests(self) -> dict[str, str]:
         return {SYNTHETIC_FILE_NAME: self.digest} if self.files is None else self.files
@@ -68,11 +113,19 @@ class _Versioned(Struct):
 
 
 _ENCODER = json.Encoder()
+_SORTING_ENCODER = json.Encoder(order="deterministic")
 _DECODER = json.Decoder(LedgerEntry)
 
 
 def encode_entries(entries: list[LedgerEntry]) -> bytes:
     return _ENCODER.encode_lines(entries)
+
+
+def compute_record_digest(entry: LedgerEntry) -> str:
+    """Return the SHA-256 of the line as it is exported, without its last two fields, record_digest and scope."""
+    if entry.record_digest is not None or entry.scope:
+        entry = replace(entry, record_digest=None, scope=None)
+    return sha256(_SORTING_ENCODER.encode(entry)).hexdigest()
 
 
 def decode_entry(line: bytes) -> LedgerEntry:

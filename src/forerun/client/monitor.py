@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from forerun.client.catalog import JobCatalog
 from forerun.client.commits import iterate_batches
 from forerun.client.report import Failure, Report, build_report
+from forerun.client.steps import summarize_steps
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.net.rpc import RpcClient
@@ -70,13 +71,35 @@ class ClusterMonitor:
         return [reply for reply in replies if reply is not None]
 
     async def create_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
-        """Return the report without failures."""
+        """Return the report without failures, omitted_inputs and steps, which are read from the logs."""
         is_running = job.state == "running"
         schedulers = await self.call_schedulers(GetStatus(job.key), SchedulerStatus) if is_running else []
         return build_report(job, summaries, schedulers)
 
-    async def create_full_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
-        return replace(await self.create_report(job, summaries), failures=await self.read_failures(job, summaries))
+    async def create_full_report(
+        self, job: JobRecord, summaries: Sequence[PartitionSummary], steps: bool = False
+    ) -> Report:
+        """Return the report. It has the steps of a large job only if steps is set."""
+        report = await self.create_report(job, summaries)
+        report.failures = await self.read_failures(job, summaries)
+        report.omitted_inputs = await self._read_omitted_inputs(job, summaries)
+        report.steps = await summarize_steps(self.sink, job, summaries, steps)
+        return report
+
+    async def _read_omitted_inputs(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> dict[str, list[str]]:
+        entries = {
+            partition: each.omitting_entries for partition, each in enumerate(summaries) if each.omitting_entries
+        }
+        if not entries:
+            return {}
+        catalog = await JobCatalog.load(self.sink, job)
+        logs = await self.sink.read_logs(job, dict.fromkeys(entries, 0))
+        digests = [logs[partition][index] for partition, indices in entries.items() for index in indices]
+        omitted_inputs = {}
+        async for batch in iterate_batches(self.sink, digests):
+            for task, inputs in batch.omitted_inputs.items():
+                omitted_inputs[await catalog.get_task_id(task)] = [await catalog.get_task_id(each) for each in inputs]
+        return omitted_inputs
 
     async def read_failures(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> list[Failure]:
         """Return the diagnoses of the job's current run."""

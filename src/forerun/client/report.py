@@ -32,6 +32,25 @@ class Failure(Struct, frozen=True):
     message: str
 
 
+class Distribution(Struct, frozen=True):
+    p50: float
+    p99: float
+    max: float
+
+
+class StepSummary(Struct, frozen=True):
+    """What the primary executions of a step's committed commands used."""
+
+    step: str
+    task_count: int
+    cpus: int  # As declared, like memory_mb.
+    memory_mb: int | None
+    duration_s: Distribution
+    cpu_s: Distribution
+    peak_memory_mb: Distribution
+    largest_task: str  # The id of the task with the highest peak_memory_mb.
+
+
 class Report(Struct, kw_only=True):
     job_id: str
     name: str
@@ -64,6 +83,8 @@ class Report(Struct, kw_only=True):
     largest_rollback: Rollback
     wait_reasons: list[str] = []
     failures: list[Failure] = []
+    omitted_inputs: dict[str, list[str]] = {}  # Committed task -> the failed inputs that it ran without.
+    steps: list[StepSummary] | None = None  # None if they were not read.
 
 
 def build_report(

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import stat
 from collections import Counter
 from collections.abc import Iterator
@@ -9,13 +10,22 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from forerun.client.destinations import describe_broken_link
-from forerun.client.ledger import VERSION_WITHOUT_DOMAINS, LedgerEntry, ListedFile, decode_entry
+from forerun.client.ledger import (
+    DIGEST_INPUT_PREFIX,
+    VERSION_WITHOUT_DOMAINS,
+    LedgerEntry,
+    ListedFile,
+    compute_record_digest,
+    decode_entry,
+)
 from forerun.client.ledger_file import get_lock_path
 from forerun.errors import InvalidInputError
 from forerun.job.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
-from forerun.outputs import combine_input_digests, compute_listing_digest
+from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listing_digest
 
 MAX_EXAMPLES_PER_KIND = 20
+
+_DIGEST_INPUT = re.compile(DIGEST_INPUT_PREFIX + "([0-9a-f]{64})")
 
 
 @dataclass
@@ -25,6 +35,9 @@ class Verification:
     record_count: int = 0
     file_count: int = 0  # Files whose content was compared with the ledger.
     unknown_domain_count: int = 0  # Records of format_version 1, which name no failure domains.
+    group: str | None = None  # Set for the ledger of one group.
+    reused_count: int = 0
+    omitting_count: int = 0  # Records of tasks that ran without a failed input.
     difference_counts: Counter[str] = field(default_factory=Counter)  # By kind.
     differences: list[str] = field(default_factory=list)  # The first MAX_EXAMPLES_PER_KIND of each kind.
 
@@ -44,7 +57,8 @@ def verify_ledger(
     """Check that each task committed once, was audited in another domain and read its inputs' committed digests.
 
     If output_directory is given, it must hold exactly the published files. With partial, tasks may be absent from the
-    ledger unless a committed task reads them, as in the export of a job that has not succeeded.
+    ledger unless a committed task reads them, as in the export of a job that has not succeeded. The ledger of one
+    group needs only the tasks of its scope, and only that group's files.
     """
     checker = _LedgerChecker()
     try:
@@ -66,6 +80,7 @@ class _LedgerChecker:
         self._first_entry: LedgerEntry | None = None
         self._digests: dict[str, bytes] = {}  # By task id.
         self._deferred: list[LedgerEntry] = []  # Entries that precede one of their inputs.
+        self._omissions: dict[str, str] = {}  # Omitted input -> a task that ran without it.
 
     def check_line(self, line_number: int, line: bytes) -> None:
         try:
@@ -80,27 +95,37 @@ class _LedgerChecker:
                 self._check_input_digest(entry)
             except KeyError as error:
                 add_difference("missing input", f"task {entry.id!r} reads {error.args[0]!r}, which has no line")
+        for input_id, task_id in self._omissions.items():
+            if input_id in self._digests:
+                add_difference("wrong omission", f"task {task_id!r} ran without {input_id!r}, which is committed")
         if self._first_entry is None:
             if not partial:
                 add_difference("missing lines", "the ledger has no commit record")
             return
-        task_count = self._first_entry.task_count
-        detail = f"the ledger has {len(self._digests):,} tasks and the job has {task_count:,}"
+        scope = self._first_entry.scope
+        self.verification.group = scope.group if scope else None
+        task_count = (scope or self._first_entry).task_count
+        subject = f"group {scope.group!r} with its ancestry" if scope else "the job"
+        detail = f"the ledger has {len(self._digests):,} tasks and {subject} has {task_count:,}"
         if len(self._digests) > task_count:
             add_difference("extra lines", detail)
         elif len(self._digests) < task_count and not partial:
-            add_difference("missing lines", detail)
+            add_difference("missing lines", f"{detail}; --partial allows tasks that have not committed")
 
     def _check_entry(self, entry: LedgerEntry) -> None:
         add_difference = self.verification.add_difference
         self.verification.record_count += 1
         first = self._first_entry = self._first_entry or entry
-        if entry.job_id != first.job_id or entry.task_count != first.task_count:
-            add_difference("different job", f"job_id or task_count differs between {first.id!r} and {entry.id!r}")
+        if entry.job_id != first.job_id or entry.task_count != first.task_count or entry.scope != first.scope:
+            add_difference(
+                "different job", f"job_id, task_count or scope differs between {first.id!r} and {entry.id!r}"
+            )
         is_new = entry.id not in self._digests
         if not is_new:
             add_difference("committed twice", f"task {entry.id!r}")
         self._check_audit(entry)
+        if entry.record_digest is not None or entry.has_provenance:
+            self._check_provenance(entry)
         try:
             self._check_input_digest(entry)
         except KeyError:
@@ -111,9 +136,23 @@ class _LedgerChecker:
         files = entry.list_files()
         if entry.files is not None and compute_listing_digest(files) != digest:
             add_difference("wrong digest", f"the files of task {entry.id!r} do not hash to its digest")
-        for file in files if entry.published else ():
+        is_exported = entry.published and (entry.scope is None or entry.scope.group == entry.group)
+        for file in files if is_exported else ():
             if self.published_files.setdefault(path := f"{entry.id}/{file.path}", file) is not file and is_new:
                 add_difference("published twice", f"{path!r}, by task {entry.id!r} and by another")
+
+    def _check_provenance(self, entry: LedgerEntry) -> None:
+        verification = self.verification
+        if entry.record_digest != compute_record_digest(entry):
+            verification.add_difference(
+                "altered record", f"the line of task {entry.id!r} does not hash to its record_digest"
+            )
+        verification.reused_count += entry.reused_from is not None
+        if entry.omitted_inputs:
+            verification.omitting_count += 1
+            self._omissions.update(dict.fromkeys(entry.omitted_inputs, entry.id))
+            if not set(entry.omitted_inputs) <= set(entry.inputs):
+                verification.add_difference("wrong omission", f"task {entry.id!r} omits a task that is not its input")
 
     def _check_audit(self, entry: LedgerEntry) -> None:
         add_difference = self.verification.add_difference
@@ -129,10 +168,21 @@ class _LedgerChecker:
 
     def _check_input_digest(self, entry: LedgerEntry) -> None:
         """Raise KeyError if no line has been read for one of the inputs."""
-        if combine_input_digests([self._digests[input_id] for input_id in entry.inputs]).hex() != entry.input_digest:
+        if entry.omitted_inputs or entry.scope:
+            digests = self._resolve_inputs(entry)
+        else:
+            digests = [self._digests[input_id] for input_id in entry.inputs]
+        if combine_input_digests(digests).hex() != entry.input_digest:
             self.verification.add_difference(
                 "wrong input digest", f"task {entry.id!r} did not read its inputs' committed outputs"
             )
+
+    def _resolve_inputs(self, entry: LedgerEntry) -> list[bytes]:
+        """Return the digests of inputs that may be omitted or, in a group's ledger, be given as digests."""
+        matches = filter(None, map(_DIGEST_INPUT.fullmatch, entry.inputs if entry.redacted else ()))
+        known = {match[0]: bytes.fromhex(match[1]) for match in matches if match[0] not in self._digests}
+        known.update(dict.fromkeys(entry.omitted_inputs or (), OMITTED_DIGEST))
+        return [known.get(input_id) or self._digests[input_id] for input_id in entry.inputs]
 
 
 def _check_files(

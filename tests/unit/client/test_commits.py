@@ -69,7 +69,9 @@ def test_batches_with_internal_dependencies_are_ordered_by_inputs_despite_clock_
 
 
 def test_each_line_shows_the_domains_and_mounts_of_its_own_batch():
-    compiled = compile_tasks([{"id": name, "command": "true", "group": "g"} for name in "abc"])
+    compiled = compile_tasks(
+        [{"id": name, "command": "true", "group": "g"} for name in "abc"], header={"mounts": ["/tools"]}
+    )
     job = JobRecord("job", 5, "job", compiled.manifest_digest, b"", 3, 1, True, "succeeded", 1, 0, 0)
     batches = [
         CommitBatch(1, 1.5, [index], [1], bytes(32), bytes(32), ["w0"], ["w1"], [FileSet([], name)])

@@ -9,7 +9,7 @@ from forerun import InvalidInputError, verify_ledger
 
 
 def create_record(task_id, content, inputs=(), **fields):
-    return {
+    record = {
         "id": task_id,
         "attempt": 1,
         "digest": sha256(content).hexdigest(),
@@ -25,6 +25,9 @@ def create_record(task_id, content, inputs=(), **fields):
         "auditor_domain": "host-1",
         **fields,
     }
+    if fields.keys() & {"files", "omitted_inputs"}:
+        record["record_digest"] = sha256(json.dumps(record, separators=(",", ":")).encode()).hexdigest()
+    return record
 
 
 @pytest.fixture
@@ -75,7 +78,7 @@ def test_intact_ledger_passes_in_any_order(records, verify):
 )
 def test_altered_record_is_found(records, verify, index, changes, expected):
     records[index] |= changes
-    assert verify(records) == expected
+    assert verify(records) == expected | ({"altered record"} if "record_digest" in records[index] else set())
 
 
 def test_missing_and_repeated_lines_are_found(records, verify):
@@ -112,3 +115,14 @@ def test_one_path_cannot_satisfy_two_tasks(records, verify):
     listing = b"calls\0\0" + digest.digest()
     records[3] = create_record("s/call/d", listing, published=True, files={"calls": digest.hexdigest()})
     assert verify(records) == {"published twice"}
+
+
+def test_omitted_input_enters_the_input_digest_and_must_have_no_line(records, verify):
+    failed = {"id": "failed", "digest": "00" * 32}
+    records[3] = create_record("join", b"", [records[2], failed], omitted_inputs=["failed"])
+    assert verify(records) == set()
+    assert verify([*records, create_record("failed", b"")]) == {"wrong omission", "extra lines"}
+    records[3] = create_record("join", b"", [records[2], failed])
+    assert verify(records) == {"missing input"}
+    records[3] = create_record("join", b"", [records[2], create_record("failed", b"")], omitted_inputs=["failed"])
+    assert verify(records) == {"wrong input digest"}

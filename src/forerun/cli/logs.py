@@ -1,0 +1,29 @@
+"""forerun logs."""
+
+from collections.abc import Iterator
+
+from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption, TaskIdArgument
+from forerun.cli.output import format_json, format_usage, indent_text, print_lines
+from forerun.client.api import Client
+from forerun.client.task_logs import TaskLogs
+
+
+def show_logs(
+    job_id: JobIdArgument, task_id: TaskIdArgument, cluster: ClusterOption, as_json: JsonOption = False
+) -> None:
+    """Show the end of stdout and stderr of a committed or failed task."""
+    with Client(cluster) as client:
+        logs = client.get_logs(job_id, task_id)
+    print_lines(format_json(logs).split("\n") if as_json else _format_logs(logs))
+
+
+def _format_logs(logs: TaskLogs) -> Iterator[str]:
+    yield f"task {logs.id}: {logs.state} (attempt {logs.attempt}, worker {logs.worker or 'none'})"
+    if logs.duration_s is None:
+        yield from indent_text(logs.message or "No execution of a command was recorded.", "  ")
+        return
+    if logs.message:
+        yield from indent_text(logs.message, "  ")[:1]
+    yield f"  {format_usage(logs.duration_s, logs.cpu_s, logs.peak_memory_mb)}"
+    for name, text in (("stdout", logs.stdout), ("stderr", logs.stderr)):
+        yield from [f"end of {name}:", *indent_text(text, "")] if text else [f"{name} is empty"]

@@ -1,0 +1,47 @@
+"""What a job says about a command task, in the form that the ledger shows."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct, msgpack
+
+from forerun.client.ledger import ExternalSource, Tools
+from forerun.job.graph import PartitionGraph
+from forerun.job.spec import CommandSpec, JobSettings, get_task_settings
+from forerun.sink.records import CommandRecord
+
+_SPEC_DECODER = msgpack.Decoder(CommandSpec)
+
+
+class Definition(Struct, frozen=True, gc=False):
+    command: str
+    external_files: dict[str, ExternalSource]
+    tools: Tools
+
+
+def decode_command(graph: PartitionGraph, task: int) -> CommandSpec:
+    node = task - graph.first_task
+    return _SPEC_DECODER.decode(graph.specs[graph.spec_offsets[node] : graph.spec_offsets[node + 1]])
+
+
+def describe_command(
+    spec: CommandSpec, job_settings: JobSettings, fingerprints: dict[str, str], record: CommandRecord | None
+) -> Definition:
+    """fingerprints, by mount path, and record come from the task's commit. A mount without one has the value ""."""
+    settings = get_task_settings(job_settings, spec)
+    tools = Tools(
+        image=settings.image.digest.hex() if settings.image else None,
+        host_programs=record.tools.hex() if record and record.tools and not settings.image else None,
+        mounts={path: fingerprints.get(path, "") for path in sorted(settings.mounts)},
+        environment=sorted(settings.environment),
+        sandbox_version=record.sandbox_version if record else None,
+        confined=settings.confined,
+    )
+    files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}
+    return Definition(spec.command, files, tools)
+
+
+def _list_sources(spec: CommandSpec) -> Sequence[tuple[str, str | None, bytes]]:
+    """partition-graph 2 has no declared files, only the regular files that they expand to."""
+    return spec.list_declared_files() or [
+        (file.name, file.shared_path, file.digest) for file in spec.files if not file.is_directory
+    ]

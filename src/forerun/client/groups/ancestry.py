@@ -1,0 +1,125 @@
+"""The ledger of one group and its ancestry, in which other groups appear only as digests. See docs/provenance.md."""
+
+import re
+from dataclasses import dataclass
+from graphlib import TopologicalSorter
+from hashlib import sha256
+
+import numpy as np
+from msgspec.structs import replace
+
+from forerun.client.groups.names import NameTable, OtherNames
+from forerun.client.index import JobIndex
+from forerun.client.ledger import DIGEST_INPUT_PREFIX, LedgerEntry, Scope, compute_record_digest
+from forerun.job.paths import INPUTS_DIRECTORY
+from forerun.outputs import OMITTED_DIGEST, OutputFile
+
+
+@dataclass(frozen=True)
+class GroupLedger:
+    group: str
+    entries: list[LedgerEntry]  # Inputs precede consumers.
+    published_files: dict[str, list[OutputFile]]  # Of the group's own tasks, by task id.
+    uncommitted_count: int  # Of the group's own tasks.
+
+
+async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
+    """Return the committed part of a group's ledger at one revision of the sink."""
+    names = await index.catalog.load_job_names()
+    members = await index.catalog.find_group(group)
+    other_names = OtherNames(group, names.group_name_table)
+    inputs = await _collect_ancestry(index, members, other_names)
+    committed = await index.find_committed(set(inputs).union(*inputs.values()))
+    if index.omitted_inputs:  # They are known only now, and an omitted input is no ancestor.
+        inputs = await _collect_ancestry(index, members, other_names)
+    records = await index.read_entries(committed & inputs.keys())
+
+    scope = Scope(group, len(inputs))
+    entries, published_files = [], {}
+    mixed: set[int] = set()  # Tasks that descend from another group.
+    for task in TopologicalSorter({task: inputs[task] for task in sorted(records)}).static_order():
+        if task not in records:
+            continue
+        entry, files = records[task]
+        omitted = set(index.omitted_inputs.get(task, ()))
+        hidden = [each for each in inputs[task] if each not in inputs]
+        if hidden or not mixed.isdisjoint(inputs[task]):
+            mixed.add(task)
+        aliases = {
+            names.ids[each]: DIGEST_INPUT_PREFIX + (OMITTED_DIGEST if each in omitted else index.get_digest(each)).hex()
+            for each in hidden
+        }
+        shown = _hide_inputs(entry, aliases)
+        if entry.group != group:
+            _redact_shared_task(shown, other_names, task in mixed)
+        elif aliases:
+            _mask_command(shown, aliases, OtherNames(group, NameTable(filter(None, names.groups[hidden]))))
+        if entry.group == group and entry.published:
+            published_files[entry.id] = files
+        entries.append(_seal_entry(shown, entry, scope))
+    return GroupLedger(group, entries, published_files, len(set(members) - committed))
+
+
+async def _collect_ancestry(index: JobIndex, members: list[int], other_names: OtherNames) -> dict[int, list[int]]:
+    """Return the inputs of each task that gets a line: members, and their ancestors as far as those have no group."""
+    names = await index.catalog.load_job_names()
+    inputs: dict[int, list[int]] = {}
+    frontier = set(members)
+    while frontier:
+        inputs |= await index.catalog.list_inputs(np.fromiter(frontier, np.int64))
+        candidates: set[int] = set()
+        for task in frontier:
+            candidates |= set(inputs[task]).difference(index.omitted_inputs.get(task, ()))
+        frontier = {
+            task
+            for task in candidates
+            if task not in inputs and names.groups[task] is None and not other_names.occur_in(names.ids[task])
+        }
+    return inputs
+
+
+def _hide_inputs(entry: LedgerEntry, aliases: dict[str, str]) -> LedgerEntry:
+    return replace(
+        entry,
+        inputs=tuple(aliases.get(each, each) for each in entry.inputs),
+        omitted_inputs=entry.omitted_inputs and [aliases.get(each, each) for each in entry.omitted_inputs],
+    )
+
+
+def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: bool) -> None:
+    """Remove what a task without a group may reveal. Its files are not exported, so digest stands for their listing."""
+    entry.files = entry.executables = entry.directories = None
+    if entry.command is None or entry.tools is None:
+        return
+    texts = [entry.command, *(f"{name} {file.path}" for name, file in (entry.external_files or {}).items())]
+    if is_mixed or any(map(other_names.occur_in, texts)):
+        entry.command = entry.external_files = None
+    entry.tools = replace(
+        entry.tools,
+        mounts={path: value for path, value in entry.tools.mounts.items() if not other_names.occur_in(path)},
+        environment=[name for name in entry.tools.environment if not other_names.occur_in(name)],
+    )
+
+
+def _mask_command(entry: LedgerEntry, aliases: dict[str, str], input_names: OtherNames) -> None:
+    """In the command of one of the group's own tasks, mask the ids and the groups of its hidden inputs."""
+    if entry.command is None:
+        return
+    ids = "|".join(map(re.escape, sorted(aliases, key=len, reverse=True)))
+    parts = re.split(rf"(?<={INPUTS_DIRECTORY}/)({ids})(?![\w.-])", entry.command)
+    entry.command = "".join(
+        aliases[part] if position % 2 else input_names.mask_text(part) for position, part in enumerate(parts)
+    )
+
+
+def _seal_entry(shown: LedgerEntry, original: LedgerEntry, scope: Scope) -> LedgerEntry:
+    """Name the fields of shown that were redacted, and compute its digest."""
+    shown.redacted = [
+        name for name in shown.__struct_fields__ if getattr(shown, name) != getattr(original, name)
+    ] or None
+    if original.command is not None and shown.command != original.command:
+        shown.command_digest = sha256(original.command.encode()).hexdigest()
+    if shown.has_provenance:
+        shown.record_digest = compute_record_digest(shown)
+    shown.scope = scope
+    return shown

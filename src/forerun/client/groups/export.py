@@ -1,0 +1,68 @@
+"""Writes one group's files, ledger and RO-Crate."""
+
+from contextlib import ExitStack
+from pathlib import Path
+from typing import BinaryIO
+
+from forerun.atomic import open_atomically
+from forerun.client.destinations import create_output_directory
+from forerun.client.files import open_file_exporter
+from forerun.client.groups import crate
+from forerun.client.groups.ancestry import GroupLedger
+from forerun.client.ledger import decode_entry, encode_entries
+from forerun.client.ledger_file import get_lock_path, replace_ledger
+from forerun.errors import ForerunError, InvalidInputError
+from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord
+
+
+async def write_group(
+    sink: SinkClient,
+    job: JobRecord,
+    content: GroupLedger,
+    ledger: Path | BinaryIO | None,
+    output_directory: Path | None,
+) -> None:
+    """A ledger path is replaced atomically after the files are durable."""
+    with ExitStack() as stack:
+        writer = stack.enter_context(replace_ledger(ledger)) if isinstance(ledger, Path) else ledger
+        if output_directory:
+            async with open_file_exporter(sink, job, output_directory) as exporter:
+                await exporter.add_files(content.published_files)
+        if writer:
+            writer.write(encode_entries(content.entries))
+            writer.flush()
+
+
+async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, directory: Path) -> None:
+    """The ledger is written first and marks the directory as this group's. The metadata file, last, completes it."""
+    if content.uncommitted_count:
+        raise ForerunError(
+            f"cannot write an RO-Crate: group {content.group!r} is not released; "
+            f"{content.uncommitted_count:,} of its tasks are not committed"
+        )
+    create_output_directory(directory)
+    ledger = directory / crate.LEDGER_NAME
+    with replace_ledger(ledger) as writer:
+        if set(directory.iterdir()) - {directory / get_lock_path(ledger).name} and not _is_ledger_of(
+            ledger, job, content.group
+        ):
+            raise InvalidInputError(
+                f"cannot write an RO-Crate to {str(directory)!r}: it is neither empty nor the crate of group "
+                f"{content.group!r} of job {job.id!r}"
+            )
+        writer.write(encode_entries(content.entries))
+    await write_group(sink, job, content, None, directory / crate.RESULTS_DIRECTORY)
+    for name, data in crate.create_documents(job, content).items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        with open_atomically(directory / name) as file:
+            file.write(data)
+
+
+def _is_ledger_of(path: Path, job: JobRecord, group: str) -> bool:
+    try:
+        with path.open("rb") as lines:
+            entry = decode_entry(lines.readline())
+    except (OSError, ValueError):
+        return False
+    return entry.job_id == job.id and entry.scope is not None and entry.scope.group == group

@@ -1,0 +1,102 @@
+"""Whether a group is released, and what it waits for."""
+
+import asyncio
+import math
+import time
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from forerun.client.explain import TaskStatus, query_owners
+from forerun.client.index import JobIndex
+from forerun.client.monitor import ClusterMonitor
+from forerun.client.report import Failure
+from forerun.client.retry import retry_during_outage
+
+MAX_LISTED_TASKS = 50
+POLL_INTERVAL_S = 0.25
+
+GroupState = Literal["waiting", "released", "failed", "cancelled"]
+
+
+class GroupStatus(Struct, kw_only=True):
+    job_id: str
+    group: str
+    state: GroupState
+    released: bool  # Every task of the group is committed.
+    task_count: int
+    committed_count: int
+    # The uncommitted tasks of the group and its ancestry that wait for no other task, the group's own first.
+    waiting_for: list[TaskStatus] = []  # The first MAX_LISTED_TASKS.
+    waiting_for_count: int = 0
+    failures: list[Failure] = []  # In the group and its uncommitted ancestry.
+    wait_reasons: list[str] = []
+
+
+async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str) -> GroupStatus:
+    # The job's state is read before its logs, so the logs of a job that has ended are complete.
+    job, summaries = await index.catalog.read_progress()
+    members = await index.catalog.find_group(group)
+    uncommitted = set(members) - await index.find_committed(members)
+    status = GroupStatus(
+        job_id=job.id,
+        group=group,
+        state="waiting" if uncommitted else "released",
+        released=not uncommitted,
+        task_count=len(members),
+        committed_count=len(members) - len(uncommitted),
+    )
+    if status.released:
+        return status
+    ids = (await index.catalog.load_job_names()).ids
+    roots = sorted(
+        await _find_uncommitted_roots(index, uncommitted, job.run), key=lambda task: (task not in uncommitted, task)
+    )
+    failures = index.get_failures(job.run)
+    pending = [task for task in roots if task not in failures]
+    failed = [failures[task] for task in roots if task in failures]
+    status.failures = [Failure(ids[each.task], each.attempt, each.worker, each.message) for each in failed]
+    # Only a scheduler knows whether a failure blocks a task, which max_failed_inputs may prevent.
+    live = await query_owners(monitor, job, [*pending[:MAX_LISTED_TASKS], *(uncommitted if failed else ())])
+    status.waiting_for_count = len(pending)
+    status.waiting_for = [TaskStatus.create(ids[task], live.get(task)) for task in pending[:MAX_LISTED_TASKS]]
+    is_blocked = any(task in failures or (task in live and live[task].state == "blocked") for task in uncommitted)
+    if is_blocked or job.state != "running":
+        status.state = "cancelled" if job.state == "cancelled" and not is_blocked else "failed"
+    else:
+        status.wait_reasons = (await monitor.create_report(job, summaries)).wait_reasons
+    return status
+
+
+async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, timeout_s: float | None) -> GroupStatus:
+    """Return the status as soon as its state is not "waiting", or after timeout_s."""
+    deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
+    status, duration_s = await get_group_status(monitor, index, group), 0.0
+    while status.state == "waiting" and (remaining_s := deadline - time.monotonic()) > 0:
+        await asyncio.sleep(
+            min(remaining_s, POLL_INTERVAL_S + 4 * duration_s)
+        )  # A large ancestry is polled less often.
+        started_at = time.thread_time()
+        try:
+            async with asyncio.timeout(None if timeout_s is None else deadline - time.monotonic() + POLL_INTERVAL_S):
+                status = await retry_during_outage(get_group_status, monitor, index, group)
+        except TimeoutError:
+            break
+        duration_s = time.thread_time() - started_at
+    return status
+
+
+async def _find_uncommitted_roots(index: JobIndex, tasks: set[int], run: int) -> list[int]:
+    """Return the uncommitted ones among tasks and their ancestors whose inputs have all committed or failed."""
+    roots, visited, frontier = [], set(tasks), tasks
+    while frontier:
+        inputs = await index.catalog.list_inputs(np.fromiter(frontier, np.int64))
+        candidates = set().union(*inputs.values()) - visited
+        frontier = candidates - await index.find_committed(candidates)
+        visited |= frontier
+        failures = index.get_failures(run)
+        for task, task_inputs in inputs.items():
+            if task in failures or all(each in failures or each not in visited for each in task_inputs):
+                roots.append(task)
+    return roots
