@@ -106,7 +106,7 @@ MUTATIONS = {
     "apply-part-of-a-snapshot": edit_source("partition/imports", "if not part.is_last:", "if False:"),
     # Omissions
     "omit-any-failure": edit_source("partition/omissions", "elif is_omissible:", "elif True:"),
-    "omit-machine-faults": edit_source("partition/failures", "history.is_omissible", "True"),
+    "omit-machine-faults": edit_source("partition/failures", "history.is_omissible(kind)", "True"),
     "omit-one-too-many": edit_source("partition/omissions", ">= limit:", ">= limit + bool(limit):"),
     "omit-before-it-is-logged": edit_source(
         "partition/omissions",

@@ -199,7 +199,7 @@ class FailureHandler:
             self._rollbacks.supersede_attempt(attempt)
         elif attempt.role == PRIMARY:
             self._fail_task(
-                attempt, _build_failure(attempt, site.worker, error.message, history.is_omissible, error.command)
+                attempt, _build_failure(attempt, site.worker, error.message, history.is_omissible(kind), error.command)
             )
         else:
             self._abandon_recomputation(attempt.vertex, error.message)

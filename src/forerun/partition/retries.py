@@ -12,7 +12,7 @@ from msgspec import Struct
 from forerun.lineage.tags import TASK_BITS
 from forerun.net.messages import ErrorKind
 
-# The failed attempts on verified inputs that fail a task, ascending. The other kinds are never the task's fault.
+# The failed attempts on verified inputs that fail a task. The other kinds are never the task's fault.
 ATTEMPT_LIMITS = {
     ErrorKind.PERMANENT: 3,
     ErrorKind.TASK_FAILED: 3,
@@ -70,10 +70,9 @@ class TaskHistory:
     def retry_delay_s(self) -> float:
         return min(FIRST_RETRY_DELAY_S * (1 << min(self.stall_count, 32) >> 1), MAX_RETRY_DELAY_S)
 
-    @property
-    def is_omissible(self) -> bool:
-        """Whether every failed attempt was the task's own fault, and no execution has succeeded."""
-        return not self._has_succeeded and all(kind in OMISSIBLE_ERRORS for kind in self._failed_attempt_counts)
+    def is_omissible(self, kind: ErrorKind) -> bool:
+        """Return whether the task itself is at fault, now that it has exhausted the retries of kind."""
+        return kind in OMISSIBLE_ERRORS and not self._has_succeeded
 
     def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
         """Record a failure or a reissue. The task's next executions avoid sites."""
@@ -107,7 +106,8 @@ class TaskHistory:
     def find_confirmed_error(self) -> ErrorKind | None:
         """If two domains have reported errors of the task in the latest attempt, return the more lenient kind."""
         kinds = [kind for kind in self._errors.values() if kind in ATTEMPT_LIMITS]
-        return max(kinds, key=list(ATTEMPT_LIMITS).index) if len(kinds) > 1 else None
+        kinds.sort(key=lambda kind: (kind not in OMISSIBLE_ERRORS, ATTEMPT_LIMITS[kind]))
+        return kinds[-1] if len(kinds) > 1 else None
 
     def count_failed_attempt(self, kind: ErrorKind, has_result: bool) -> bool:
         """Count an attempt on verified inputs whose error is confirmed. Returns whether to retry."""
