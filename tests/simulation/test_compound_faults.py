@@ -108,3 +108,20 @@ def test_terminations_keep_the_result_of_the_other_execution():
         each.executor.error_kind = None
     finish_job(cluster, job)
     assert count_attempts(job) == {"a": 1}
+
+
+def test_recomputation_of_a_discarded_output_must_report_the_verified_sizes():
+    cluster = start_cluster(tick_interval_s=0.1)
+    chain = [make_command(name, inputs, Program(output_bytes=BLOB_BYTES)) for name, inputs in [("a", []), ("b", ["a"])]]
+    job = cluster.submit_job([*chain, make_synthetic("slow", sleep_ms=3000), make_synthetic("last", ["b", "slow"])])
+    cluster.run_for(2)
+    lose_all_blobs(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.misreports_files = True
+        worker.executor._misreport_files = lambda output: structs.replace(
+            output, files=[structs.replace(file, size=1) for file in output.files]
+        )
+    cluster.run_until(lambda: job["a"].recomputation_counts["dispatched"] > 1, timeout_s=30)
+    for worker in cluster.list_workers():
+        worker.executor.misreports_files = False
+    finish_job(cluster, job)
