@@ -12,7 +12,7 @@ from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import hash_file
+from forerun.blobs.files import PartialFile, hash_file
 
 logger = logging.getLogger(__name__)
 
@@ -119,6 +119,16 @@ class BlobFiles(BlobDirectory):
         """The blob server calls this too, for a blob that a peer found corrupt."""
         self._replace_copy(digest, None)
         _delete_file(self.get_path(digest))
+
+    def write_file(self, digest: bytes, data: bytes) -> None:
+        """Add a blob whose digest was just checked."""
+        with PartialFile(self.temporary_directory) as file:
+            file.path.write_bytes(data)
+            self._install_files({digest: file.path})
+
+    def _write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        for digest, data in blobs.items():
+            self.write_file(digest, data)
 
     def _install_files(self, paths: Mapping[bytes, Path]) -> None:
         for digest, path in paths.items():

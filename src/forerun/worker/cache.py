@@ -3,16 +3,17 @@
 import asyncio
 import os
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 from forerun.blobs.files import run_disk_io
-from forerun.blocking import read_chunks, run_blocking
-from forerun.outputs import OutputFile
+from forerun.blocking import run_blocking
 from forerun.worker.blob_files import BlobCopy, BlobFiles
 from forerun.worker.disk import Disk
 from forerun.worker.eviction import EvictionQueue
+from forerun.worker.local_blobs import LocalBlobs
+from forerun.worker.packs import PackStore
 
 MAX_FILES_ON_LOOP = 32  # Inspecting this many files takes about as long as the switch to a thread.
 SCRUB_INTERVAL_S = 3600.0
@@ -31,6 +32,8 @@ class BlobCache:
 
     def __init__(self, root: Path, budget_mb: int | None) -> None:
         self.directory = BlobFiles(root)
+        self.packs = PackStore(root)
+        self.blobs = LocalBlobs(self.directory, self.packs)
         self.disk = Disk(root, 0, budget_mb)
         self.evictable = EvictionQueue()
         self._budget_mb = budget_mb
@@ -44,7 +47,8 @@ class BlobCache:
 
     async def restore_blobs(self, sizes: Mapping[bytes, int], cluster_id: str) -> None:
         """Index the previous process's blobs, given the sizes of the referenced ones. Another cluster's are deleted."""
-        for digest in await run_blocking(self.directory.restore_files, sizes):
+        packed_digests = await run_blocking(self.packs.restore_packs)
+        for digest in dict.fromkeys(packed_digests + await run_blocking(self.directory.restore_files, sizes)):
             if digest not in self._reference_counts:
                 self._release_blob(digest)
         marker = self.directory.root / f"cluster-{cluster_id}"
@@ -58,7 +62,7 @@ class BlobCache:
 
     @property
     def byte_count(self) -> int:
-        return self.directory.byte_count
+        return self.directory.byte_count + self.packs.byte_count
 
     def get_usage(self, additional_bytes: int = 0) -> float:
         """Return the share of the budget that would be used after every possible eviction."""
@@ -86,6 +90,7 @@ class BlobCache:
     async def evict_all(self) -> None:
         self._queue_deletions(self.evictable.take_blobs(0, self.evictable.byte_count))
         await self.wait_for_deletions()
+        await self.packs.write_changes()
 
     async def follow_free_space(self) -> None:
         """Evict as commands and other programs fill the disk, until cancelled."""
@@ -103,7 +108,7 @@ class BlobCache:
             excess = used_bytes - self._budget_bytes
             if not self._deletions:
                 self._queue_deletions(self.evictable.take_blobs(used_bytes - released_limit, excess))
-            if excess <= 0:
+            if self.byte_count + self._reserved_bytes <= self._budget_bytes:
                 return
             if not self._deletions:
                 return self.record_shortage()
@@ -123,12 +128,16 @@ class BlobCache:
                 del self._reference_counts[digest]
                 if digest not in self._deletions:
                     self._release_blob(digest)
+        self.request_eviction()
+
+    def request_eviction(self) -> None:
         if self.byte_count > self._budget_bytes:
             self._may_evict.set()
 
     def _release_blob(self, digest: bytes) -> None:
-        for copy in self.directory.get_copies([digest]).values():
-            self.evictable.add_blob(digest, copy.disk_bytes)
+        copy = self.directory.get_copies([digest]).get(digest)
+        if copy or digest in self.packs:
+            self.evictable.add_blob(digest, (copy.disk_bytes if copy else 0) + self.packs.get_disk_bytes(digest))
 
     @asynccontextmanager
     async def hold_blobs(self, digests: Collection[bytes]) -> AsyncIterator[None]:
@@ -142,14 +151,21 @@ class BlobCache:
             self.remove_references(digests)
 
     def contains_blobs(self, digests: Collection[bytes]) -> bool:
-        return self.directory.contains_blobs(digests) and self._deletions.keys().isdisjoint(digests)
+        return not self.blobs.select_missing(digests) and self._deletions.keys().isdisjoint(digests)
 
     async def fetch_blobs(self, digests: Collection[bytes], fetch: Callable[[list[bytes]], Awaitable[None]]) -> None:
         """Call fetch for those of the held digests that are missing.
 
         Concurrent calls share the work for a digest. If the other call fails or is cancelled, this one takes over.
         """
-        await self._run_exclusively(digests, self.directory.select_missing, fetch)
+        await self._run_exclusively(digests, self.blobs.select_missing, fetch)
+
+    async def unpack_blobs(self, digests: Iterable[bytes]) -> None:
+        """Give each of the held digests that is only in a pack a file of its own."""
+        packed = [digest for digest in digests if digest in self.packs]
+        await self._run_exclusively(
+            packed, self.directory.select_missing, lambda own: run_disk_io(self.blobs.unpack_blobs, own)
+        )
 
     async def install_blobs(self, paths: Mapping[bytes, Path], finish: Callable[[], None]) -> None:
         """Move in the file of each held digest, which was just hashed, or delete it if an intact copy exists.
@@ -195,10 +211,6 @@ class BlobCache:
             return [digest for digest, copy in copies.items() if not self.directory.is_unchanged(digest, copy)]
 
         return compare_files() if len(copies) <= MAX_FILES_ON_LOOP else await run_blocking(compare_files)
-
-    def read_file(self, file: OutputFile) -> Iterator[bytes]:
-        """Yield the content of an inline or a cached file, within a run_blocking call."""
-        return read_chunks(self.directory.get_path(file.digest)) if file.data is None else iter([file.data])
 
     async def scrub_blobs(self) -> None:
         """Hash the blobs that survived a restart or were last hashed SCRUB_INTERVAL_S ago, until cancelled."""
@@ -252,7 +264,9 @@ class BlobCache:
                 await asyncio.wait(set(other_operations.values()))
 
     def _queue_deletions(self, digests: list[bytes]) -> None:
-        if digests:
+        for digest in digests:
+            self.packs.discard_blob(digest)
+        if digests := list(self.directory.get_copies(digests)):
             self._deletions.update(dict.fromkeys(digests, asyncio.create_task(self._delete_blobs(digests))))
 
     async def _delete_blobs(self, digests: list[bytes]) -> None:
@@ -265,3 +279,5 @@ class BlobCache:
         finally:
             for digest in digests:
                 del self._deletions[digest]
+                if digest not in self._reference_counts:  # It may have been added to a pack meanwhile.
+                    self._release_blob(digest)

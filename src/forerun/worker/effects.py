@@ -5,7 +5,7 @@ from typing import Protocol
 
 from forerun.net.messages import CacheMessage, FromWorker, PartitionKey
 from forerun.worker.execution import AcceptedExecution
-from forerun.worker.request import ExecutionRequest
+from forerun.worker.request import ExecutionRequest, ExecutionResult
 
 
 class WorkerEffects(Protocol):
@@ -18,11 +18,11 @@ class WorkerEffects(Protocol):
     def burn_cpu(self, execution: AcceptedExecution) -> None:
         """Spend execution.cpu_s; then WorkerSlots.end_burn."""
 
-    def prepare_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
-        """Fetch and stage a task's files; then WorkerSlots.end_preparation or WorkerSlots.fail_execution."""
+    def prepare_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> bool:
+        """Fetch and stage a task's files. Return True if that is done, or else end_preparation or fail_execution."""
 
-    def run_prepared(self, execution: AcceptedExecution) -> None:
-        """Execute the task; then optionally WorkerSlots.release_slot, and complete_execution or fail_execution."""
+    def run_prepared(self, execution: AcceptedExecution) -> ExecutionResult | None:
+        """Return the task's result, or else optionally release_slot, and complete_execution or fail_execution."""
 
     def abort_execution(self, execution: AcceptedExecution) -> None:
         """Stop whatever is in progress for execution, and discard what was prepared."""

@@ -11,12 +11,23 @@ from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.net.messages import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, WRITE_DELAY_S
 from forerun.worker.partitions import WorkerPartition
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic import compute_output, corrupt_output, wrap_as_file
 
 # Selects executions by (partition, execution id, hubs).
 Selector = Callable[[WorkerPartition, int, bytes], bool]
+
+MAX_SMALL_INPUT_BYTES = 256 << 10
+
+
+def is_small_task(spec: SyntheticSpec, inputs: list[Output]) -> bool:
+    """A task that takes longer than WRITE_DELAY_S is not small: its output is written before it is reported."""
+    if spec.output_bytes > MAX_PACKED_BLOB_BYTES or spec.sleep_ms + spec.cpu_ms > 1000 * WRITE_DELAY_S:
+        return False
+    sizes = [sum([file.size for file in value.files]) if isinstance(value, FileSet) else len(value) for value in inputs]
+    return sum(sizes) <= MAX_SMALL_INPUT_BYTES
 
 
 class AcceptedExecution(Struct, gc=False, eq=False):
@@ -29,6 +40,8 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     is_inline: bool  # Its output is a small hash, which the ResultTable computes. Otherwise the executor runs it.
     sleep_s: float
     cpu_s: float
+    is_small: bool = False  # The SmallTaskRunner may run it.
+    request: ExecutionRequest | None = None  # From its preparation on.
     started_at: float = 0
     ended_at: float = 0  # When it left its slot.
     transfer_s: float = 0  # Time in its slot in which it waited for inputs.

@@ -34,6 +34,7 @@ from forerun.worker.pin_log import PinKey, PinLog
 from forerun.worker.pins import PinTable
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult
 from forerun.worker.runner import ProducedOutput, TaskRunner
+from forerun.worker.small_synthetic import SmallTaskRunner
 
 # The output of an execution this long is flushed in the background. Others are left to the kernel's writeback.
 MIN_SYNCED_DURATION_S = 5.0
@@ -61,13 +62,14 @@ class Executor:
         self._pins = PinTable(self._cache, PinLog(self._root / "pins.log", self._config.cluster_id))
         await self._pins.restore_pins(self._config.cluster_id)
         self._server = RpcServer()
-        register_blob_handlers(self._server, self._cache.directory, read_roles=(Role.WORKER, Role.STORE))
+        register_blob_handlers(self._server, self._cache.blobs, read_roles=(Role.WORKER, Role.STORE))
         piece_server = PieceServer(self._cache.directory)
         piece_server.register_handlers(self._server)
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
         self._address = self._node.get_advertised_address(self._listener.port)
         self._manifests = ManifestCache(self._cache)
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address)
+        self.small_tasks = SmallTaskRunner(self._cache, self._pins, self._fetcher, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._mounts = MountTable(self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(self._cache, self._mounts.host_programs, private_paths, scratch_root)
@@ -78,6 +80,7 @@ class Executor:
         self._start_background_task(self._pins.maintain_log())
         self._start_background_task(self._cache.scrub_blobs())
         self._start_background_task(self._cache.follow_free_space())
+        self._start_background_task(self._cache.packs.maintain_packs())
         return self._address
 
     async def run(self, request: ExecutionRequest) -> ExecutionResult:
@@ -95,6 +98,7 @@ class Executor:
             files = [file for file in (*spec.files, settings.image) if file and file.is_stored]
             fingerprints = {path: each for path, each in request.mount_fingerprints.items() if path in settings.mounts}
         plan = await self._pin_inputs(request, files)
+        plan.accepts_packs = isinstance(spec, SyntheticSpec)
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, request.slot) as copies,
@@ -132,7 +136,7 @@ class Executor:
             self._cache.suspect_blobs(plan.files)
             with suppress(ExecutionError, *_WORKER_ERRORS):
                 async with self._fetcher.hold_inputs(plan):
-                    description = await run_blocking(describe_file_difference, pairs[0], self._cache.read_file)
+                    description = await run_blocking(describe_file_difference, pairs[0], self._cache.blobs.read_file)
         if len(pairs) > 1:
             description += f"; {len(pairs):,} files differ in all"
         return f"{description}. {DIFFERENCE_REMEDY}"
@@ -190,11 +194,13 @@ class Executor:
         """Stop serving and save the pins. The caller has ended its executions."""
         self._listener.close()
         self._server.close()
+        await self.small_tasks.close()
         await self._fetcher.close()
         self._mounts.close()
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
+        await self._cache.packs.write_changes()
         await asyncio.gather(self._pins.sync_pins(), self._cache.wait_for_deletions(), self._command_runner.close())
 
     def _start_background_task(self, coroutine: Coroutine[None, None, None]) -> None:
@@ -212,7 +218,7 @@ class Executor:
         self._pins.pin_external_files(request.job_key, external_files)
         for task, value, digest in zip(request.input_tasks, request.inputs, plan.output_digests, strict=False):
             if isinstance(value, FileSet):
-                self._pins.pin_input(PinKey(request.job_key, request.partition, task, digest), value)
+                self._pins.pin_file_set(PinKey(request.job_key, request.partition, task, digest), value)
         return plan
 
     async def _pin_output(self, request: ExecutionRequest, produced: ProducedOutput) -> Output:

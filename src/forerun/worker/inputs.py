@@ -18,9 +18,10 @@ from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, compute_output_digest
-from forerun.worker.blob_files import BlobCopy
+from forerun.worker.blob_files import BlobCopy, BlobFiles
 from forerun.worker.cache import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.downloads import MIN_SWARM_BYTES, DownloadTable
+from forerun.worker.local_blobs import LocalBlobs
 from forerun.worker.request import ExecutionError, Slot
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
@@ -42,6 +43,7 @@ class InputPlan:
     files: dict[bytes, OutputFile | ExternalFile]  # One file for each blob digest.
     groups: dict[tuple[str, ...], dict[int, list[bytes]]] = field(default_factory=dict)
     inline_failures: _Failures = field(default_factory=dict)
+    accepts_packs: bool = False  # Otherwise each blob needs a file of its own.
 
 
 def list_output_files(output: Output) -> list[OutputFile]:
@@ -85,10 +87,13 @@ class InputFetcher:
         async with cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
+            await cache.packs.discard_damaged(plan.files)
             if plan.inline_failures or not cache.contains_blobs(plan.files):
                 await self._fetch_missing_blobs(plan, slot)
+            if not plan.accepts_packs:
+                await cache.unpack_blobs(plan.files)
             copies = cache.directory.get_copies(plan.files)
-            _raise_if_damaged(plan, [digest for digest in plan.files if digest not in copies])
+            _raise_if_damaged(plan, self._get_target(plan).select_missing(plan.files))
             try:
                 yield copies
             except (ExecutionError, OSError):
@@ -100,6 +105,24 @@ class InputFetcher:
     async def check_inputs(self, plan: InputPlan, copies: dict[bytes, BlobCopy]) -> None:
         """Raise a WORKER_FAULT if one of the copies that hold_inputs yielded has changed."""
         _raise_if_damaged(plan, await self._cache.find_changed_blobs(copies))
+
+    def select_peer(self, sources: list[str]) -> str:
+        """Return the preferred one of sources, or an empty string if only the stores are left."""
+        return next((each for each in self._worker_client.rank_sources(sources) if each != self._own_address), "")
+
+    async def fetch_small_blobs(self, keys: dict[bytes, PartitionKey], peer: str) -> None:
+        """Fetch the digests of keys from the result of select_peer, and count them for their partitions."""
+
+        async def copy_blobs(digests: list[bytes]) -> None:
+            await self._worker_client.copy_blobs(digests, [peer] if peer else [], self._cache.blobs)
+            for digest in digests:
+                self.transferred_bytes[keys[digest]] += self._cache.blobs.get_size(digest)
+
+        async with self._cache.hold_blobs(keys):
+            await self._cache.fetch_blobs(keys, copy_blobs)
+
+    def _get_target(self, plan: InputPlan) -> LocalBlobs | BlobFiles:
+        return self._cache.blobs if plan.accepts_packs else self._cache.directory
 
     async def close(self) -> None:
         await self._downloads.close()
@@ -173,7 +196,7 @@ class InputFetcher:
         return tuple(errors)
 
     async def _copy_blobs(self, plan: InputPlan, sources: list[str], client: BlobClient, digests: list[bytes]) -> None:
-        directory = self._cache.directory
+        target = self._get_target(plan)
 
         def count_bytes(byte_count: int) -> None:
             self.transferred_bytes[plan.partition_key] += byte_count
@@ -182,11 +205,11 @@ class InputFetcher:
             if large_digests := [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]:
                 await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
             # A large blob that is still missing is read from one source at a time, which names each one's failure.
-            digests = directory.select_missing(digests)
+            digests = target.select_missing(digests)
             try:
-                await client.copy_blobs(digests, sources, directory)
+                await client.copy_blobs(digests, sources, target)
             finally:
-                count_bytes(sum(copy.size for copy in directory.get_copies(digests).values()))
+                count_bytes(sum(map(self._cache.blobs.get_size, digests)))
 
 
 def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:

@@ -44,7 +44,9 @@ class SyntheticTaskRunner:
 
     def _produce_output(self, request: ExecutionRequest, spec: SyntheticSpec, path: Path) -> ProducedOutput:
         input_files = chain.from_iterable(map(list_output_files, request.inputs))
-        chunks = generate_output(spec, chain.from_iterable(map(self._cache.read_file, input_files)), request.corruption)
+        chunks = generate_output(
+            spec, chain.from_iterable(map(self._cache.blobs.read_file, input_files)), request.corruption
+        )
         if spec.output_bytes <= MAX_INLINE_BYTES:
             return ProducedOutput(b"".join(chunks), {})
         file = write_output(chunks, path)

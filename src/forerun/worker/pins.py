@@ -8,10 +8,10 @@ from forerun.blocking import run_blocking
 from forerun.job.spec import ExternalFile
 from forerun.outputs import FileSet
 from forerun.worker.cache import BlobCache
+from forerun.worker.packs import WRITE_DELAY_S
 from forerun.worker.pin_log import PinKey, PinLog, PinRecord
 
 _EXTERNAL = -1  # The partition and the task under which a job's external files are pinned.
-_WRITE_DELAY_S = 0.1
 
 # Task index -> output digest -> blob digests.
 _PartitionPins = dict[int, dict[bytes, list[bytes]]]
@@ -38,7 +38,8 @@ class PinTable:
         sizes = {digest: size for record in records for digest, size in record.blobs}
         await self._cache.restore_blobs(sizes, cluster_id)
 
-    def pin_input(self, key: PinKey, file_set: FileSet) -> None:
+    def pin_file_set(self, key: PinKey, file_set: FileSet) -> None:
+        """Pin blobs that need not be present yet. The pin survives a kill after WRITE_DELAY_S."""
         if not self._is_pinned(key) and (record := _build_record(key, file_set)).blobs:
             self._add_pin(record)
             self._append_record(record)
@@ -115,7 +116,7 @@ class PinTable:
     async def maintain_log(self) -> None:
         """Write, compact and flush the log in batches, until cancelled."""
         while await self._has_unwritten_records.wait():
-            await asyncio.sleep(_WRITE_DELAY_S)
+            await asyncio.sleep(WRITE_DELAY_S)
             self._has_unwritten_records.clear()
             await self.write_pins()
             if self._log.needs_compaction or not self._pins:

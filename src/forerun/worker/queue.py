@@ -7,6 +7,7 @@ from forerun.worker.execution import AcceptedExecution, Selector
 # A prepared execution holds files and a sandbox. These limits are in addition to one execution for each slot.
 EXTRA_PREPARED_COUNT = 1
 EXTRA_PREPARING_COUNT = 7
+SMALL_EXECUTIONS_PER_UNIT = 32  # This many small executions count as one, so that their inputs travel in batches.
 
 
 class ExecutionQueue:
@@ -33,18 +34,20 @@ class ExecutionQueue:
         """Return the executions that the caller must prepare now."""
         selected: list[AcceptedExecution] = []
         unprepared, preparing = self._unprepared, self._preparing
-        prepared_room, preparing_room = self._slots + EXTRA_PREPARED_COUNT, self._slots + EXTRA_PREPARING_COUNT
+        prepared_room = (self._slots + EXTRA_PREPARED_COUNT) * SMALL_EXECUTIONS_PER_UNIT
+        preparing_room = (self._slots + EXTRA_PREPARING_COUNT) * SMALL_EXECUTIONS_PER_UNIT
         for execution in self.executions:
-            if not (unprepared and prepared_room and preparing_room):
+            if not unprepared or prepared_room <= 0 or preparing_room <= 0:
                 break
             if execution in unprepared:
                 unprepared.remove(execution)
                 preparing[execution] = now
                 selected.append(execution)
+            weight = 1 if execution.is_small else SMALL_EXECUTIONS_PER_UNIT
             if execution in preparing:
-                preparing_room -= 1
+                preparing_room -= weight
             else:
-                prepared_room -= 1
+                prepared_room -= weight
         return selected
 
     def mark_prepared(self, execution: AcceptedExecution) -> None:

@@ -10,6 +10,7 @@ from functools import partial
 from random import Random
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.machine import retain_transfer_buffers
@@ -33,7 +34,7 @@ from forerun.worker.burner import CpuBurner
 from forerun.worker.execution import AcceptedExecution
 from forerun.worker.executor import Executor
 from forerun.worker.file_requests import FileRequests
-from forerun.worker.request import ExecutionError, ExecutionRequest, Slot
+from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, Slot
 from forerun.worker.slots import WorkerSlots
 from forerun.worker.timer import PreciseTimer
 
@@ -95,14 +96,33 @@ class WorkerServer:
         self._slots.end_burn(execution)
         self._run_step()
 
-    def prepare_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
-        slot = request.slot = _QueuedSlot(self._slots, execution, self._run_step)
-        task = self._loop.create_task(self._execute_request(execution, request))
+    def prepare_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> bool:
+        if execution.is_small:
+            return self._executor.small_tasks.prepare_task(request, partial(self._end_small_fetch, execution, request))
+        self._start_request(execution, request)
+        return False
+
+    def _end_small_fetch(self, execution: AcceptedExecution, request: ExecutionRequest, has_arrived: bool) -> None:
+        if has_arrived:
+            self._slots.end_preparation(execution)
+            self._timer.set_deadline(0)  # One step for the whole batch.
+        elif not execution.is_dropped:
+            self._start_request(execution, request)
+
+    def run_prepared(self, execution: AcceptedExecution) -> ExecutionResult | None:
+        if execution not in self._requests:
+            assert execution.request is not None
+            if result := self._executor.small_tasks.run_task(execution.request):
+                return result
+            self._start_request(execution, execution.request)
+        self._requests[execution][1].granted.set()
+        return None
+
+    def _start_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
+        slot = _QueuedSlot(self._slots, execution, self._run_step)
+        task = self._loop.create_task(self._execute_request(execution, replace(request, slot=slot)))
         self._requests[execution] = task, slot
         task.add_done_callback(lambda _: self._requests.pop(execution))
-
-    def run_prepared(self, execution: AcceptedExecution) -> None:
-        self._requests[execution][1].granted.set()
 
     async def _execute_request(self, execution: AcceptedExecution, request: ExecutionRequest) -> None:
         try:
@@ -186,6 +206,7 @@ class WorkerServer:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
     async def close(self) -> None:
+        await self._executor.small_tasks.close()
         for execution in self._requests:
             self.abort_execution(execution)
         await asyncio.gather(*(task for task, _ in self._requests.values()), return_exceptions=True)

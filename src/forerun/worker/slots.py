@@ -39,7 +39,7 @@ from forerun.net.messages import (
 from forerun.outputs import MAX_INLINE_BYTES, Output
 from forerun.sink.records import CommandRecord
 from forerun.worker.effects import WorkerEffects
-from forerun.worker.execution import AcceptedExecution, Selector
+from forerun.worker.execution import AcceptedExecution, Selector, is_small_task
 from forerun.worker.partitions import PartitionTable, WorkerPartition
 from forerun.worker.queue import ExecutionQueue
 from forerun.worker.request import ExecutionError
@@ -199,13 +199,16 @@ class WorkerSlots:
                 if type(value) is int:
                     inputs[index] = shared_inputs[value]
             spec = _decode_spec(entry.spec)
-            is_inline, sleep_s, cpu_s = False, 0.0, 0.0
+            is_inline, is_small, sleep_s, cpu_s = False, False, 0.0, 0.0
             if isinstance(spec, SyntheticSpec) and dispatch.role != COMPARE:
                 has_small_inputs = entry.input_tasks is None and sum(map(len, inputs)) <= MAX_INLINE_INPUT_BYTES
                 is_inline = has_small_inputs and spec.output_bytes <= MAX_INLINE_BYTES
+                is_small = is_inline or is_small_task(spec, inputs)
                 sleep_s, cpu_s = spec.sleep_ms * self._slowdown / 1000, spec.cpu_ms * self._slowdown / 1000
             accepted.append(
-                AcceptedExecution(partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s)
+                AcceptedExecution(
+                    partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s, is_small
+                )
             )
         self._queue.add_executions(accepted, dispatch.urgent)
 
@@ -270,7 +273,8 @@ class WorkerSlots:
         while sleeping and sleeping[0][0] <= now:
             self._advance_execution(heappop(sleeping)[2], now)
         has_startable = self._start_queued(now)
-        self._prepare_queued(now)
+        if self._prepare_queued(now) and self._free_slots:
+            has_startable = True
         if self._occupancy_at <= now:
             self._report_occupancy(now)
         # Reporting when half of the prefetched work is done lets the refill arrive before the queue is empty.
@@ -278,10 +282,17 @@ class WorkerSlots:
             results.flush_reports()
         return now if has_startable else min(self._occupancy_at, results.flush_at, sleeping[0][0] if sleeping else inf)
 
-    def _prepare_queued(self, now: float) -> None:
+    def _prepare_queued(self, now: float) -> bool:
+        """Returns whether an execution was prepared at once."""
+        has_prepared = False
         for execution in self._queue.begin_preparations(now):
-            self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
-            self._effects.prepare_request(execution, execution.build_request())
+            execution.request = execution.build_request()
+            if self._effects.prepare_request(execution, execution.request):
+                self._queue.mark_prepared(execution)
+                has_prepared = True
+            else:
+                self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
+        return has_prepared
 
     def _start_queued(self, now: float) -> bool:
         """Returns whether more executions could start."""
@@ -313,7 +324,10 @@ class WorkerSlots:
         elif execution.is_inline:
             self._end_execution(execution, now)
         else:
-            self._effects.run_prepared(execution)
+            called_at = self._effects.get_time()
+            if result := self._effects.run_prepared(execution):
+                execution.outcome = execution.build_result(result.output, result.input_digest)
+                self._end_execution(execution, now + self._effects.get_time() - called_at)
 
     def end_preparation(self, execution: AcceptedExecution) -> None:
         """If the execution has its slot already, because its inputs had no room earlier, its duration starts again."""

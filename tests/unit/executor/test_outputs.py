@@ -158,7 +158,7 @@ def test_full_disk_during_a_fetch_is_a_worker_fault(worker, peer, monkeypatch):
     def fail_to_append(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
-    output = peer.run_command("seq 5000 > out")
+    output = peer.run_command("seq 400000 > out")
     monkeypatch.setattr("forerun.blobs.files.PartialFile.append_chunk", fail_to_append)
     with pytest.raises(ExecutionError, match="No space left") as caught:
         worker.run(create_request(SyntheticSpec("t"), [output]))

@@ -46,6 +46,8 @@ class WorkerHarness:
         effects = self.effects = create_autospec(WorkerEffects, instance=True)
         effects.get_time.side_effect = lambda: self.now
         effects.send_to_scheduler.side_effect = lambda _, messages: self.sent.extend(messages)
+        effects.prepare_request.return_value = False
+        effects.run_prepared.return_value = None
         effects.list_replicas.return_value = []
         self.slots = WorkerSlots(effects, Random(0), slots, memory_mb=1000)
         for scheduler in "ab":

@@ -1,0 +1,87 @@
+"""A worker's files and packs as one BlobSource and BlobTarget."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+
+from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
+from forerun.blobs.reads import read_ranges
+from forerun.blocking import read_chunks
+from forerun.outputs import OutputFile
+from forerun.worker.blob_files import BlobFiles
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_range
+
+
+class LocalBlobs:
+    """A blob may be in both. Commands read only files."""
+
+    def __init__(self, files: BlobFiles, packs: PackStore) -> None:
+        self.temporary_directory = files.temporary_directory
+        self._files = files
+        self._packs = packs
+
+    def select_missing(self, digests: Iterable[bytes]) -> list[bytes]:
+        return [digest for digest in self._files.select_missing(digests) if digest not in self._packs]
+
+    def get_size(self, digest: bytes) -> int:
+        """Returns 0 for a missing blob."""
+        copy = self._files.get_copies([digest]).get(digest)
+        return copy.size if copy else self._packs.get_size(digest)
+
+    def read_file(self, file: OutputFile) -> Iterator[bytes]:
+        """Yield the content of an inline or a cached file, within a run_blocking call."""
+        data = self._packs.read_blob(file.digest) if file.data is None else file.data
+        return read_chunks(self._files.get_path(file.digest)) if data is None else iter([data])
+
+    def read_without_blocking(self, file: OutputFile) -> bytes | None:
+        """Return the checked content of a small file, if it is in memory or in the page cache."""
+        data = file.data
+        if data is None:
+            if file.digest in self._packs:
+                return self._packs.read_blob(file.digest, may_block=False)
+            data = read_range(self._files.get_path(file.digest), 0, max(file.size, 0), may_block=False)
+        return data if data is not None and sha256(data).digest() == file.digest else None
+
+    def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
+        entries: list[BlobEntry] = []
+        remaining_bytes = CHUNK_BYTES
+        while remaining_bytes > 0 and len(entries) < len(digests):
+            entries.append(entry := self._read_entry(digests[len(entries)]))
+            remaining_bytes -= len(entry) if isinstance(entry, bytes) else 0
+        return entries
+
+    def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
+        return self._files.read_chunk(digest, offset)
+
+    async def verify_blob(self, digest: bytes) -> bool:
+        await self._packs.discard_damaged([digest])
+        return await self._files.verify_blob(digest) or digest in self._packs
+
+    async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        unpacked = {}
+        for digest, data in blobs.items():
+            if len(data) > MAX_PACKED_BLOB_BYTES or self._packs.is_full:
+                unpacked[digest] = data
+            else:
+                self._packs.add_blob(digest, data)
+        if unpacked:
+            await self._files.write_blobs(unpacked)
+
+    async def install_file(self, digest: bytes, path: Path) -> None:
+        await self._files.install_file(digest, path)
+
+    def unpack_blobs(self, digests: list[bytes]) -> None:
+        """Write a file for each of digests that is intact in a pack. Blocks."""
+        for digest in digests:
+            if (data := self._packs.read_blob(digest)) is not None:
+                self._files.write_file(digest, data)
+
+    def _read_entry(self, digest: bytes) -> BlobEntry:
+        location = self._packs.locate_blob(digest)
+        if isinstance(location, tuple):
+            with suppress(OSError):
+                return read_ranges(location[0], [location[1:]])[0]
+        elif location is not None:
+            return location
+        return self._packs.read_blob(digest) or self._files.read_entries([digest])[0]
