@@ -35,7 +35,7 @@ def run_job(client, job, reuse=(), expected_state="succeeded"):
 
 def export_and_verify(client, job_id, directory):
     client.export_results(job_id, ledger=directory / "ledger", output_directory=directory / "out")
-    run_forerun("verify", directory / "ledger", "--output-dir", directory / "out")
+    run_forerun("verify", "--ledger", directory / "ledger", "--output-dir", directory / "out")
 
 
 def test_fixed_last_step_runs_alone_and_outlives_the_earlier_job(client, tmp_path):
