@@ -27,6 +27,7 @@ from forerun.store.disk.write_queue import DiskError
 Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the workers that hold it, if any.
 
 _STALL_TIMEOUT_S = 3.0
+_WRITE_BUFFER_BYTES = 2 << 20  # For each batch.
 _CONCURRENT_BATCHES = 4  # For each request.
 _CONCURRENT_WORKER_PULLS = 64  # For the whole store.
 _MAX_IDLE_WORKER_CONNECTIONS = 2048  # A TLS handshake costs more than the transfer of a small result.
@@ -45,6 +46,27 @@ class _GroupTarget:
 
     async def install_file(self, digest: bytes, path: Path) -> None:
         await self._storage.install_file(self._group, digest, path)
+
+
+class _BufferedTarget(_GroupTarget):
+    """Lets the replies of many workers share one flush and one index transaction."""
+
+    def __init__(self, storage: BlobStorage, group: str) -> None:
+        super().__init__(storage, group)
+        self._blobs: dict[bytes, bytes] = {}
+        self._byte_count = 0
+
+    async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        """The blobs are durable only once flush_blobs has returned."""
+        self._blobs.update(blobs)
+        self._byte_count += sum(map(len, blobs.values()))
+        if self._byte_count >= _WRITE_BUFFER_BYTES:
+            await self.flush_blobs()
+
+    async def flush_blobs(self) -> None:
+        blobs, self._blobs, self._byte_count = self._blobs, {}, 0
+        if blobs:
+            await super().write_blobs(blobs)
 
 
 class Replica:
@@ -170,7 +192,7 @@ class Replica:
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):
                     missing = await self._pull_from_workers(
-                        target, {key: sources[key] for key in missing}, is_last_round
+                        group, {key: sources[key] for key in missing}, is_last_round
                     )
                 unavailable = await _copy_blobs(self._store_client, missing, self._list_peer_addresses(), target, True)
                 self.copied_count += len(missing) - len(unavailable)
@@ -180,7 +202,8 @@ class Replica:
                 del self._pulls[key]
             ended.set()
 
-    async def _pull_from_workers(self, target: BlobTarget, sources: Sources, is_last_round: bool) -> list[bytes]:
+    async def _pull_from_workers(self, group: str, sources: Sources, is_last_round: bool) -> list[bytes]:
+        target = _BufferedTarget(self._storage, group)
         by_addresses = defaultdict(list)
         for digest, addresses in sources.items():
             ranked = self._worker_client.rank_sources(addresses) if addresses else ()
@@ -193,6 +216,7 @@ class Replica:
                 missing.extend(await _copy_blobs(self._worker_client, digests, addresses, target, is_last_round))
 
         await run_for_each(pull_from_addresses, by_addresses, _CONCURRENT_WORKER_PULLS // 2)
+        await target.flush_blobs()
         return missing
 
 
