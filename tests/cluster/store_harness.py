@@ -65,9 +65,9 @@ async def wait_until(condition):
 
 
 class StoreCluster:
-    def __init__(self, directory, store_count, ports=None):
+    def __init__(self, directory, store_count):
         self.directory = directory
-        ports = ports or reserve_ports(directory, store_count * (PORTS_PER_STORE + 1) + 1)
+        ports = reserve_ports(directory, store_count * (PORTS_PER_STORE + 1) + 1)
         addresses = [f"127.0.0.1:{port}" for port in ports]
         self.config_directory = directory / "config"
         create_cluster_files(self.config_directory, addresses[: -1 : PORTS_PER_STORE + 1], addresses[-1:])
@@ -196,8 +196,8 @@ class StoreCluster:
 
 
 @asynccontextmanager
-async def run_stores(directory, store_count=3, start=True, ports=None):
-    cluster = StoreCluster(directory, store_count, ports)
+async def run_stores(directory, store_count=3, start=True):
+    cluster = StoreCluster(directory, store_count)
     try:
         if start:
             cluster.start_stores(*cluster.names, bootstrap=True)

@@ -42,6 +42,16 @@ async def wait_for_current_file(cluster, name):
     await wait_until(is_file_current)
 
 
+async def wait_for_witnessed_flush(cluster, name):
+    """Wait until every other record file shows that store name has flushed what any store has now."""
+
+    def load_copies():
+        return [RecordFile(cluster.get_data_dir(other)).load_copy() for other in cluster.names if other != name]
+
+    revision = max(copy.snapshot.head.position.revision for copy in load_copies())
+    await wait_until(lambda: all(copy.peer_revisions.get(name, 0) >= revision for copy in load_copies()))
+
+
 def flip_bits_in_store(cluster, name, pattern):
     data_dir = cluster.get_data_dir(name)
     for path in data_dir.glob("etcd/*/member/snap/db"):
@@ -71,6 +81,24 @@ async def test_flipped_bit_in_a_job_or_a_log_entry_is_reported_and_repaired(tmp_
         for name in [*sorted(set(cluster.names) - {leader}), leader]:
             await cluster.restart_stores(name)
         assert await cluster.client.list_jobs() == jobs
+        await writer.check_log()
+
+
+@run_async
+async def test_cold_start_tells_a_rolled_back_disk_from_a_store_that_was_behind(tmp_path):
+    async with run_stores(tmp_path, 5) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        image = cluster.copy_disk("store-0")
+        await writer.append_batch()
+        await wait_for_witnessed_flush(cluster, "store-0")
+        await cluster.kill_stores("store-0", "store-1")
+        await writer.append_batch()
+        await cluster.kill_stores(*cluster.processes)
+        cluster.replace_disk("store-0", image)
+        cluster.start_stores(*cluster.names)
+        await wait_for_repair(cluster, "store-0", "although this store had reached revision")
+        await cluster.wait_until_ready()
+        assert [count_damage_notices(cluster, name) for name in cluster.names] == [1, 0, 0, 0, 0]
         await writer.check_log()
 
 
@@ -134,6 +162,8 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
         for kind, stopped_set in rounds:
             images = {name: cluster.copy_disk(name) for name in victims}
             await wait_for_appends(writers)
+            for name in victims:  # Otherwise the image may be current.
+                await wait_for_witnessed_flush(cluster, name)
             stopped = {"none": [], "victims": victims, "all": cluster.names}[stopped_set]
             await cluster.kill_stores(*stopped)
             notice_counts = {name: count_damage_notices(cluster, name) for name in victims}
@@ -144,8 +174,7 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
             await wait_for_appends(writers)
             for name in victims:
                 await wait_for_current_file(cluster, name)
-                if (kind, stopped_set) != ("roll back", "all"):  # That looks like a store that was behind.
-                    assert count_damage_notices(cluster, name) > notice_counts[name], (kind, stopped_set)
+                assert count_damage_notices(cluster, name) > notice_counts[name], (kind, stopped_set)
             await cluster.wait_until_ready()
         digests = [digest for writer in writers for digest in await writer.read_digests()]
         for name in victims:

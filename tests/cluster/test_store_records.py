@@ -33,6 +33,14 @@ async def test_new_incarnation_revokes_acknowledgements(tmp_path):
         old_acknowledgements = await cluster.get_acknowledgement("store-1")
         await cluster.restart_stores("store-1")
         assert await append_with(old_acknowledgements) == []
+
+        garbage = await cluster.submit_job("garbage")
+        await wait_until(lambda: garbage.manifest_digest in cluster.list_blobs("store-0"))
+        old_acknowledgements = await cluster.get_acknowledgement("store-0")
+        await cluster.client.cancel_job("garbage")
+        await cluster.client.delete_job("garbage")
+        await wait_until(lambda: garbage.manifest_digest not in cluster.list_blobs("store-0"))
+        assert await append_with(old_acknowledgements) == []
         assert await wait_until(append_with_current_incarnation) == [entry.batch_digest]
 
 

@@ -161,7 +161,7 @@ async def test_torn_writes_on_every_store(tmp_path):
             path = cluster.get_data_dir(name) / "records"
             file = RecordFile(path.parent)
             file.write_snapshot(snapshot := file.load_copy().snapshot)
-            file.append_changes(snapshot.head, {("table", "key"): b"torn" * 2000})
+            file.append_changes(snapshot.head, {("table", "key"): b"torn" * 2000}, {})
             content = path.read_bytes()
             path.write_bytes(content.rstrip(b"\0")[:-4096].ljust(len(content), b"\0"))
         cluster.replace_disk("store-1")

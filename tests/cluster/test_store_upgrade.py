@@ -1,6 +1,5 @@
 """The data directories of the release db27b0b open whole. fixtures/write_released_stores.py describes them."""
 
-import fcntl
 import re
 import shutil
 import subprocess
@@ -9,13 +8,11 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from platformdirs import user_cache_path
 
 from forerun import Client
 from forerun.errors import InvalidInputError
 from forerun.store.etcd.process import find_etcd
 from tests.cluster.disk_damage import flip_bits_at
-from tests.cluster.fixtures.write_released_stores import SCHEDULER_PORT, STORE_PORTS
 from tests.cluster.store_harness import run_async, run_stores
 from tests.cluster.support import find_violations, read_ledger, start_forerun
 
@@ -29,13 +26,10 @@ EXPECTED_JOBS = [
 
 
 @pytest.fixture
-def ports(tmp_path):
-    """Unpacks the archive into tmp_path, and waits for the ports that its etcd members know one another by."""
+def released_stores(tmp_path):
+    """Unpacks the archive into tmp_path. The stores then get other ports than its etcd members had."""
     with tarfile.open(Path(__file__).with_name("fixtures") / "released-stores.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
-    with open(user_cache_path("forerun", ensure_exists=True) / "upgrade-test.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        yield range(STORE_PORTS[0], SCHEDULER_PORT + 1)
 
 
 async def check_upgrade(cluster):
@@ -69,8 +63,8 @@ def finish_jobs(directory):
 
 
 @run_async
-async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, ports):
-    async with run_stores(tmp_path, start=False, ports=ports) as cluster:
+async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, released_stores):
+    async with run_stores(tmp_path, start=False) as cluster:
         cluster.start_stores(*cluster.names)
         jobs = await check_upgrade(cluster)
         assert len(list(tmp_path.glob("store-*/etcd-before-upgrade/1-*/member"))) == 3
@@ -82,8 +76,8 @@ async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, ports):
 
 @pytest.mark.parametrize("damage", ["bit in a key", "bit in a revision", "unreadable log", "empty disk"])
 @run_async
-async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, ports, damage):
-    async with run_stores(tmp_path, start=False, ports=ports) as cluster:
+async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, released_stores, damage):
+    async with run_stores(tmp_path, start=False) as cluster:
         member_directory = cluster.get_data_dir("store-0") / "etcd" / "1" / "member"
         if damage == "bit in a key":
             assert flip_bits_at(member_directory / "snap" / "db", b"jobs/finished")
@@ -102,6 +96,32 @@ async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, ports, damage)
 
         await cluster.kill_stores("store-1")
         cluster.start_stores("store-1", "store-2")
+        await check_upgrade(cluster)
+
+
+@run_async
+async def test_upgrade_with_a_torn_log_on_every_store(tmp_path, released_stores):
+    for segment in tmp_path.glob("store-*/etcd/1/member/wal/*.wal"):
+        size = len(segment.read_bytes().rstrip(b"\0"))
+        with open(segment, "r+b") as file:
+            file.seek(size + -size % 8)
+            file.write((4096).to_bytes(8, "little") + b"\x08\x02\x10\x01\x1a\xf9\x1f")  # An entry's header.
+    async with run_stores(tmp_path, start=False) as cluster:
+        cluster.start_stores(*cluster.names)
+        await check_upgrade(cluster)
+
+
+@run_async
+async def test_upgrade_waits_while_a_majority_of_logs_is_unreadable(tmp_path, released_stores):
+    segments = sorted(tmp_path.glob("store-[12]/etcd/1/member/wal/*.wal"))
+    intact_content = segments[0].read_bytes()
+    for segment in segments:
+        assert flip_bits_at(segment, b"jobs/finished")
+    async with run_stores(tmp_path, start=False) as cluster:
+        cluster.start_stores(*cluster.names, bootstrap=True)
+        await cluster.wait_for_status("store-0", lambda status: "store-1, store-2 are damaged" in status.detail)
+        segments[0].write_bytes(intact_content)
+        await cluster.restart_stores("store-1")
         await check_upgrade(cluster)
 
 

@@ -28,7 +28,7 @@ def written_file(tmp_path, monkeypatch):
     snapshots = [copy.take_applied_snapshot()]
     file.write_snapshot(snapshots[0])
     for key, value in [("b", 2), ("a", None), ("b", 3)]:
-        file.append_changes(*put_record(copy, key, value))
+        file.append_changes(*put_record(copy, key, value), {})
         snapshots.append(copy.take_applied_snapshot())
     assert file.load_copy() == files.StoredCopy(snapshots[-1])
     file.verify_content()
@@ -53,7 +53,7 @@ def test_nothing_is_appended_to_a_deleted_or_truncated_file(written_file):
     for damage in (lambda: file.path.write_bytes(content[:-1]), file.path.unlink):
         damage()
         with pytest.raises(OSError):
-            file.append_changes(snapshots[-1].head, {})
+            file.append_changes(snapshots[-1].head, {}, {})
 
 
 def test_damaged_memory_never_replaces_the_file(written_file):

@@ -11,6 +11,7 @@ _NOTICE_DURATION_S = 24 * 3600.0
 class DamageLog:
     def __init__(self) -> None:
         self.count = 0
+        self._peer_revisions: dict[str, int] = {}
         self._description = ""
         self._expires_at = 0.0
         self._loaded_revision: int | None = None
@@ -21,8 +22,16 @@ class DamageLog:
         self._description, self._expires_at = description, time.monotonic() + _NOTICE_DURATION_S
         self._loaded_revision = None
 
-    def record_loaded_revision(self, revision: int) -> None:
+    def record_loaded_revisions(self, revision: int, peer_revisions: dict[str, int]) -> None:
         self._loaded_revision = revision
+        self._peer_revisions = peer_revisions | self._peer_revisions
+
+    def record_peer_revision(self, name: str, revision: int) -> None:
+        self._peer_revisions[name] = revision
+
+    def get_peer_revisions(self) -> dict[str, int]:
+        """Return the last revision that each other store flushed, from which it can tell that its disk is old."""
+        return dict(self._peer_revisions)
 
     def check_loaded_revision(self, earlier_revision: int) -> None:
         """Record damage if the disk held less than earlier_revision, which this store had reached before."""

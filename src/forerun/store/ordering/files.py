@@ -8,17 +8,17 @@ import os
 import struct
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.formats import StoredFormat
-from forerun.store.ordering.position import Head
+from forerun.store.ordering.position import Head, LegacyLog
 from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
 
 SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 1, Snapshot)
-_CHANGES_FORMAT = StoredFormat("record-changes", 1, tuple[Head, Changes])
+_CHANGES_FORMAT = StoredFormat("record-changes", 1, tuple[Head, Changes, dict[str, int]])
 _PROMISE_FORMAT = StoredFormat("promised-generation", 1, int)
 
 _MARKER_BYTES = 8
@@ -36,6 +36,8 @@ class StoredCopy:
     snapshot: Snapshot | None = None  # The intact part, which is like an older copy.
     damage: str = ""
     may_be_torn: bool = False  # Only the last frame is damaged, which a power loss during a flush explains.
+    peer_revisions: dict[str, int] = field(default_factory=dict)  # The last that each other store was seen to flush.
+    legacy_log: LegacyLog | None = None
 
 
 class RecordFile:
@@ -63,13 +65,14 @@ class RecordFile:
         except OSError as error:
             return StoredCopy(None, f"cannot read {self.path}: {error.strerror}")
         snapshot, end_offset, allocated_bytes = None, 0, 0
+        peer_revisions: dict[str, int] = {}
         for payload in _parse_frames(data):
             end_offset += _FRAME_HEADER.size + len(payload)
             if snapshot is None:
                 snapshot = SNAPSHOT_FORMAT.decode(payload)
                 allocated_bytes = _compute_compaction_length(end_offset) + _RESERVED_BYTES
             else:
-                head, changes = _CHANGES_FORMAT.decode(payload)
+                head, changes, peer_revisions = _CHANGES_FORMAT.decode(payload)
                 apply_changes(snapshot.tables, changes)
                 snapshot = Snapshot(head, snapshot.tables)
         damage = f"{self.path} has an invalid frame at offset {end_offset}"
@@ -82,8 +85,9 @@ class RecordFile:
         if len(data) < allocated_bytes:
             return StoredCopy(snapshot, f"{self.path} was truncated to {len(data)} bytes")
         if data.count(0, end_offset) == len(data) - end_offset:
-            return StoredCopy(snapshot)
-        return StoredCopy(snapshot, damage, may_be_torn=data.find(data[:_MARKER_BYTES], end_offset + 1) < 0)
+            return StoredCopy(snapshot, peer_revisions=peer_revisions)
+        may_be_torn = data.find(data[:_MARKER_BYTES], end_offset + 1) < 0
+        return StoredCopy(snapshot, damage, may_be_torn, peer_revisions)
 
     def write_snapshot(self, snapshot: Snapshot) -> None:
         """Verify snapshot, and then replace the file with it. After an error, the previous file remains."""
@@ -96,10 +100,10 @@ class RecordFile:
         self._marker, self._inode, self._content_hash = marker, self.path.stat().st_ino, sha256(frame)
         self._length, self._compaction_length = len(frame), compaction_length
 
-    def append_changes(self, head: Head, changes: Changes) -> None:
+    def append_changes(self, head: Head, changes: Changes, peer_revisions: dict[str, int]) -> None:
         """Flush the changes since the last write. After an error, only write_snapshot may follow."""
         verify_head(head)
-        frame = _build_frame(self._marker, _CHANGES_FORMAT.encode((head, changes)))
+        frame = _build_frame(self._marker, _CHANGES_FORMAT.encode((head, changes, peer_revisions)))
         with open(self.path, "r+b") as file:
             status = os.fstat(file.fileno())
             if status.st_ino != self._inode or status.st_size < self._length:

@@ -84,11 +84,12 @@ class StartPlanner:
             copy = await self._load_legacy_copy()
         self._snapshot = copy.snapshot
         head = copy.snapshot.head if copy.snapshot else None
-        self._damage_log.record_loaded_revision(head.position.revision if head else 0)
+        self._damage_log.record_loaded_revisions(head.position.revision if head else 0, copy.peer_revisions)
         if copy.damage:
             self._damage_log.record_damage(copy.damage)
         promised_generation = await run_blocking(read_promise, self._data_dir)
         is_damaged = bool(copy.damage) and not copy.may_be_torn
+        self._exchange.update_report(legacy_log=copy.legacy_log)
         self._exchange.set_report(
             startup.apply_inspection(self._exchange.report, head, is_damaged, promised_generation)
         )

@@ -83,6 +83,24 @@ def select_newest(heads: Collection[Head]) -> Head:
     return max(candidates, key=lambda head: (head.position.generation, head.position.revision, head.position.digest))
 
 
+class LegacyLog(Struct, frozen=True, order=True):
+    """Describes the Raft log of an etcd directory from before the record file."""
+
+    term: int  # Of the last entry.
+    revision: int  # With every entry applied.
+    committed_revision: int  # With the entries that the member knew to be committed.
+
+
+def select_newest_log(logs: Collection[LegacyLog]) -> LegacyLog:
+    """Return a log that has every acknowledged write: the greatest in Raft's order.
+
+    A longer log of an earlier term ends in entries that were never committed. An interrupted recovery raised the term
+    of one disk alone, so a log that is shorter than another's committed part is ignored.
+    """
+    committed_revision = max(log.committed_revision for log in logs)
+    return max(log for log in logs if log.revision >= committed_revision)
+
+
 class PositionTracker:
     """Finds the last of this store's positions that a majority of the configured stores has flushed."""
 

@@ -75,7 +75,6 @@ class ReplicatedRecords:
         self._is_caught_up = False  # _copy has every entry from before it was loaded.
         self._tracker = PositionTracker(pool.links)
         self._flushed_position: Position | None = None
-        self._peer_revisions: dict[str, int] = {}  # The last that each other store flushed.
         self._results: dict[bytes, asyncio.Future[object]] = {}  # By request id.
         self._command_limit = asyncio.Semaphore(_MAX_CONCURRENT_COMMANDS)
         self._copy_notifier = Notifier()
@@ -141,9 +140,8 @@ class ReplicatedRecords:
         return self._get_copy(generation).applied_head.position.revision
 
     def get_durable_revision(self, request: protocol.GetDurableRevision) -> tuple[int, int]:
-        return self._get_copy(request.generation).durable_head.position.revision, self._peer_revisions.get(
-            request.caller, 0
-        )
+        revision = self._get_copy(request.generation).durable_head.position.revision
+        return revision, self._damage_log.get_peer_revisions().get(request.caller, 0)
 
     def take_snapshot(self, generation: int) -> Snapshot:
         return self._get_copy(generation).take_durable_snapshot()
@@ -256,7 +254,7 @@ class ReplicatedRecords:
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
             if known and known.generation == copy.applied_head.position.generation:
-                self._peer_revisions[link.name] = known.revision
+                self._damage_log.record_peer_revision(link.name, known.revision)
                 self._tracker.record_flush(link.name, known)
                 self._advance_durable_position(copy)
 

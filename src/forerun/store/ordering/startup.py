@@ -22,13 +22,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from forerun.sink.quorum import compute_majority
-from forerun.store.ordering.position import Head, select_newest
+from forerun.store.ordering.position import Head, LegacyLog, select_newest, select_newest_log
 
 QUORUM_STALL_TIMEOUT_S = 15.0
 MAJORITY_STALL_TIMEOUT_S = 90.0  # Longer, because the other stores may be joining, one at a time.
 
-# The two upgrade phases follow "inspecting" if the store still has the previous release's etcd directory.
-MemberPhase = Literal["inspecting", "upgrading", "upgraded", "stopped", "proposing", "joining", "running"]
+MemberPhase = Literal["inspecting", "stopped", "proposing", "joining", "running"]
 
 
 class MemberReport(Struct, frozen=True):
@@ -44,6 +43,7 @@ class MemberReport(Struct, frozen=True):
     has_quorum: bool = False  # etcd orders this store's commands, and the store applies them.
     failure_count: int = 0  # Starts since the store last served.
     may_bootstrap: bool = False
+    legacy_log: LegacyLog | None = None  # From which head was read, if the store has no record file yet.
 
 
 Reports = Mapping[str, MemberReport | None]  # Every store by name, this one included; None if it did not answer.
@@ -176,7 +176,9 @@ def _find_obstacle(reports: Reports, excluded: Collection[str]) -> Wait | None:
 def _decide_cold_start(name: str, reports: Reports) -> StartDecision:
     """Return Found for a proposal that is still valid, whether or not the other stores support it yet."""
     present = {store: report for store, report in reports.items() if report is not None}
-    heads = [report.head for report in present.values() if report.head]
+    logs = [report.legacy_log for report in present.values() if report.legacy_log]
+    newest_log = select_newest_log(logs) if logs else None
+    heads = [report.head for report in present.values() if report.head and report.legacy_log in (None, newest_log)]
     newest = select_newest([head for head in heads if head.is_used] or heads) if heads else None
     # Any store can found the generation, so one that cannot start etcd does not block the others.
     ranking = sorted(present, key=lambda store: (present[store].failure_count, present[store].head != newest, store))
@@ -211,6 +213,8 @@ def should_stop(
     if own.has_quorum:
         return stalled_s >= MAJORITY_STALL_TIMEOUT_S
     active = {store for store, report in reports.items() if is_active(report, own.generation)}
+    if len(active - {name}) < compute_majority(len(voters)) and list_required_absent_stores(reports, excluded):
+        return False  # The sponsors would lose their quorum with this vote, and no cold start could follow.
     is_quorum_possible = len(active.intersection(voters)) >= compute_majority(len(voters))
     has_any_quorum = any(report and report.has_quorum for report in reports.values())
     return stalled_s >= QUORUM_STALL_TIMEOUT_S or not (is_quorum_possible or has_any_quorum)

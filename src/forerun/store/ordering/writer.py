@@ -19,6 +19,7 @@ Arguments = TypeVarTuple("Arguments")
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_S = 0.5
+_IDLE_FLUSH_DELAY_S = 0.25  # For the other stores' revisions, which otherwise join the next command's flush.
 _MIN_SCRUB_INTERVAL_S = 2.0
 _SCRUB_BYTES_PER_S = 1e6
 _STALL_TIMEOUT_S = 10.0
@@ -72,10 +73,13 @@ class RecordWriter:
             return copy.applied_head.position != position
 
         scrub_at = time.monotonic() + _MIN_SCRUB_INTERVAL_S
+        peer_revisions: dict[str, int] = {}
         while True:
-            if await self._notifier.wait_until(has_unflushed_commands, scrub_at - time.monotonic()):
+            has_commands = await self._notifier.wait_until(has_unflushed_commands, _IDLE_FLUSH_DELAY_S)
+            if has_commands or peer_revisions != self._damage_log.get_peer_revisions():
+                peer_revisions = self._damage_log.get_peer_revisions()
                 head, changes, self._unflushed_changes = copy.applied_head, self._unflushed_changes, {}
-                await self._access_file(self._file.append_changes, head, changes)
+                await self._access_file(self._file.append_changes, head, changes, peer_revisions)
                 on_flushed(position := head.position)
             if self._file.is_compaction_due:
                 try:
