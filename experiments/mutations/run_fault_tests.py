@@ -25,7 +25,7 @@ CASES = {
             "await self._pool.run_on_all(store_blobs)",
             "{self._replica.name: await self._replica.store_blobs(group, blobs)}",
         ),
-        "test_etcd_quorum_is_not_enough",
+        "test_jobs_outlast_full_disks_on_a_majority",
     ),
     "append-without-fence": (
         Edit("src/forerun/store/commands.py", "self.check_writer(current)", "pass"),

@@ -1,16 +1,13 @@
-"""Explores every interleaving of the start-up decisions, with crashes and with old, empty or damaged disks.
+"""The states and transitions of the stores' start-up, with crashes and with old, empty or damaged disks.
 
 The decisions are the real ones of forerun.store.ordering.startup. Disks and etcd are modelled: a generation's log is a
 string of write ids, and it grows while a majority of its voters runs. A decision is made on the reports of one instant,
 and each of its steps follows arbitrarily later, or never. Stores are interchangeable, so a state is a multiset of them.
-
-    python -m tests.unit.store.startup_model STORE_COUNT FAULT_COUNT WRITE_COUNT [--exclusion]
+A bad disk has no fixed content: until it is repaired, each inspection may find any copy on it.
 """
 
 import itertools
 import math
-import sys
-from collections import defaultdict, deque
 from functools import cache
 from typing import NamedTuple
 
@@ -31,13 +28,16 @@ class Store(NamedTuple):
     report: MemberReport | None = None  # None while the store is down.
     head: Head | None = None
     promise: int = 0
-    is_damaged: bool = False
     is_faulty: bool = False  # Its disk has lost something, and has not been repaired yet.
     decision: object = None
     step: str = ""  # The next step of decision.
     member_generation: int = 0  # The etcd cluster that lists a member for this store.
     is_learner: bool = False
     is_member_running: bool = False
+
+    @property
+    def is_starting(self):
+        return self.report is None or self.report.phase == "inspecting"
 
     @property
     def is_proposing(self):
@@ -49,7 +49,6 @@ class State(NamedTuple):
     logs: tuple[tuple[int, int, bytes], ...]  # (generation, its first length, write ids), in the order of foundation.
     acknowledged: bytes
     max_promise: int
-    remaining_faults: int
     remaining_writes: int
 
     def replace_store(self, index, **fields):
@@ -86,57 +85,26 @@ class Model:
 
     def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0):
         self.names = [str(index) for index in range(store_count)]
+        self.fault_count = fault_count
         self.excluded = self.names if exclusion else []
         self.max_faulty_count = 0 if exclusion else store_count // 2
         stores = (Store(head=create_head(1, b"")),) * store_count
-        self.initial_state = State(stores, ((1, 0, b""),), b"", stale_promise, fault_count, write_count)
-        self._store_ids = defaultdict(itertools.count().__next__)
-
-    def explore_states(self):
-        """Return the number of states. Raises ViolationError, with the steps that lead to the violation."""
-        origins = {self.initial_state: None}
-        predecessors = defaultdict(list)  # Over the transitions that need no fault.
-        queue = deque(origins)
-        while queue:
-            state = queue.popleft()
-            try:
-                for label, is_fault, successor in self.list_transitions(state):
-                    successor = self._normalize(successor)
-                    if not is_fault:
-                        predecessors[successor].append(state)
-                    if successor not in origins:
-                        origins[successor] = state, label
-                        queue.append(successor)
-            except ViolationError as error:
-                raise ViolationError(f"{error} after: {describe_path(origins, state)}") from None
-        queue = deque(state for state in origins if is_serving(state))
-        recoverable = set(queue)
-        while queue:
-            unseen = set(predecessors[queue.popleft()]) - recoverable
-            recoverable |= unseen
-            queue += unseen
-        if stuck := next((state for state in origins if state not in recoverable), None):
-            raise ViolationError(f"the stores never serve again after: {describe_path(origins, stuck)}\n{stuck}")
-        return len(origins)
+        self.initial_state = State(stores, ((1, 0, b""),), b"", stale_promise, write_count)
 
     def count_required_flushes(self, state, generation):
         return len(self.names) // 2 + 1
 
     def list_transitions(self, state):
-        reports = self._collect_reports(state)
-        indices = [index for index, store in enumerate(state.stores) if store not in state.stores[:index]]
+        """Yield the label, whether recovery may rely on it, and the successor of each fault-free transition."""
+        reports, indices = self._collect_reports(state), list_distinct_indices(state)
         steps = [step for index in indices for step in self._list_steps(state, reports, index)]
         if not steps and not is_serving(state):  # Only timeouts remain.
             steps = [
                 ("time out", stop_member(state, i)) for i in indices if self._should_stop(state, reports, i, math.inf)
             ]
-        yield from ((label, False, successor) for label, successor in steps)
-        faults = itertools.chain(
-            self._list_writes(state),
-            self._list_disk_faults(state, indices),
-            self._list_crashes(state, reports, indices),
-        )
-        yield from ((label, True, successor) for label, successor in faults)
+        yield from ((label, True, successor) for label, successor in steps)
+        events = itertools.chain(self._list_writes(state), self._list_disk_faults(state, indices))
+        yield from ((label, False, successor) for label, successor in events)
 
     def _collect_reports(self, state):
         reports = {name: store.report for name, store in zip(self.names, state.stores, strict=True)}
@@ -145,25 +113,26 @@ class Model:
                 reports[name] = replace(report, has_quorum=True)
         return reports
 
-    def _decide(self, reports, index, first_name):
-        """Names break ties. Any store may have the first, because the state does not say which store is which."""
-        renamed = {"" if name == first_name else name: report for name, report in reports.items()}
-        name = "" if self.names[index] == first_name else self.names[index]
-        decision = startup.decide_start(name, renamed, self.excluded)
+    def _decide(self, reports, index, first_indices=()):
+        """Names break ties, and the state does not say which store is which: first_indices rank first, then index."""
+        order = list(dict.fromkeys([*first_indices, index, *range(len(self.names))]))
+        renamed = {name: reports[self.names[each]] for name, each in zip(self.names, order, strict=True)}
+        decision = startup.decide_start(self.names[order.index(index)], renamed, self.excluded)
         if isinstance(decision, Join):
             return Join(decision.generation, (), 1)
         return Found(decision.generation, "", decision.head) if isinstance(decision, Found) else decision
 
     def _list_steps(self, state, reports, index):
         store = state.stores[index]
-        if store.report is None:
-            yield "start", state.replace_store(index, report=inspect_disk(store, MemberReport("inspecting")))
+        if store.is_starting:
+            yield "start", state.replace_store(index, report=inspect_disk(store, store.head))
         elif store.decision:
             yield f"{store.step} {type(store.decision).__name__}", self._take_step(state, reports, index)
         elif store.report.phase != "running":
-            proposers = (name for name, each in zip(self.names, state.stores, strict=True) if each.is_proposing)
-            if not isinstance(decision := self._decide(reports, index, next(proposers, self.names[index])), Wait):
-                yield "decide", state.replace_store(index, decision=decision, step="begin")
+            proposers = [i for i, each in enumerate(state.stores) if each.is_proposing]
+            for order in itertools.permutations(proposers):
+                if not isinstance(decision := self._decide(reports, index, order), Wait):
+                    yield "decide", state.replace_store(index, decision=decision, step="begin")
         elif self._should_stop(state, reports, index, 0):
             yield "stop", stop_member(state, index)
         elif state.has_quorum(generation := store.report.generation):
@@ -235,7 +204,7 @@ class Model:
         return state.replace_store(index, step="add learner")
 
     def _flush_copy(self, state, index, head):
-        state = state.replace_store(index, head=head, is_damaged=False, is_faulty=False)
+        state = state.replace_store(index, head=head, is_faulty=False)
         generation = head.position.generation
         positions = [store.head.position for store in state.stores if store.head and not store.is_faulty]
         logs = sorted((position.digest for position in positions if position.generation == generation), key=len)
@@ -260,22 +229,22 @@ class Model:
         faulty_count = sum(store.is_faulty for store in state.stores)
         for index in indices:
             store = state.stores[index]
-            if store.report is None and faulty_count - store.is_faulty < self.max_faulty_count:
+            if store.is_starting and faulty_count - store.is_faulty < self.max_faulty_count:
                 heads = [
                     create_head(generation, writes[:length])
                     for generation, first_length, writes in state.logs
                     for length in range(first_length, len(writes) + 1)
                 ]
-                disks = [(None, 0, False), (None, 0, True), *itertools.product(heads, {0, state.max_promise}, [False])]
-                for disk in disks:
-                    faulty = store._replace(**dict(zip(("head", "promise", "is_damaged"), disk, strict=True)))
-                    faulty = faulty._replace(report=inspect_disk(faulty, MemberReport("inspecting")), is_faulty=True)
-                    yield "start with a bad disk", state.replace_store(index, **faulty._asdict())
+                promises = sorted({0, store.promise, state.max_promise})
+                contents = [(None, True), *((head, False) for head in (None, *heads))]
+                for (head, is_damaged), promise in itertools.product(contents, promises):
+                    report = inspect_disk(store._replace(promise=promise), head, is_damaged)
+                    disk = {"head": None, "promise": promise, "is_faulty": True}
+                    yield "start with a bad disk", state.replace_store(index, report=report, **disk)
 
-    def _list_crashes(self, state, reports, indices):
-        if not state.remaining_faults:
-            return
-        state = state._replace(remaining_faults=state.remaining_faults - 1)
+    def list_faults(self, state):
+        """Yield the label and the successor of each transition that costs a fault."""
+        reports, indices = self._collect_reports(state), list_distinct_indices(state)
         down = {"report": None, "decision": None, "step": "", "is_member_running": False}
         yield "power loss", state._replace(stores=tuple(store._replace(**down) for store in state.stores))
         for index in indices:
@@ -284,34 +253,25 @@ class Model:
             yield "crash", state.replace_store(index, **down)
             yield "fail to start", stop_member(state, index, failure_count=1)
             if store.report.phase == "stopped" and not store.decision:
-                decision = self._decide(reports, index, self.names[index])
+                decision = self._decide(reports, index)
                 if isinstance(decision, Propose):
                     yield "rival", state.replace_store(index, decision=decision, step="begin")
 
-    def _normalize(self, state):
-        """Drop what no later step reads, and sort the stores."""
-        live_generations = {store.member_generation for store in state.stores if store.is_member_running}
-        stores = []
-        for store in state.stores:
-            if store.member_generation and store.member_generation not in live_generations:
-                store = store._replace(member_generation=0, is_learner=False)
-            if store.promise and store.head and store.promise <= store.head.position.generation:
-                store = store._replace(promise=0)
-            if store.report and store.report.phase in ("joining", "running"):
-                store = store._replace(
-                    report=replace(store.report, promised_generation=0, is_damaged=False, failure_count=0)
-                )
-            stores.append(store)
-        return state._replace(stores=tuple(sorted(stores, key=self._store_ids.__getitem__)))
+
+def list_distinct_indices(state):
+    """Equal stores are adjacent and identical in a decoded state."""
+    return [index for index, store in enumerate(state.stores) if not index or store is not state.stores[index - 1]]
 
 
-def inspect_disk(store, report):
-    return startup.apply_inspection(report, store.head, store.is_damaged, store.promise)
+def inspect_disk(store, head, is_damaged=False):
+    return startup.apply_inspection(store.report or MemberReport("inspecting"), head, is_damaged, store.promise)
 
 
 def stop_member(state, index, failure_count=0):
     store = state.stores[index]
-    report = inspect_disk(store, replace(startup.apply_stop(store.report), failure_count=failure_count))
+    report = replace(startup.apply_stop(store.report), failure_count=failure_count)
+    if not store.is_faulty:
+        report = inspect_disk(store._replace(report=report), store.head)
     return state.replace_store(index, report=report, decision=None, step="", is_member_running=False)
 
 
@@ -319,15 +279,3 @@ def is_serving(state):
     generation, _, writes = max(state.logs)
     head = create_head(generation, writes)
     return all(store.is_member_running and store.head == head and not store.is_faulty for store in state.stores)
-
-
-def describe_path(origins, state):
-    labels = []
-    while origins[state]:
-        state, label = origins[state]
-        labels.append(label)
-    return ", ".join(reversed(labels))
-
-
-if __name__ == "__main__":
-    print(Model(*map(int, sys.argv[1:4]), exclusion="--exclusion" in sys.argv).explore_states(), "states")

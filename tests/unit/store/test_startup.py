@@ -2,11 +2,15 @@
 
 import inspect
 import itertools
+import os
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
 from forerun.store.ordering import startup
-from forerun.store.ordering.position import Head, PositionTracker, select_newest
+from forerun.store.ordering.position import Head, LegacyLog, PositionTracker, select_newest
 from forerun.store.ordering.startup import (
     Found,
     MemberReport,
@@ -16,7 +20,10 @@ from forerun.store.ordering.startup import (
     decide_start,
     should_stop,
 )
+from tests.unit.store import startup_search
+from tests.unit.store.startup_encoding import StateEncoder, reduce_final_state
 from tests.unit.store.startup_model import Model, ViolationError, create_head
+from tests.unit.store.startup_search import Search
 
 # Name -> the function, a piece of its source, the replacement, and the arguments of the smallest Model that notices.
 SEEDED_BUGS = {
@@ -39,7 +46,27 @@ SEEDED_BUGS = {
 
 @pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 1, 0, False, 3), (5, 0, 1)])
 def test_no_interleaving_loses_a_write_or_stops_the_stores(bounds):
-    assert Model(*bounds).explore_states() > 1_000
+    assert Search(Model(*bounds)).explore_states() > 1_000
+
+
+def test_state_count_depends_neither_on_hashing_nor_on_the_process_count():
+    command = [sys.executable, "-m", startup_search.__name__, "3", "1", "1", "--processes=2"]
+    output = subprocess.check_output(command, cwd=Path(__file__).parents[3], env=os.environ | {"PYTHONHASHSEED": "1"})
+    assert int(output.split()[0]) == Search(Model(3, 1, 1)).explore_states()
+
+
+def test_reduction_omits_no_state_and_adds_none(monkeypatch):
+    encoder = StateEncoder()
+
+    def collect_representatives():
+        search = Search(Model(3, 1, 0))
+        return search.explore_states(), {encoder.encode_state(reduce_final_state(x)) for x in search.list_states()}
+
+    reduced_count, representatives = collect_representatives()
+    monkeypatch.setattr(startup_search, "reduce_final_state", lambda state: state)
+    full_count, expected = collect_representatives()
+    assert reduced_count < full_count
+    assert len(representatives ^ expected) == 0
 
 
 @pytest.mark.parametrize("bug", SEEDED_BUGS)
@@ -51,14 +78,14 @@ def test_model_finds_a_seeded_bug(monkeypatch, bug):
     exec(source.replace(original, replacement), vars(startup), definitions)
     monkeypatch.setattr(startup, name, definitions[name])
     with pytest.raises(ViolationError):
-        Model(*bounds).explore_states()
+        Search(Model(*bounds)).explore_states()
 
 
 def test_model_finds_that_a_majority_of_etcd_voters_is_not_enough():
     model = Model(3, 1, 1)
     model.count_required_flushes = lambda state, generation: len(state.list_voters(generation)) // 2 + 1
     with pytest.raises(ViolationError, match="lost an acknowledged write"):
-        model.explore_states()
+        Search(model).explore_states()
 
 
 def build_history(length, wrong_index=None):
@@ -115,6 +142,20 @@ def test_store_with_a_full_disk_supplies_the_newest_copy_to_another_founder():
     assert decide_start("b", reports) == Found(2, "a", new)
 
 
+@pytest.mark.parametrize(
+    "other_log",
+    [LegacyLog(2, 9, 3), LegacyLog(2002, 2, 2), LegacyLog(3, 4, 4)],
+    ids=["deposed leader", "interrupted recoveries", "lagging follower"],
+)
+def test_upgrade_starts_from_the_legacy_log_with_every_acknowledged_write(other_log):
+    logs = {"a": other_log, "b": LegacyLog(3, 5, 3), "c": LegacyLog(2, 3, 3)}
+    reports = {
+        name: MemberReport("stopped", create_head(0, name.encode() * log.revision), legacy_log=log)
+        for name, log in logs.items()
+    }
+    assert [name for name in logs if decide_start(name, reports) == Propose(1)] == ["b"]
+
+
 def test_exclusion_never_leaves_a_minority_and_sinks_are_never_mixed():
     report = MemberReport("stopped", create_head(1, b""), promised_generation=1)
     assert decide_start("a", {"a": report, "b": report, "c": None}, "c") == Propose(2)
@@ -134,3 +175,9 @@ def test_members_keep_running_while_no_restart_is_possible():
     for has_quorum in (False, True):
         running = MemberReport("running", generation=1, has_quorum=has_quorum)
         assert not should_stop("a", {"a": running, "b": running, **dict.fromkeys("cde")}, (), "abc", 1e9)
+
+
+def test_slow_member_keeps_running_while_the_quorum_needs_its_vote():
+    slow, serving = (MemberReport("running", generation=1, has_quorum=has_quorum) for has_quorum in (False, True))
+    assert not should_stop("a", {"a": slow, "b": serving, "c": None}, (), "abc", 1e9)
+    assert should_stop("a", {"a": slow, **dict.fromkeys("bcd", serving), "e": None}, (), "abcde", 1e9)
