@@ -40,6 +40,7 @@ class InProcessCluster:
             get_time=time.monotonic,
             get_wall_time=time.time,
             send_to_worker=self._send_to_worker,
+            is_sending=lambda _: False,
             load_partition=self._load_partition,
             append_batch=self._append_batch,
         )

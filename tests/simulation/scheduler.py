@@ -222,6 +222,9 @@ class SchedulerProcess(Process):
         self.checker.defer_check(self.checker.check_sent_frame, self._endpoints[worker], list(messages))
         return self._endpoints[worker].send_frame(messages)
 
+    def is_sending(self, worker):
+        return worker in self._endpoints and bool(self._endpoints[worker].peer.inbox)
+
     def send_to_peer(self, scheduler, messages):
         for frame in split_frames(messages):
             self._endpoints[scheduler].send_frame(frame)

@@ -185,3 +185,14 @@ def test_task_whose_two_executions_hang_on_two_hosts_finishes():
         cluster.nodes[name].options = replace(cluster.nodes[name].options, slowdown=1e9)
 
     finish_job(cluster, job)
+
+
+def test_wide_joins_are_sent_a_few_at_a_time(monkeypatch):
+    monkeypatch.setattr("forerun.placement.dispatcher.MAX_UNSENT_WIDE_INPUTS", 100)
+    cluster = start_cluster(make_workers(8, slots=4))
+    producers = make_tasks("producer", 64)
+    job = cluster.submit_job(producers + make_tasks("join", 12, [line["id"] for line in producers], sleep_ms=1000))
+    cluster.run_until(lambda: len(cluster.executions) > 2 * len(producers))
+    assert len(cluster.executions) <= 2 * len(producers) + 2
+
+    assert finish_job(cluster, job) < 2

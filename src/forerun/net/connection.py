@@ -119,6 +119,10 @@ class Connection:
         self._socket.close()
         self._loop.call_soon(self._report_close)
 
+    @property
+    def is_sending(self) -> bool:
+        return bool(self._unsent)
+
     async def wait_flushed(self) -> None:
         """Return once the kernel has accepted everything sent so far, or the connection has closed."""
         if self._unsent:

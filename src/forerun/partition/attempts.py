@@ -12,13 +12,14 @@
 
 from collections.abc import Iterable
 
+import numpy as np
 from msgspec import Struct
 
 from forerun.job.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import TaskTable, copy_to_array
 from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Result
-from forerun.outputs import FileSet, compute_output_digest
+from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.retries import Site, TaskHistory
 from forerun.sink.records import CommandRecord
 
@@ -28,6 +29,7 @@ AWAITS_PRIMARY = 1
 AWAITS_AUDIT = 2
 AWAITS_BOTH = 3
 CLOSED = 4
+WIDE_INPUT_COUNT = 64
 PHASE_BITS = (AWAITS_PRIMARY, AWAITS_AUDIT, AWAITS_PRIMARY, AWAITS_PRIMARY)  # By role.
 
 
@@ -40,6 +42,7 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     urgent: bool = False
     avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
     mounts: tuple[str, ...] = ()  # Besides the job's.
+    is_wide: bool = False  # Its inline inputs alone can make a large frame.
 
 
 DEFAULT_REQUIREMENTS = Requirements()
@@ -89,6 +92,7 @@ class AttemptTable:
         self._mounts = dict(zip(vertices.tolist(), mount_sets, strict=True))
         has_requirements = (graph.flags & HUB_FLAG > 0) | (graph.cpus > 1) | (graph.memory_mb > 0)
         has_requirements[vertices] = True
+        has_requirements |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
         self._has_requirements = has_requirements.tobytes()
 
     def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
@@ -117,18 +121,20 @@ class AttemptTable:
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""
         vertex = attempt.vertex
-        cpus, memory_mb, mounts = self._cpus[vertex], self._memory_mb[vertex], self._mounts.get(vertex, ())
-        if history := self.histories.get(vertex):
-            preferred_memory_mb = memory_mb << history.memory_doubling_count
-            attempt.requirements = Requirements(
-                cpus, memory_mb, preferred_memory_mb, True, history.list_avoided(), mounts
-            )
-        else:
-            attempt.requirements = Requirements(
-                cpus, memory_mb, urgent=bool(self._tasks.flags[vertex] & HUB_FLAG), mounts=mounts
-            )
+        memory_mb, history = self._memory_mb[vertex], self.histories.get(vertex)
+        attempt.requirements = Requirements(
+            cpus=self._cpus[vertex],
+            memory_mb=memory_mb,
+            preferred_memory_mb=memory_mb << history.memory_doubling_count if history else 0,
+            urgent=bool(history or self._tasks.flags[vertex] & HUB_FLAG),
+            avoided=history.list_avoided() if history else (),
+            mounts=self._mounts.get(vertex, ()),
+            is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
+        )
 
-    def record_result(self, attempt: Attempt, role: int, site: Site, result: Result, now: float) -> bool:
+    def record_result(
+        self, attempt: Attempt, role: int, site: Site, result: Result, primary_output: Output | None, now: float
+    ) -> bool:
         """Record an awaited result. Returns False, having changed nothing, if its domain has supplied the other."""
         partner = attempt.worker if role == AUDIT else attempt.auditor
         if partner is None:
@@ -139,16 +145,16 @@ class AttemptTable:
         elif attempt.input_digest != result.input_digest:
             attempt.input_digest = b""
         output = result.output
-        digest = compute_output_digest(output)
         if role == AUDIT:
             attempt.phase -= AWAITS_AUDIT
             attempt.auditor, attempt.audit_execution = site, result.execution
-            attempt.audit_digest = attempt.digest if digest == attempt.digest else digest  # Equal ones share memory.
+            attempt.audit_digest = attempt.digest if output == primary_output else compute_output_digest(output)
             if isinstance(output, FileSet):
                 attempt.audit_files = output
         else:
             attempt.phase -= AWAITS_PRIMARY
             attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
+            digest = compute_output_digest(output)
             attempt.digest = attempt.audit_digest if digest == attempt.audit_digest else digest
         return True
 

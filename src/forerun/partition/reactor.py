@@ -101,11 +101,11 @@ class PartitionReactor:
     ) -> list[int]:
         """Apply a worker's results, given the current execution of each. Returns the refused execution ids."""
         parts = self.parts
-        outputs, record_result = parts.outputs, parts.attempts.record_result
+        outputs, values, record_result = parts.outputs, parts.outputs.values, parts.attempts.record_result
         produced, compared, refused = [], [], []
         for execution, result in zip(executions, results, strict=True):
             output = result.output
-            if isinstance(output, FileSet) and output.list_blob_digests():
+            if type(output) is FileSet and output.list_blob_digests():
                 self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), site.worker, True)
             if execution is None:
                 refused.append(result.execution)
@@ -116,7 +116,7 @@ class PartitionReactor:
                     parts.replicas.add_pin(blob.task, blob.digest, site.worker, is_complete=True)
             if role > AUDIT:
                 self._accept_recomputation(attempt, site, output)
-            elif record_result(attempt, role, site, result, now):
+            elif record_result(attempt, role, site, result, values[attempt.vertex], now):
                 if role == PRIMARY:
                     outputs.store_output(
                         attempt.vertex, output if type(output) is bytes else self._name_output(attempt, output)
@@ -208,7 +208,11 @@ class PartitionReactor:
         parts = self.parts
         adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
-        parts.statistics.add_counts(adopted_count=len(adopted))
+        result_count = sum(
+            not entry.cpus and bool(self.find_awaiting_attempt(entry)) for each in inventories for entry in each.entries
+        )
+        result_count -= sum(inventory.started_count for inventory in inventories)  # The caller adds these.
+        parts.statistics.count_adoption(len(adopted), result_count, parts.commits.committed_count)
         parts.adoption.check_inputs([attempt.vertex for attempt in adopted])
         return adopted
 

@@ -28,6 +28,16 @@ class Statistics:
         for name, count in counts.items():
             setattr(self._counters, name, getattr(self._counters, name) + count)
 
+    def count_adoption(self, adopted_count: int, result_count: int, committed_count: int) -> None:
+        """Also restore what the previous owner had counted since its last entry, as far as the adopted work shows."""
+        counters = self._counters
+        counters.adopted_count += adopted_count
+        compared_count = committed_count - counters.reused_count + counters.audit_failure_count
+        counters.attempt_count = max(
+            counters.attempt_count, compared_count + counters.invalidated_count + adopted_count
+        )
+        counters.execution_count = max(counters.execution_count, 2 * compared_count + result_count)
+
     def count_tags(self, attempts: list[Attempt]) -> None:
         counts = self._tag_size_counts
         for attempt in attempts:

@@ -18,6 +18,7 @@ SMALL_JOB_FRACTION = 0.1
 # How many attempts that wait for a larger worker a partition launches, in search of one that fits a free worker.
 MAX_LOOKAHEAD_COUNT = 1024
 MAX_AUDIT_BACKLOG_WINDOWS = 2
+MAX_UNSENT_WIDE_INPUTS = 16_384
 
 
 class Dispatcher:
@@ -40,6 +41,7 @@ class Dispatcher:
         self._weights: dict[PartitionKey, float] = {}
         self._overtaking_jobs: set[int] = set()  # The small ones, and those that outrank another.
         self._has_priorities = False
+        self._wide_input_counts: Counter[str] = Counter()  # By worker, of the wide joins that are still being sent.
         # The rest is valid within one call of dispatch_executions.
         self._now = 0.0
         self._even_count = 1  # The batch size that spreads the present demand over the workers with room.
@@ -65,13 +67,24 @@ class Dispatcher:
         }
         self._has_priorities = lowest < highest
 
-    def dispatch_executions(self, now: float, looks_beyond_share: bool) -> None:
-        """Unless looks_beyond_share is set, this stops as soon as this scheduler's own share is full."""
+    def dispatch_executions(self, now: float, looks_beyond_share: bool, is_sending: Callable[[str], bool]) -> None:
+        """Unless looks_beyond_share is set, this stops as soon as this scheduler's own share is full.
+
+        is_sending tells whether a worker's connection has unsent bytes. Wide joins wait for the previous ones to leave.
+        """
         loads = self._loads
         if not (loads.spare or looks_beyond_share):
             return
         self._now = now
         self._selector.refresh_tiers()
+        if self._wide_input_counts:
+            self._wide_input_counts = Counter(
+                {
+                    name: count
+                    for name, count in self._wide_input_counts.items()
+                    if is_sending(name) and loads.by_name[name].worker.is_responsive
+                }
+            )
         self._lookahead_counts, self._audit_backlogs, self._congested_domains = {}, {}, set()
         launchable = {
             reactor: count
@@ -166,6 +179,8 @@ class Dispatcher:
             return
         partition = self._partitions[key.partition_key]
         while first is not None:
+            if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
+                return self._record_backlog(key, candidates) if key.priority == NEW else None
             requirements, inputs = first.requirements, self._tables.locate_inputs(partition, first)
             if key.priority == NEW and self._congested_domains:
                 candidates = candidates._replace(blocked_domains=self._congested_domains)
@@ -204,6 +219,8 @@ class Dispatcher:
         is_urgent = is_urgent or reactor.key.job_key in self._overtaking_jobs
         dispatch = Dispatch(reactor.key, role, self._executions.next_id, entries, is_urgent, cpus, memory_mb)
         self._executions.assign_executions(load, attempts, dispatch, self._now)
+        if key.is_wide:
+            self._wide_input_counts[site.worker] += len(entries[0].inputs)
         self._outbox.define_partition(site.worker, reactor.get_definition())
         self._outbox.queue_message(site.worker, dispatch)
         if role == PRIMARY:

@@ -25,6 +25,7 @@ class GroupKey(NamedTuple):
     excluded_domain: str  # Of the attempt's other execution, or "".
     size: Size
     avoided: tuple[Site, ...]
+    is_wide: bool
 
 
 class WaitingQueue:
@@ -49,7 +50,15 @@ class WaitingQueue:
         for requirements, run in groupby(attempts, _get_requirements):
             priority = URGENT if requirements.urgent else usual_priority
             size = self.size_classes.find_class(requirements)
-            key = GroupKey(priority, attempts[0].partition_key, role, excluded_domain, size, requirements.avoided)
+            key = GroupKey(
+                priority,
+                attempts[0].partition_key,
+                role,
+                excluded_domain,
+                size,
+                requirements.avoided,
+                requirements.is_wide,
+            )
             self._groups[priority].setdefault(key, deque()).extend(run)
             keys[key] = None
         self.execution_count += len(attempts)

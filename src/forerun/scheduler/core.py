@@ -273,7 +273,7 @@ class Scheduler:
         while local_messages := self._peers.flush_messages():
             self.receive_from_peer(self.name, local_messages)
         self._shares.refresh_membership()
-        self._dispatcher.dispatch_executions(now, looks_beyond_share=self._has_ticked)
+        self._dispatcher.dispatch_executions(now, self._has_ticked, self.effects.is_sending)
         self._has_ticked = False
         self.tables.outbox.flush_messages()
         self._write_to_sink(now)

@@ -23,6 +23,9 @@ class SchedulerEffects(Protocol):
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
         """Write one frame at once and return its size."""
 
+    def is_sending(self, worker: str) -> bool:
+        """Return whether the worker has a connection with unsent bytes."""
+
     def send_to_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None: ...
 
     def claim_partition(self, expected: Claim) -> None:

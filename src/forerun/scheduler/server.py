@@ -171,6 +171,9 @@ class SchedulerServer:
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
         return self._workers.by_name[worker].send(messages)
 
+    def is_sending(self, worker: str) -> bool:
+        return worker in self._workers.by_name and self._workers.by_name[worker].is_sending
+
     def send_to_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None:
         for frame in split_frames(messages):
             self._peers.by_name[scheduler].send(frame)
