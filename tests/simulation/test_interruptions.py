@@ -193,3 +193,24 @@ def test_outputs_outlive_the_workers_that_produced_them_if_those_leave_in_turn(d
 
     assert len(cluster.list_workers()) == 2
     assert not cluster.counts["recomputations"]
+
+
+def test_slow_handover_requests_one_copy_of_an_output():
+    cluster = start_cluster(make_workers(12, slots=1), tick_interval_s=0.1)
+    lines = [make_synthetic("large", output_bytes=BLOB_BYTES), make_synthetic("consumer", ["large"], cpus=2)]
+    job = cluster.submit_job(lines)
+    holders, targets = wait_for_dispatch(cluster, job["large"]), []
+    cluster.run_for(1)
+    for worker in cluster.list_workers():
+
+        def replicate_slowly(request, name=worker.name, replicate_outputs=worker.executor.replicate_outputs):
+            targets.append(name)
+            yield 5
+            return (yield from replicate_outputs(request))
+
+        worker.executor.replicate_outputs = replicate_slowly
+    for name in holders:
+        cluster.nodes[name].start_routine(cluster.nodes[name].drain_executions(lambda: None))
+    cluster.run_for(10)
+
+    assert len(targets) == 1

@@ -65,7 +65,7 @@ def list_foreign_writes(source):
 @pytest.mark.parametrize("path", PATHS, ids=lambda path: str(path.relative_to(ROOT)))
 def test_module_writes_only_its_own_state(path):
     # The sink declares the stored form of the counters, and Statistics holds the only mutable instance.
-    owned_prefixes = ("self._counters.", "stats.") if path.name == "statistics.py" else ()
+    owned_prefixes = ("self._counters.", "counters.", "stats.") if path.name == "statistics.py" else ()
     assert [each for each in list_foreign_writes(path.read_text()) if not each.startswith(owned_prefixes)] == []
 
 

@@ -114,6 +114,8 @@ class Offer(Message):
 class Leaving(Message):
     """The sender stops, so its partitions can be claimed without a timeout."""
 
+    incarnation: int  # The heartbeat of its next process can arrive first.
+
 
 class Preempt(Message):
     """Asks for one slot of the worker that a speculative execution occupies, because an audit is starved there."""

@@ -59,11 +59,11 @@ class ReplicaIndex:
     def list_pins(self, worker: str) -> list[tuple[int, bytes]]:
         return list(self._pins_by_worker.get(worker, ()))
 
-    def list_holders(self, task: int, digest: bytes) -> list[str]:
+    def list_holders(self, task: int, digest: bytes, limit: int | None = MAX_LISTED_SOURCES) -> list[str]:
         """Return a few responsive holders. Successive calls rotate through all of them, so that none is a hot spot."""
         states, workers = self._find_states(task, digest), self._registry.workers
         responsive = (name for name, state in states.items() if state & _COMPLETE and name in workers)
-        holders = list(islice((name for name in responsive if workers[name].is_responsive), MAX_LISTED_SOURCES))
+        holders = list(islice((name for name in responsive if workers[name].is_responsive), limit))
         if holders:
             states[holders[0]] = states.pop(holders[0])
         return holders

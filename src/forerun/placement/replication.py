@@ -3,17 +3,25 @@
 from collections import Counter
 from collections.abc import Mapping
 from itertools import count
+from typing import NamedTuple
 
 from forerun.net.messages import Drained, PartitionKey, Replicate, Replicated
-from forerun.outputs import FileSet
+from forerun.outputs import FileSet, compute_output_digest
 from forerun.placement.registry import Worker
-from forerun.placement.replicas import RETURN_TIMEOUT_S
+from forerun.placement.replicas import MAX_LISTED_SOURCES, RETURN_TIMEOUT_S
 from forerun.placement.selection import TRANSFER_BYTES_PER_S
 from forerun.placement.tables import Partition, PlacementTables
 
 MAX_REQUEST_OUTPUTS = 256
 MAX_REQUEST_BYTES = 256 << 20
 MAX_FAILED_REQUESTS = 8  # For one worker's outputs. Whatever is not copied can be recomputed.
+
+
+class _Request(NamedTuple):
+    partition_key: PartitionKey
+    departing_worker: str
+    tasks: list[int]
+    digests: list[bytes]
 
 
 class Replicator:
@@ -23,7 +31,7 @@ class Replicator:
         self._tables = tables
         self._registry = tables.registry
         self._partitions = partitions
-        self._requests: dict[str, tuple[PartitionKey, str]] = {}  # Target -> (partition, the departing worker).
+        self._requests: dict[str, _Request] = {}  # In flight, by target.
         self._failure_counts: Counter[str] = Counter()  # By departing worker.
         self._finished: set[str] = set()
         self._rotation = count()
@@ -35,11 +43,18 @@ class Replicator:
         self._finished.discard(name)
 
     def end_request(self, target: str, reply: Replicated) -> None:
-        if (request := self._requests.pop(target, None)) and not reply.replicas:
-            self._failure_counts[request[1]] += 1
+        request, partition = self._requests.pop(target, None), self._partitions.get(reply.partition_key)
+        if request and not reply.replicas:
+            self._failure_counts[request.departing_worker] += 1
+        if partition:
+            # A failed request leaves pins too, possibly after their Release.
+            is_current = request and request.partition_key == reply.partition_key
+            requested = zip(request.tasks, request.digests, strict=True) if request and is_current else ()
+            for task, digest in reply.replicas or requested:
+                partition.reactor.add_replica(task, digest, target, is_complete=bool(reply.replicas))
 
     def copy_outputs(self, now: float) -> None:
-        self._requests = {target: each for target, each in self._requests.items() if each[0] in self._partitions}
+        self._requests = {name: each for name, each in self._requests.items() if each.partition_key in self._partitions}
         for worker in self._registry.workers.values():
             is_draining = worker.is_draining and worker.is_responsive
             if (is_draining or now >= worker.absent_since + RETURN_TIMEOUT_S) and worker.name not in self._finished:
@@ -58,6 +73,8 @@ class Replicator:
             eligible = self._registry.list_eligible(key.job_key)
             targets = [each.name for each in eligible if each.name not in self._registry.health.quarantined]
             free = [name for name in targets if name not in self._requests]
+            in_flight = filter(None, map(self._requests.get, targets))
+            requested_tasks = {task for each in in_flight if each.partition_key == key for task in each.tasks}
             requests: dict[str, Replicate] = {}
             request_bytes: Counter[str] = Counter()
             for task, digest in pins if targets else ():
@@ -67,6 +84,8 @@ class Replicator:
                 is_incomplete = True
                 if not free:
                     break
+                if task in requested_tasks:
+                    continue
                 start = next(self._rotation) % len(free)
                 target = next((name for name in free[start:] + free[:start] if name not in found[1]), None)
                 if target is None:
@@ -78,7 +97,9 @@ class Replicator:
                 if len(request.tasks) + 1 >= MAX_REQUEST_OUTPUTS or request_bytes[target] >= MAX_REQUEST_BYTES:
                     free.remove(target)
             for target, request in requests.items():
-                self._requests[target] = key, departing.name
+                self._requests[target] = _Request(
+                    key, departing.name, request.tasks, list(map(compute_output_digest, request.outputs))
+                )
                 self._tables.outbox.define_partition(target, partition.reactor.get_definition())
                 self._tables.outbox.queue_message(target, request)
         return is_incomplete
@@ -91,12 +112,12 @@ class Replicator:
         if found is None or found[0].digest != digest:
             return None
         (_, _, size), files = found
-        holders = partition.replicas.list_holders(task, digest)
+        holders = partition.replicas.list_holders(task, digest, limit=None)
         staying_count = sum(not self._registry.workers[name].is_draining for name in holders)
         if departing.is_responsive:
             is_endangered = departing.name in holders and not staying_count
         else:
             duration_s = self._tables.loads.by_name[departing.name].mean_duration_s
             is_endangered = staying_count == 1 and size / TRANSFER_BYTES_PER_S < duration_s
-        sources = [self._registry.workers[name].hello.blob_address for name in holders]
+        sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
         return (FileSet(files.files, files.task_id, files.synthetic, sources), holders) if is_endangered else None

@@ -110,7 +110,7 @@ class Scheduler:
                 case Contained() if message.partition_key in self._active:
                     self._active[message.partition_key].reactor.record_containment(message)
                 case Replicated():
-                    self._accept_replicas(worker, message)
+                    self._replicator.end_request(name, message)
                 case Mounts():
                     registry.record_mounts(worker, message)
                 case RetainedJobs(job_keys) if now - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S:
@@ -156,11 +156,6 @@ class Scheduler:
         if unknown and len(self._active) == len(self.partitions.claims):
             self.tables.outbox.queue_message(worker.name, Cancel(unknown))
 
-    def _accept_replicas(self, worker: Worker, reply: Replicated) -> None:
-        self._replicator.end_request(worker.name, reply)
-        for task, digest in reply.replicas if reply.partition_key in self._active else ():
-            self._active[reply.partition_key].reactor.add_replica(task, digest, worker.name, is_complete=True)
-
     # Other schedulers
 
     def add_peer(self, scheduler: str) -> None:
@@ -187,14 +182,14 @@ class Scheduler:
                     self._preemptor.preempt_execution(worker)
                 case Offer():
                     self._accept_offer(scheduler, message)
-                case Leaving():
-                    self._ownership.record_departure(scheduler)
+                case Leaving(incarnation):
+                    self._ownership.record_departure(scheduler, incarnation)
                     self._shares.remove_demand(scheduler)
                     self._claim_partitions()
 
     def announce_departure(self) -> None:
         """Hand the partitions over, because the process is about to stop."""
-        self._peers.broadcast_message(Leaving())
+        self._peers.broadcast_message(Leaving(self._ownership.incarnation))
         self._peers.flush_messages()
 
     def _deliver_envelope(self, scheduler: str, envelope: Envelope) -> None:

@@ -40,6 +40,7 @@ class OwnershipTracker:
     """A failure detector over heartbeats, and the rule that gives each ownerless partition one claimant."""
 
     def __init__(self, name: str, incarnation: int, scheduler_names: list[str]) -> None:
+        self.incarnation = incarnation
         self._name = name
         self._heartbeat = Heartbeat(incarnation, 0, 0)
         self._peers = {peer: _PeerLiveness() for peer in scheduler_names if peer != name}
@@ -51,9 +52,9 @@ class OwnershipTracker:
         self._peers[peer].connected = connected
         self._peers[peer].silent_beats = self._peers[peer].unreachable_beats = 0
 
-    def record_departure(self, name: str) -> None:
+    def record_departure(self, name: str, incarnation: int) -> None:
         peer = self._peers[name]
-        peer.expired, peer.departed_incarnation = True, peer.heartbeat.incarnation if peer.heartbeat else 0
+        peer.expired, peer.departed_incarnation = True, incarnation
 
     def build_heartbeat(self, worker_count: int) -> Heartbeat:
         self._heartbeat = Heartbeat(self._heartbeat.incarnation, self._heartbeat.sequence + 1, worker_count)
