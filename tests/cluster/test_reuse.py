@@ -1,11 +1,13 @@
 """submit --reuse and max_failed_inputs on real processes."""
 
 import os
+import shutil
 
 import pytest
 
-from forerun import InvalidInputError, Job
+from forerun import Client, InvalidInputError, Job
 from tests.cluster.support import find_violations, run_forerun, write_job_file
+from tests.images import create_base_layer, create_image, create_tar
 
 
 def build_night(directory, samples="ab", index="seq 5000 > index", summary="wc -l", **header):
@@ -99,6 +101,38 @@ def test_reads_that_change_behind_an_unchanged_timestamp_are_noticed(client, tmp
     (tmp_path / "a").write_text("READS OF a\n")
     os.utime(tmp_path / "a", ns=(status.st_atime_ns, status.st_mtime_ns))
     assert run_job(client, build_night(tmp_path), first)[1] == {"a/align", "a/call", "cohort"}
+
+
+def test_intermediates_survive_a_restart_and_are_computed_afresh_once_gone(start_cluster, tmp_path):
+    cluster = start_cluster()
+    with Client(cluster.directory) as client:
+        first, _ = run_job(client, build_night(tmp_path))
+    cluster.stop()
+    cluster.start()
+    with Client(cluster.directory) as client:
+        assert run_job(client, build_night(tmp_path, samples="a"), first)[1] == {"cohort"}
+    cluster.stop()
+    for worker in cluster.list_nodes("worker"):
+        shutil.rmtree(worker.data_dir / "executor/blobs")
+    cluster.start()
+
+    with Client(cluster.directory) as client:
+        job_id, executed = run_job(client, build_night(tmp_path, summary="wc -c"), first)
+        assert executed == {"index", "b/align", "b/call", "cohort"}  # The stores have copied a/call.
+        assert client.get_report(job_id).recomputed_count == 0
+
+
+def test_image_is_compared_by_content(client, tmp_path):
+    def build_job(name, version):
+        (tmp_path / name).write_bytes(images[version])
+        task = {"id": "tool", "command": "cat /version > v", "outputs": ["v"], "image": name}
+        return write_job_file(tmp_path / "job.jsonl", [task])
+
+    images = {each: create_image([create_base_layer(), create_tar({"version": each})]) for each in (b"1", b"2")}
+    first, _ = run_job(client, build_job("tools.tar", b"1"))
+
+    assert run_job(client, build_job("renamed.tar", b"1"), first)[1] == set()
+    assert run_job(client, build_job("tools.tar", b"2"), first)[1] == {"tool"}
 
 
 def test_changed_mount_prevents_reuse(client, tmp_path):

@@ -83,6 +83,11 @@ class PartitionProbe:
             if state != previous_states[vertex] or numbers[vertex] != previous_numbers[vertex]
         ]
 
+    @property
+    def log_length(self):
+        """The entries that the owner has read or had confirmed. A replaced owner may have read later ones."""
+        return self._parts.commits._log_length
+
     def find_origin(self, attempt_id):
         """Return the id of the job from which a live or uncommitted attempt is reused, or an empty string."""
         parts = self._parts

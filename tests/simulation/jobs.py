@@ -100,15 +100,15 @@ class Task:
         # What the checks have observed.
         self.failing_hosts = set()  # Those that reported an error or a wrong output.
         self.blaming_hosts = set()  # Likewise, without the errors that are a machine's.
-        self.omissions = defaultdict(dict)  # Run -> input's index -> the epoch that logged its omission.
+        self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
         self.committed_epoch = None
         self.attempts = []
         self.committed_attempt = None
         self.recomputation_counts = Counter()  # By outcome: "dispatched" or "failed".
 
-    def list_present_inputs(self, run, epoch):
-        return [each for each in self.inputs if self.omissions[run].get(each.index, epoch + 1) > epoch]
+    def list_present_inputs(self, run, log_length):
+        return [each for each in self.inputs if self.omissions[run].get(each.index, log_length) >= log_length]
 
     def __repr__(self):
         return f"{self.id} (index {self.index}, partition {self.partition})"

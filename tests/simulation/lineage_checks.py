@@ -318,7 +318,7 @@ class LineageChecker:
 
     def _check_launch(self, task, attempt_id, origin=None):
         epoch = self.epoch
-        parents = list(map(self._find_current, task.list_present_inputs(self._claim.job.run, epoch)))
+        parents = list(map(self._find_current, task.list_present_inputs(self._claim.job.run, self._probe.log_length)))
         has_inputs = all(parent and parent.primary_digests for parent in parents)
         require(has_inputs, "launch", "{} launches before its inputs exist", task)
         attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now, origin)

@@ -12,7 +12,7 @@ def find_lost_tasks(job, omissible_only):
     return lost
 
 
-def check_omissions(job, batch, epoch):
+def check_omissions(job, batch, log_index):
     """Check the failures and omissions of the entry that was just appended, and record the omissions."""
     for failure in batch.failures:
         task = job.tasks[failure.task]
@@ -25,5 +25,5 @@ def check_omissions(job, batch, epoch):
     for index, input_index in batch.omissions:
         task = job.tasks[index]
         require(input_index in omissible, "omission", "{} omits {}, which has not failed", task, job.tasks[input_index])
-        task.omissions[batch.run].setdefault(input_index, epoch)
+        task.omissions[batch.run].setdefault(input_index, log_index)
         require(len(task.omissions[batch.run]) <= task.max_failed_inputs, "omission", "{} omits too many", task)

@@ -48,7 +48,7 @@ def check_append(job, partition, blobs):
         require(is_stored or task.index not in batch.stored, "dead end", "the sink lacks the output of {}", attempt)
         attempt.is_irrecoverable = attempt.origin and not is_stored
         task.committed_attempt, task.committed_epoch = attempt, epoch
-    check_omissions(job, batch, epoch)
+    check_omissions(job, batch, len(log) - 1)
     committed_count = sum(len(each.tasks) for each in log)
     failed_count = sum(len(each.failures) for each in log if each.run == job.record.run)
     is_consistent = (summary.committed_count, summary.failed_count) == (committed_count, failed_count)

@@ -5,6 +5,7 @@ import os
 import pickle
 import subprocess
 import sys
+from tempfile import TemporaryFile
 
 from forerun.client.reuse.log_columns import LogColumns, read_columns
 from forerun.config import ClusterConfig
@@ -14,7 +15,7 @@ from forerun.sink.client import SinkClient
 
 async def read_columns_in_process(sink: SinkClient, job_id: str, digests: list[bytes]) -> LogColumns:
     """Like read_columns."""
-    with open(os.memfd_create("request"), "w+b") as request, open(os.memfd_create("reply"), "w+b") as reply:
+    with TemporaryFile() as request, TemporaryFile() as reply:
         pickle.dump((sink.config, job_id, digests), request)
         request.seek(0)
         with subprocess.Popen(
