@@ -1,0 +1,80 @@
+# Work that survives faults
+
+## The problem
+
+Recovery had been tuned on 9 ms tasks. With 40 s tasks on 60 machines, a 4 s outage or a restart of the schedulers threw
+away every running execution: 77 s and 72 s instead of 40 s. Executions belonged to a connection, and a silent worker's
+were withdrawn after 2.5 s.
+
+## Options for adoption
+
+**Adopt by content.** A new owner launches a new attempt and binds any orphaned execution that has the same input
+digest. It needs no log entries, and P1 and P2 hold, because two domains agree on verified inputs. Rejected: it would
+renumber the results of superseded attempts and commit them, and P3 says that those are always refused.
+
+**Log only the root of a rollback,** and let each execution carry a hash of its input attempts. Counterexample: a
+consumer partition hears that remote attempt B is superseded and rolls back A. B's owner dies before logging that, and its
+successor adopts B. The consumer launches A' on B and dies too. Its successor sees only A, whose hash matches, and adopts
+it although A' had replaced it. So the direct consumers of a remote root must be logged anyway, and for a hub that is most
+of the rollback.
+
+**Log the whole rollback (chosen).** It costs up to 9 bytes per superseded attempt, where a commit costs about 140. In
+return an execution need not name its local inputs: an attempt that the log does not supersede read the only attempts of
+its inputs that the log does not supersede either. The simulator checks this against the parents recorded at launch.
+
+Remote inputs are named, but not confirmed before the adopted set is logged. With every scheduler restarted and edges in
+both directions, confirmation would be a distributed fixed point. They are instead assumed live, which is exactly the
+state of a surviving consumer whose producer failed over, and the snapshot corrects it.
+
+## What went wrong on the way
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| With duplicates, one attempt can have two different primary outputs. A new owner may accept the other one, under the same attempt id. | Reasoning | Inventories carry each execution's input digest, and snapshots are compared by content as well as id. |
+| A revocation from a dead owner silently dropped other partitions' executions, although the successor adopted the hub. | Reasoning | A worker remembers what each revocation dropped, and returns it when the next epoch lifts the revocation. |
+| An idle worker never timed out. One scheduler offered a dead holder for ever while another knew it was dead. | Simulator, 2 of 8,000 seeds | The periodic ping starts the timeout. |
+| Pins leaked: of a queued execution that started after the inventory, and of a result in flight when its job failed. | The leak check, turned on under faults | Inventories list the future pins; a result of an ended run is released. |
+| A flipped bit in a result's execution or attempt id left the execution awaited for ever. | A real-process test | A `Pong` says whether the worker is idle, and whatever is then still awaited is reissued. |
+| A drain copied each 100 MB reference to every worker, because every check asked another target. `lab` took 179 s under a rolling restart, and 133 s after the fix (105 s without restarts). | 60 machines | One request in flight per output. |
+| A stopping scheduler's farewell arrived after its successor's heartbeat, and the successor counted as departed. | Simulator | The message names the incarnation. |
+| With 40 s tasks, two schedulers' shares overlapped at the start, and work queued behind foreign executions while other slots idled: 80 s instead of 40 s. | A scripted scenario | A share exchanges the slots that foreign long executions occupy. |
+| A new owner knew no durations, took 60 s tasks for a stall after 5 s, and preempted them. | Reading the code | The stall timeout is 4 times the longest duration, or the oldest adopted attempt. |
+
+## Duplicates
+
+The plan was to duplicate "when that is likely to be faster than waiting", by a rule like ski rental. That proved
+unnecessary. A duplicate that is cancelled when its original returns costs only slot time during the silence, so it
+starts after the same 2.5 s for any task length. Two details matter when every worker is cut off at once. Idle workers
+must be pinged as soon as a busy one is doubtful, or they are given all the duplicates. And the first worker to return
+must not be given the others' work, so nothing is duplicated for 1.2 s after it.
+
+## Each mechanism's gain
+
+60 one-core machines, 60 s tasks, one run each, at 98c9c88. The figure is the time added to the job. For comparison,
+the previous scheduler added 7 to 13 s beyond the outage to 20 s tasks on one machine (efd8507), which is all their progress.
+
+| Fault | Mechanism | Added | Attempts replaced |
+| --- | --- | --- | --- |
+| Every worker cut off for 4 s | Duplicates instead of withdrawal | 0.26 s | 0 |
+| The same for 60 s | Executions outlive their connection | Ends 1.0 s after the network heals | 0 |
+| The owner killed | Adoption | 0.17 s | 0 |
+| Every scheduler killed | Adoption after a restart | 0.31 s | 0 |
+| A rolling restart of 66 nodes during `lab` | The worker cache and the drain | No committed task recomputed; 718 of 900 before | |
+
+## Cost without faults
+
+| Mechanism | Cost |
+| --- | --- |
+| Results kept until logged, and execution ids that are unique across owners | 11 more bytes to workers per task (158 to 169), and about 300 B of worker memory per uncommitted result |
+| Logged supersessions | A retry waits for the next log entry: at once for a hub, up to 0.2 s while other tasks are ready. |
+| Duplicates | One `Execution` object per execution |
+
+A result lives only in its worker's memory. If the worker restarts and then the owner fails before the commit, that
+attempt runs again. Writing results to disk would close this, at a cost to every execution; a rolling restart avoids it
+by restarting the schedulers first.
+
+## Handover
+
+A handover is a takeover by invitation, so it needed no snapshot format. The first rule moved a partition for a gain of
+10% and 1 s. On one machine with equal schedulers it fired on noise in one run of three, and raised the peak memory
+from 310 to 350 B per task. It now needs 20% and 2 s.

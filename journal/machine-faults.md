@@ -1,0 +1,35 @@
+# Telling a machine's fault from a task's
+
+## The problem
+
+One of four workers that misread a file failed 94 of 100 tasks. The first error superseded the attempt and cancelled its
+partner, and a broken machine fails quickly, so it was always first and the healthy partner never reported. Counting errors
+by worker health did not help: health needs evidence, and forgot it when probation expired.
+
+## The rule
+
+The task's own evidence decides, not the workers' reputation.
+
+- An error does not end the attempt. That role runs again in another domain while the partner continues. The attempt
+  fails when two domains have errors, and three such attempts fail the task. If any execution succeeded, it takes twelve.
+- Failed audits fail a task only if its outputs still differ after removing any one domain. A healthy worker repeats its
+  digest and a corrupting one does not, so no length of outage turns a bad partner into a failed task.
+- A worker is blamed only if no other domain was wrong about that task. Nondeterministic tasks therefore implicate nobody.
+- If moving the task cannot help, it is retried at growing intervals of up to 16 s, and `status` names the worker and the cause.
+
+The price: with exactly two domains, one of them broken, the job waits instead of failing.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Avoid every site of a failed audit, and relax the oldest first | With two corrupting hosts of four, retries can alternate between two mixed pairs for ever. Sites whose output another domain has reproduced are no longer avoided. |
+| Avoid only the domains where this task failed | 6 of 60 hosts that fail at once failed 273 of 300 correct 30 s tasks in the simulator. They were the only idle workers, so they got every retry. A retry now waits for a domain whose latest outcome was a result. That held with 15 of 60. |
+| Fail at once on an error that "cannot be cured" | Two damaged hosts sufficed. It has the same limit as any error now. |
+| Drop a replica when one reader cannot reach it | After an outage, readers report timeouts against holders that are back. It takes two readers, and reports within 15 s of the holder's return are ignored. |
+| Back a worker off for every fault of its own | One task that faults everywhere took the workers out of use in turn. A task that has failed in another domain causes no backoff. |
+| End the oldest quarantine when too few workers are live | Every restart, where workers connect one by one, ended it. Quarantined workers are the last tier of placement instead. |
+| Cap a memory retry at the largest known worker | It waited for workers that had left. The doubled figure is now a preference, and placement grants what two present domains have. |
+
+Health still pools the verdicts of all jobs. With concurrent jobs whose injected failure rates were 0 to 30%, 2 of 6
+healthy workers were quarantined, which cost time but no result.

@@ -1,0 +1,38 @@
+# One owner for each piece of scheduler state
+
+## The problem
+
+At db27b0b `scheduler/` was one mutable object in 30 files. Seven modules assigned to `Attempt`, five to
+`Worker.running`, and eligibility was written five times. Three of those five allowed an audit on the primary's own host
+when no other was usable, which committed wrong results. An execution was two fields of its attempt, so an attempt could
+not have two executions of one role, and duplicates and adoption had nowhere to live.
+
+## The design
+
+Tasks, attempts, executions and replicas each got one table. The decisions that were not obvious:
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Does `TaskTable` hold `Attempt` objects? | Yes, as before; or flat arrays only | Arrays. `AUDITED` and `SUPERSEDED` became task states, so release and rollback read one byte per task and the module knows no attempt. |
+| How does a partition act? | Return lists of instruction objects; or call a narrow outbound interface | The interface (`Instructions`). A revocation must leave before the walk over 200,000 descendants, and a returned list would leave after it. |
+| Pull or push? | Workers with room take batches, and special tasks are pushed (two paths, as before); or everything is pushed | Pushed. A waiting group has one set of candidates, and a batch is a run of attempts that share one `Requirements` object. Ordinary tasks share the default object, so they still move hundreds at a time. |
+| What is the key of a waiting group? | The exact `cpus` and `memory_mb`; or those rounded up to sizes that workers have | Rounded. 4,000 distinct `memory_mb` values had made 4,000 queues, each of which scanned every worker at every step. They now make one. |
+| How is a waiting execution removed? | Find it at rollback; or validate it when it is taken | Validated. A request is then idempotent, so every recovery path may simply request the execution again. |
+
+The restructuring was meant to go in small steps. It went in as one, because the first step (taking the worker out of
+`Attempt`) already changed every caller. The simulator made that safe: its checks read production state through one file,
+and the first run on the new code failed 16 of 600 seeds, 13 of them in the checker's own model of a takeover.
+
+## What it cost
+
+The first version took 38 to 46 µs of scheduler CPU per task on `run.py nightly --time-scale 0`, against 32 to 33 µs
+(dedicated machine, three alternating runs, dc389d3 against db27b0b). That includes what adoption adds: an `Execution`
+object, an acknowledgement of each result, and more log entries. The profile was flat; no new line had more than 2%.
+Two changes took some of it back: an audit is sent the entry that its primary was sent, and an audit's output is
+compared with the primary's bytes instead of hashed. docs/performance.md has the present figure.
+
+## The ownership test
+
+`tests/unit/test_state_ownership.py` parses each module. An assignment, deletion or mutating call on an attribute fails
+unless that module declares the attribute; local aliases such as `states = self._tasks.states` are followed. It goes by
+names, not types, so it misses a foreign attribute that has the name of an own one and is reached through a local variable.
