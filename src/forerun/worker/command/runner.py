@@ -1,5 +1,6 @@
 """Runs one command task in a scratch directory: staging, the process tree, and the collection of its outputs."""
 
+from forerun.worker.command.shell import ShellRequest
 import asyncio
 from contextlib import ExitStack
 from pathlib import Path
@@ -38,7 +39,9 @@ class CommandRunner:
         """Return the output files, whose blobs are at directory.get_output_path. The caller holds the input blobs."""
         spec, image = request.spec, request.settings.image
         assert isinstance(spec, CommandSpec)
-        tools = image.digest if image else self._host_programs.get_current_scan()
+        tools: bytes | asyncio.Future[bytes] = b""
+        if not isinstance(request, ShellRequest):
+            tools = image.digest if image else self._host_programs.get_current_scan()
         results: list[ProcessResult] = []
         try:
             files = await self._produce_files(request, spec, directory, results)
@@ -65,14 +68,15 @@ class CommandRunner:
         sandbox = self._sandbox if request.settings.confined else None
         launcher = self._unconfined_launcher if sandbox is None else self._confined_launcher
         execution = CommandExecution(request, spec, directory, self._shared_files, sandbox)
+        shell = request if isinstance(request, ShellRequest) else None
         with ExitStack() as holds:
             while True:
-                async with launcher.start_supervisor() as supervisor:
+                async with launcher.start_supervisor(shell.standard_fds if shell else ()) as supervisor:
                     if not supervisor.can_intercept:
                         execution.disable_interception()
                     layout = await self._resolver.resolve_files(spec, execution.mounts_directories)
                     staged, launch = await run_blocking(execution.prepare_launch, layout, holds)
-                    await supervisor.send_launch(launch)
+                    await supervisor.send_launch(shell.replace_script(launch) if shell else launch)
                     await request.slot.acquire()
                     results.append(result := await supervisor.run_command())
                 if not execution.needs_restart(staged, result):
@@ -80,6 +84,9 @@ class CommandRunner:
                 await run_blocking(execution.reduce_mounts, staged, result)
                 await run_blocking(remove_tree, directory.root)
             request.slot.release()
+            if shell and result.outcome == "exited" and result.exit_status is not None:
+                shell.exit_status = result.exit_status
+                return []
             try:
                 files = await run_blocking(execution.collect_result, staged, launch, result)
             except (ExecutionError, OSError):  # A changed file is the cause of whatever else went wrong.

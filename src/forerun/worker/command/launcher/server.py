@@ -1,5 +1,6 @@
 """The launcher's main loop. Its stdin is a socket on which the worker passes a connection for each execution."""
 
+from forerun.worker.command.launcher.protocol import Guard
 import fcntl
 import gc
 import marshal
@@ -106,6 +107,8 @@ def _run_command(
     try:
         if confinement is not None:
             confinement.enter_sandbox(launch)
+        if standard_fds:  # A shell cannot be restarted, so a write to a mounted input fails instead.
+            launch = launch._replace(guard=Guard.NONE)
         supervisor = Supervisor(launch, connection.fileno(), Interceptor(launch) if intercepts else None)
         if stream.read(len(START_MESSAGE)) != START_MESSAGE:
             return ProcessResult("cancelled")

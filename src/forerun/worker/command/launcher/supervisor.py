@@ -49,6 +49,7 @@ class Supervisor:
     def start_script(self, standard_fds: list[int]) -> None:
         """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
         self._started_at = time.monotonic()
+        self._is_shell = bool(standard_fds)
         self._script_pid = os.posix_spawn(
             self._launch.arguments[0],
             self._launch.arguments,
@@ -56,13 +57,10 @@ class Supervisor:
             file_actions=[
                 (os.POSIX_SPAWN_DUP2, fd, index) for index, fd in enumerate(standard_fds or self._standard_fds)
             ],
-            setpgroup=0,
+            setpgroup=os.getpgrp() if self._is_shell else 0,  # A shell must start in the terminal's foreground.
             setsigdef=_RESETTABLE_SIGNALS,
             setsigmask=(),
         )
-        if standard_fds and os.isatty(standard_fds[0]):
-            os.tcsetpgrp(standard_fds[0], self._script_pid)
-            os.killpg(self._script_pid, signal.SIGCONT)  # A shell stops itself while it is in the background.
         for fd in (*self._standard_fds, *standard_fds):
             os.close(fd)
 
@@ -97,7 +95,8 @@ class Supervisor:
         detector = None
         while self._reap_children() and self._blocked_file is None:
             now = time.monotonic()
-            if self._exit_status and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
+            ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
+            if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
             if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
                 return "timeout"

@@ -1,0 +1,199 @@
+"""Opens a shell in a task's sandbox on this machine, through an executor of its own. See journal/debug-shell.md."""
+
+import os
+import tempfile
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from forerun.blocking import run_blocking
+from forerun.client.catalog import JobCatalog
+from forerun.client.index import JobIndex
+from forerun.client.monitor import ClusterMonitor
+from forerun.client.terminal import connect_terminal
+from forerun.config import ClusterConfig, NodeConfig
+from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
+from forerun.job.codec import decode_graph, decode_manifest
+from forerun.job.graph import PartitionGraph
+from forerun.job.manifest import JobManifest
+from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
+from forerun.net.status import GetStatus, SchedulerStatus
+from forerun.net.stored_outputs import StoreOutputs
+from forerun.net.tls import Role
+from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.text import escape_lines
+from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.shell import ShellRequest
+from forerun.worker.executor import Executor
+from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.synthetic import wrap_as_file
+
+_SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
+
+
+async def debug_task(
+    config: ClusterConfig, monitor: ClusterMonitor, job_id: str, task_id: str, standard_fds: Sequence[int]
+) -> int:
+    """Run the shell with standard_fds as its stdin, stdout and stderr, and return its exit status."""
+    job, _ = await monitor.sink.get_job(job_id)
+    catalog = await JobCatalog.load(monitor.sink, job)
+    manifest = decode_manifest(await monitor.sink.read_blob(job.manifest_digest))
+    task = await catalog.find_task(task_id)
+    directory = Path(tempfile.mkdtemp(prefix="forerun-debug-"))
+    try:
+        executor = Executor(config, NodeConfig(name="debug", role=Role.CLIENT, address="127.0.0.1:0", data_dir=directory))
+        await executor.start()
+        try:
+            return await _Session(monitor, catalog, manifest, executor, standard_fds).run_shell(task)
+        finally:
+            await executor.close()
+    except ExecutionError as error:
+        raise ForerunError(f"cannot debug task {task_id!r} on this machine: {error}") from error
+    finally:
+        await run_blocking(remove_tree, directory)
+
+
+class _Session:
+    """Gets each input from the stores, else from a worker through the stores, and else by computing it here."""
+
+    def __init__(
+        self,
+        monitor: ClusterMonitor,
+        catalog: JobCatalog,
+        manifest: JobManifest,
+        executor: Executor,
+        standard_fds: Sequence[int],
+    ) -> None:
+        self._monitor = monitor
+        self._catalog = catalog
+        self._manifest = manifest
+        self._settings = msgpack.decode(manifest.settings, type=JobSettings)
+        self._executor = executor
+        self._standard_fds = standard_fds
+        self._index = JobIndex(monitor.sink, catalog)
+        self._graphs: dict[int, PartitionGraph] = {}
+        self._outputs: dict[int, FileSet] = {}  # The committed outputs that the executor has pinned.
+
+    async def run_shell(self, task: int) -> int:
+        request = await self._create_request(task, [])
+        if not isinstance(spec := request.spec, CommandSpec):
+            raise InvalidInputError(f"task {spec.id!r} is synthetic, so it has no sandbox")
+        inputs = await self._list_inputs(task)
+        await self._restore_outputs(inputs)
+        await self._compare_mounts(task, get_task_settings(self._settings, spec).mounts)
+        request = await self._create_request(task, inputs)
+        if os.isatty(self._standard_fds[0]):
+            self._print_note('run the script with: bash -euo pipefail "$FORERUN_SCRIPT"')
+        with connect_terminal(self._standard_fds) as terminal:
+            shell = ShellRequest.extend_request(replace(request, slot=terminal), terminal.shell_fds)
+            await self._executor.run(shell)
+        return shell.exit_status
+
+    async def _list_inputs(self, task: int) -> list[int]:
+        """Return the inputs that the task runs with, all of which are committed."""
+        inputs = await self._catalog.get_task_inputs(task)
+        committed = await self._index.find_committed([task, *inputs])
+        omitted = set(self._index.omitted_inputs.get(task, ())) if task in committed else set(inputs) - committed
+        if omitted and task not in committed:
+            graph = await self._load_graph(task)
+            has_failed = task in self._index.get_failures(self._catalog.job.run)
+            if not has_failed or len(omitted) > graph.max_failed_inputs.get(task - graph.first_task, 0):
+                task_id, input_id = [await self._catalog.get_task_id(each) for each in (task, min(omitted))]
+                raise InvalidInputError(f"task {task_id!r} has no verified inputs: {input_id!r} is not committed")
+        return [each for each in inputs if each not in omitted]
+
+    async def _restore_outputs(self, tasks: list[int]) -> None:
+        await self._fetch_outputs(tasks)
+        pending = list(tasks)
+        inputs_by_task: dict[int, list[int]] = {}
+        while pending:
+            if (task := pending[-1]) in self._outputs:
+                pending.pop()
+            elif task in inputs_by_task:
+                await self._compute_output(task, inputs_by_task.pop(task))
+            else:
+                inputs_by_task[task] = await self._list_inputs(task)
+                await self._fetch_outputs(inputs_by_task[task])
+                pending += inputs_by_task[task]
+
+    async def _fetch_outputs(self, tasks: list[int]) -> None:
+        outputs = {}
+        async for batch in self._index.read_records(set(tasks) - self._outputs.keys()):
+            for task, output in zip(batch.tasks, batch.outputs, strict=True):
+                if output is not None:
+                    outputs[task] = await self._convert_to_input(task, output)
+        if missing_outputs := await self._pin_outputs(outputs):
+            await self._copy_to_stores(list(missing_outputs))
+            await self._pin_outputs(missing_outputs)
+
+    async def _pin_outputs(self, outputs: dict[int, FileSet]) -> dict[int, FileSet]:
+        """Fetch outputs from the stores, and return those that they lack."""
+        tasks, missing_outputs = list(outputs), {}
+        if tasks:
+            request = await self._create_request(tasks[0], [])
+            try:
+                await self._executor.replicate(replace(request, inputs=list(outputs.values()), input_tasks=tasks))
+            except ExecutionError as error:
+                if not error.input_indices:
+                    raise
+                missing_outputs = {tasks[index]: outputs[tasks[index]] for index in error.input_indices}
+        self._outputs |= {task: output for task, output in outputs.items() if task not in missing_outputs}
+        return missing_outputs
+
+    async def _copy_to_stores(self, tasks: list[int]) -> None:
+        job = self._catalog.job
+        statuses = await self._monitor.call_schedulers(GetStatus(job.key), SchedulerStatus)
+        if best := max(statuses, key=lambda status: status.worker_count, default=None):
+            for partition in set(map(self._catalog.find_partition, tasks)):
+                own_tasks = [task for task in tasks if self._catalog.find_partition(task) == partition]
+                with suppress(ClusterUnavailableError):
+                    await self._monitor.schedulers[best.name].call(StoreOutputs(job.id, partition, own_tasks), type(None), None)
+
+    async def _compute_output(self, task: int, inputs: list[int]) -> None:
+        request = await self._create_request(task, inputs)
+        self._print_note(f"the cluster no longer has the output of {request.spec.id!r}; computing it on this machine")
+        output = (await self._executor.run(request)).output
+        if compute_output_digest(output) != self._index.get_digest(task):
+            raise ForerunError(
+                f"on this machine, task {request.spec.id!r} gives another output than the committed one; "
+                "use a machine with the workers' programs and mounts"
+            )
+        self._outputs[task] = await self._convert_to_input(task, output)
+
+    async def _compare_mounts(self, task: int, paths: list[str]) -> None:
+        async for batch in self._index.read_records([task] if paths else []):
+            for path, fingerprint in (await self._executor.get_mount_fingerprints(paths)).items():
+                if batch.mount_fingerprints.get(path, fingerprint) != fingerprint:
+                    self._print_note(f"the mount {path!r} differs on this machine from what the task saw")
+
+    async def _convert_to_input(self, task: int, output: Output) -> FileSet:
+        task_id = await self._catalog.get_task_id(task)
+        return wrap_as_file(task_id, output) if isinstance(output, bytes) else replace(output, task_id=task_id, sources=[])
+
+    async def _create_request(self, task: int, inputs: list[int]) -> ExecutionRequest:
+        graph = await self._load_graph(task)
+        node = task - graph.first_task
+        return ExecutionRequest(
+            job_key=self._catalog.job.key,
+            partition=0,
+            task=task,
+            spec=_SPEC_DECODER.decode(graph.specs[graph.spec_offsets[node] : graph.spec_offsets[node + 1]]),
+            settings=self._settings,
+            inputs=[self._outputs[each] for each in inputs],
+            input_tasks=inputs,
+            cpus=int(graph.cpus[node]),
+            memory_mb=int(graph.memory_mb[node]),
+            corruption=None,
+        )
+
+    async def _load_graph(self, task: int) -> PartitionGraph:
+        if (partition := self._catalog.find_partition(task)) not in self._graphs:
+            blob = await self._monitor.sink.read_blob(self._manifest.graph_digests[partition])
+            self._graphs[partition] = decode_graph(blob)
+        return self._graphs[partition]
+
+    def _print_note(self, text: str) -> None:
+        os.write(self._standard_fds[2], f"forerun: {escape_lines(text)}\n".encode())

@@ -1,0 +1,84 @@
+"""forerun debug."""
+
+import os
+import select
+import subprocess
+
+import pytest
+
+from forerun import Client, InvalidInputError, Job
+from tests.cluster.support import TIMEOUT_S, start_forerun
+from tests.images import create_base_layer, create_image
+
+
+def run_job(client, job):
+    return client.wait(client.submit(job), timeout_s=TIMEOUT_S).job_id
+
+
+def create_failing_job():
+    job = Job(environment={"SITE": "a"})
+    seed = job.add_synthetic("seed", [job.add_synthetic("root")])
+    first = job.add_command("first", "seq $((3000 * $(wc -c < {seed}))) > out", seed=seed, outputs="out")
+    second = job.add_command("second", "tac {first} > out", first=first, outputs="out")
+    failing = job.add_command("failing", "head -n 1 {second}; exit 7", second=second, outputs="out")
+    job.add_command("blocked", "true", inputs=[failing])
+    return job
+
+
+def test_piped_commands_see_the_unpublished_inputs_of_a_failed_task(shared_cluster, client, tmp_path, monkeypatch):
+    job_id = run_job(client, create_failing_job())
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    with start_forerun("debug", job_id, "failing", "--cluster", shared_cluster.directory, stdin=subprocess.PIPE) as process:
+        output = process.communicate('echo "$PWD $SITE"; bash -euo pipefail "$FORERUN_SCRIPT"', TIMEOUT_S)
+    assert (*output, process.returncode) == ("/forerun/work a\n96000\n", "", 7)
+    assert not list(tmp_path.glob("forerun-debug-*"))
+    for task_id, message in (("blocked", "'failing' is not committed"), ("seed", "synthetic"), ("x", "has no task")):
+        with pytest.raises(InvalidInputError, match=message):
+            client.debug_task(job_id, task_id, "true")
+
+
+def test_inputs_that_no_worker_has_are_computed_locally(start_cluster):
+    cluster = start_cluster(workers=2, schedulers=1)
+    with Client(cluster.directory) as client:
+        job_id = run_job(client, create_failing_job())
+        for worker in client.get_status().workers:
+            cluster.kill_node(worker.name)
+        process = client.debug_task(job_id, "failing", "wc -l < inputs/second/out")
+    assert (process.stdout, process.returncode) == ("96000\n", 0)
+    assert "the output of 'first'; computing it" in process.stderr
+
+
+def test_shell_has_the_image_and_files_of_a_committed_task_without_its_omitted_input(client, tmp_path):
+    (tmp_path / "image.tar").write_bytes(create_image([create_base_layer()], "oci"))
+    (tmp_path / "data").write_text("stored\n")
+    job = Job()
+    inputs = [job.add_command(name, f"{name} > out", outputs="out") for name in ("true", "false")]
+    options = {"image": tmp_path / "image.tar", "environment": {"A": "own"}, "files": {"data": tmp_path / "data"}}
+    job.add_command("join", "ls /usr/bin > out", inputs=inputs, outputs="out", max_failed_inputs=1, **options)
+    job_id = run_job(client, job)
+    assert [result.read_text() for result in client.iterate_results(job_id)] == ["bash\ncat\nls\n"]
+    process = client.debug_task(job_id, "join", "echo inputs/* /usr/bin/* $A; cat data; cat /dev/zero > /dev/null &")
+    assert process.stdout == "inputs/true /usr/bin/bash /usr/bin/cat /usr/bin/ls own\nstored\n"
+
+
+def test_terminal_has_job_control(shared_cluster, client):
+    job_id = run_job(client, create_failing_job())
+    master, slave = os.openpty()
+
+    def read_until(text):
+        data = b""
+        while text not in data:
+            assert select.select([master], [], [], TIMEOUT_S)[0], data
+            data += os.read(master, 4096)
+
+    streams = dict.fromkeys(("stdin", "stdout", "stderr"), slave)
+    with start_forerun("debug", job_id, "failing", "--cluster", shared_cluster.directory, **streams) as process:
+        read_until(b"debug:/forerun/work$ ")
+        os.write(master, b"perl -e '$| = 1; print 6 * 7, qq(!); sleep 600'\n")
+        read_until(b"42!")
+        os.write(master, b"\x03")
+        read_until(b"debug:")
+        os.write(master, b"exit 5\n")
+        assert process.wait(TIMEOUT_S) == 5
+    os.close(master)
+    os.close(slave)
