@@ -28,7 +28,9 @@ def create_failing_job():
 def test_piped_commands_see_the_unpublished_inputs_of_a_failed_task(shared_cluster, client, tmp_path, monkeypatch):
     job_id = run_job(client, create_failing_job())
     monkeypatch.setenv("TMPDIR", str(tmp_path))
-    with start_forerun("debug", job_id, "failing", "--cluster", shared_cluster.directory, stdin=subprocess.PIPE) as process:
+    with start_forerun(
+        "debug", job_id, "failing", "--cluster", shared_cluster.directory, stdin=subprocess.PIPE
+    ) as process:
         output = process.communicate('echo "$PWD $SITE"; bash -euo pipefail "$FORERUN_SCRIPT"', TIMEOUT_S)
     assert (*output, process.returncode) == ("/forerun/work a\n96000\n", "", 7)
     assert not list(tmp_path.glob("forerun-debug-*"))

@@ -44,7 +44,9 @@ async def debug_task(
     task = await catalog.find_task(task_id)
     directory = Path(tempfile.mkdtemp(prefix="forerun-debug-"))
     try:
-        executor = Executor(config, NodeConfig(name="debug", role=Role.CLIENT, address="127.0.0.1:0", data_dir=directory))
+        executor = Executor(
+            config, NodeConfig(name="debug", role=Role.CLIENT, address="127.0.0.1:0", data_dir=directory)
+        )
         await executor.start()
         try:
             return await _Session(monitor, catalog, manifest, executor, standard_fds).run_shell(task)
@@ -150,7 +152,9 @@ class _Session:
             for partition in set(map(self._catalog.find_partition, tasks)):
                 own_tasks = [task for task in tasks if self._catalog.find_partition(task) == partition]
                 with suppress(ClusterUnavailableError):
-                    await self._monitor.schedulers[best.name].call(StoreOutputs(job.id, partition, own_tasks), type(None), None)
+                    await self._monitor.schedulers[best.name].call(
+                        StoreOutputs(job.id, partition, own_tasks), type(None), None
+                    )
 
     async def _compute_output(self, task: int, inputs: list[int]) -> None:
         request = await self._create_request(task, inputs)
@@ -171,7 +175,9 @@ class _Session:
 
     async def _convert_to_input(self, task: int, output: Output) -> FileSet:
         task_id = await self._catalog.get_task_id(task)
-        return wrap_as_file(task_id, output) if isinstance(output, bytes) else replace(output, task_id=task_id, sources=[])
+        return (
+            wrap_as_file(task_id, output) if isinstance(output, bytes) else replace(output, task_id=task_id, sources=[])
+        )
 
     async def _create_request(self, task: int, inputs: list[int]) -> ExecutionRequest:
         graph = await self._load_graph(task)

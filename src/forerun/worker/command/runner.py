@@ -1,6 +1,5 @@
 """Runs one command task in a scratch directory: staging, the process tree, and the collection of its outputs."""
 
-from forerun.worker.command.shell import ShellRequest
 import asyncio
 from contextlib import ExitStack
 from pathlib import Path
@@ -18,6 +17,7 @@ from forerun.worker.command.launcher.protocol import ProcessResult
 from forerun.worker.command.process import Launcher, LauncherError, build_launcher_command
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error
 from forerun.worker.command.shared_files import SharedFiles
+from forerun.worker.command.shell import ShellRequest
 from forerun.worker.mounts.host_programs import HostPrograms
 from forerun.worker.request import ExecutionError, ExecutionRequest
 

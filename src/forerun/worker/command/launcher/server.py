@@ -1,6 +1,5 @@
 """The launcher's main loop. Its stdin is a socket on which the worker passes a connection for each execution."""
 
-from forerun.worker.command.launcher.protocol import Guard
 import fcntl
 import gc
 import marshal
@@ -16,6 +15,7 @@ from forerun.worker.command.launcher.protocol import (
     INTERCEPTING_MESSAGE,
     READY_MESSAGE,
     START_MESSAGE,
+    Guard,
     Launch,
     ProcessResult,
     encode_message,

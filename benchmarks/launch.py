@@ -1,0 +1,92 @@
+"""Measure what one execution of a command costs a worker, without a cluster.
+
+Everything runs on one core, so the time per execution is its CPU time, with the kernel's share on that core.
+"""
+
+import argparse
+import os
+import statistics
+import subprocess
+import tempfile
+import time
+from hashlib import sha256
+from pathlib import Path
+
+import uvloop
+
+from forerun.cluster.provision import create_cluster_files
+from forerun.config import NodeConfig, load_cluster_config
+from forerun.job.spec import CommandSpec, ExternalFile, JobSettings
+from forerun.net.tls import Role
+from forerun.outputs import FileSet, Output
+from forerun.worker.executor import Executor
+from forerun.worker.request import ExecutionRequest
+
+SCRIPTS = {
+    "empty": "echo 1 > out",
+    "input": "read -r line < inputs/source/out; echo $line > out",
+    "stored": "read -r line < data/000001; echo $line > out",
+    "in_place": "read -r line < data/000001; echo $line > out",
+}
+
+
+def create_request(task_id: str, script: str, inputs: list[Output], files: list[ExternalFile]) -> ExecutionRequest:
+    spec = CommandSpec(task_id, 0, 0, script, ["out"], files, None)
+    return ExecutionRequest(1, 0, 1, spec, JobSettings(), inputs, [0] * len(inputs), 1, 512, None)
+
+
+def create_files(root: Path, count: int, is_in_place: bool) -> list[ExternalFile]:
+    """Write the files to a shared directory, or straight into the worker's cache."""
+    (directory := root / ("data" if is_in_place else "worker/executor/blobs")).mkdir(exist_ok=True)
+    files = []
+    for index in range(count):
+        digest = sha256(data := b"%d\n" % index).digest()
+        (path := directory / (f"{index:06}" if is_in_place else digest.hex())).write_bytes(data)
+        files.append(ExternalFile(f"data/{index:06}", digest, len(data), False, str(path) if is_in_place else None))
+    time.sleep(1)  # A newer in-place file is hashed for every execution.
+    return files
+
+
+async def measure_case(root: Path, case: str, file_count: int, duration_s: float) -> str:
+    create_cluster_files(root / "cluster", ["127.0.0.1"] * 3, ["127.0.0.1"])
+    config = load_cluster_config(root / "cluster", Role.WORKER)
+    node = NodeConfig(name="worker", role=Role.WORKER, address="127.0.0.1:0", data_dir=root / "worker")
+    await (executor := Executor(config, node)).start()  # Creates the cache.
+    await executor.close()
+    files = create_files(root, file_count, case == "in_place") if case in ("stored", "in_place") else []
+    await (executor := Executor(config, node)).start()
+    source = await executor.run(create_request("source", "seq 150000 > out", [], []))
+    durations: list[float] = []
+    while len(durations) < 3 or sum(durations[1:]) < duration_s:
+        started_at = time.perf_counter()
+        result = await executor.run(create_request(case, SCRIPTS[case], [source.output] * (case == "input"), files))
+        durations.append(time.perf_counter() - started_at)
+        assert isinstance(result.output, FileSet) and result.output.files[0].data == b"1\n"
+    await executor.close()
+    return f"{case}_first_ms={1000 * durations[0]:.0f} {case}_ms={1000 * statistics.mean(durations[1:]):.2f}"
+
+
+def measure_bash(directory: Path, count: int = 500) -> float:
+    (directory / "script").write_text(SCRIPTS["empty"])
+    started_at = time.perf_counter()
+    for _ in range(count):
+        subprocess.run(["/bin/bash", "script"], cwd=directory, env={"LANG": "C.UTF-8"}, check=True)
+        (directory / "out").unlink()
+    return 1000 * (time.perf_counter() - started_at) / count
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="+", choices=SCRIPTS)
+    parser.add_argument("--file-count", type=int, default=5000, help="The size of the external directory.")
+    parser.add_argument("--duration-s", type=float, default=3)
+    arguments = parser.parse_args()
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    with tempfile.TemporaryDirectory(prefix="forerun-launch-") as scratch:
+        print(f"bash_ms={measure_bash(Path(scratch)):.2f}")
+        for case in arguments.cases:
+            print(uvloop.run(measure_case(Path(scratch, case), case, arguments.file_count, arguments.duration_s)))
+
+
+if __name__ == "__main__":
+    main()
