@@ -80,9 +80,10 @@ class Confinement:
         for name in _DEVICES:
             linux.clear_mount_attributes(f"{_ROOT}/dev/{name}", linux.MOUNT_ATTR_NODEV)
         linux.clear_mount_attributes(f"{_ROOT}/dev/pts", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NODEV)
-        linux.replace_root(_ROOT)
         if launch.guard:
-            self._leave_mount_namespace()
+            self._enter_detached_root()
+        else:
+            linux.replace_root(_ROOT)
         os.close(self._mount_namespace_fd)
         os.close(self._pid_namespace_fd)
         linux.drop_capabilities()
@@ -104,18 +105,16 @@ class Confinement:
             with suppress(FileNotFoundError):
                 linux.bind_tree(source, _ROOT + path)
 
-    def _leave_mount_namespace(self) -> None:
-        """Keep the sandbox as the root directory, but as a member of another mount namespace.
+    def _enter_detached_root(self) -> None:
+        """Make a copy of the sandbox the root directory. It has no parent mount, and is in no process's namespace.
 
         Linux refuses to rename or delete a mount point only within the mount's own namespace. From outside it, `mv`,
         `rm`, `gunzip` and `sed -i` treat a mounted file like any other.
         """
-        os.open("/proc/self/ns/mnt", os.O_RDONLY)  # Keeps the mounts attached until this process exits.
-        root_fd = os.open("/", os.O_PATH)
+        root_fd = linux.clone_tree(_ROOT)  # Keeps the mounts attached until this process exits.
         linux.enter_namespace(self._mount_namespace_fd)
         os.fchdir(root_fd)
         os.chroot(".")
-        os.close(root_fd)
 
 
 def _create_device_directory(path: str) -> None:

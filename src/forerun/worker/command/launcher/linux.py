@@ -26,7 +26,8 @@ _MS_PRIVATE = 0x4_0000
 _MNT_DETACH = 2
 _AT_FDCWD = -100
 _AT_RECURSIVE = 0x8000
-_SYS_MOUNT_SETATTR = 442  # Equal on all current architectures. glibc wraps it only since 2.36.
+_OPEN_TREE_CLONE = 1
+_SYS_OPEN_TREE, _SYS_MOUNT_SETATTR = 428, 442  # Equal on all current architectures. glibc wraps them only since 2.36.
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
@@ -75,6 +76,11 @@ def mount_filesystem(filesystem_type: str, destination: str, options: str | None
 
 def bind_tree(source: str, destination: str) -> None:
     _call_libc("mount", source, destination, None, _MS_BIND | _MS_REC, None)
+
+
+def clone_tree(path: str) -> int:
+    """Return the descriptor of a copy of the mounts at and below path, in an anonymous mount namespace."""
+    return _call_libc("syscall", _SYS_OPEN_TREE, _AT_FDCWD, path, _OPEN_TREE_CLONE | _AT_RECURSIVE | os.O_CLOEXEC)
 
 
 def detach_tree(path: str) -> None:

@@ -33,7 +33,8 @@ class Supervisor:
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._blocked_file: FileIdentity | None = None
-        linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
+        if os.getpid() != 1:
+            linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
         (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
