@@ -28,6 +28,7 @@ COMMANDS = {
     "retry": "forerun.cli.jobs:retry_job",
     "delete": "forerun.cli.jobs:delete_job",
     "explain": "forerun.cli.explain:explain_task",
+    "debug": "forerun.cli.debug:debug_task",
     "verify": "forerun.cli.verify:verify_results",
     "cluster": "forerun.cli.cluster:app",
     "recover": "forerun.cli.recover:recover_stores",

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
+from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
 
 from forerun.client.catalog import JobCatalog
@@ -103,7 +104,7 @@ class Client:
     """
 
     def __init__(self, cluster: StrPath) -> None:
-        config = load_cluster_config(Path(cluster))
+        self._config = config = load_cluster_config(Path(cluster))
 
         async def create_monitor() -> ClusterMonitor:
             return ClusterMonitor(config)
@@ -210,6 +211,18 @@ class Client:
     def get_status(self, *, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
         """Return the nodes, the running jobs and the latest ended_job_limit other jobs. Needs no majority."""
         return self._loop.run(self._monitor.get_cluster_status(ended_job_limit))
+
+    def debug_task(self, job_id: str, task_id: str, script: str | None = None) -> CompletedProcess[str]:
+        """Run a shell in the task's sandbox on this machine, with its verified inputs.
+
+        The shell runs script, whose output is returned, or else uses this process's stdin, stdout and stderr.
+        """
+        from forerun.client import debug  # Imports the worker, which no other method needs.
+
+        index = self._open_index(job_id)
+        return debug.run_shell(
+            lambda fds: self._loop.run(debug.debug_task(self._config, self._monitor, index, task_id, fds)), script
+        )
 
     def explain_task(self, job_id: str, task_id: str) -> Explanation:
         """Return a task's provenance and attempts and, until it is committed, what it waits for."""

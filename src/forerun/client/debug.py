@@ -2,24 +2,22 @@
 
 import os
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from subprocess import CompletedProcess
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.blocking import run_blocking
-from forerun.client.catalog import JobCatalog
 from forerun.client.index import JobIndex
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.terminal import connect_terminal
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
-from forerun.job.codec import decode_graph, decode_manifest
 from forerun.job.graph import PartitionGraph
-from forerun.job.manifest import JobManifest
-from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
+from forerun.job.spec import CommandSpec, TaskSpec, get_task_settings
 from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
@@ -34,14 +32,26 @@ from forerun.worker.synthetic import wrap_as_file
 _SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
 
+def run_shell(run_with_streams: Callable[[Sequence[int]], int], script: str | None) -> CompletedProcess[str]:
+    """Call run_with_streams with the standard streams, or with files that supply script and capture its output."""
+    if script is None:
+        return CompletedProcess("bash", run_with_streams((0, 1, 2)))
+    with tempfile.TemporaryFile() as stdin, tempfile.TemporaryFile() as stdout, tempfile.TemporaryFile() as stderr:
+        stdin.write(f"{{ :; {script}\n}} < /dev/null".encode())  # No program may consume the rest of the script.
+        stdin.seek(0)
+        exit_status = run_with_streams([stdin.fileno(), stdout.fileno(), stderr.fileno()])
+        stdout.seek(0)
+        stderr.seek(0)
+        return CompletedProcess(
+            script, exit_status, *(file.read().decode(errors="replace") for file in (stdout, stderr))
+        )
+
+
 async def debug_task(
-    config: ClusterConfig, monitor: ClusterMonitor, job_id: str, task_id: str, standard_fds: Sequence[int]
+    config: ClusterConfig, monitor: ClusterMonitor, index: JobIndex, task_id: str, standard_fds: Sequence[int]
 ) -> int:
     """Run the shell with standard_fds as its stdin, stdout and stderr, and return its exit status."""
-    job, _ = await monitor.sink.get_job(job_id)
-    catalog = await JobCatalog.load(monitor.sink, job)
-    manifest = decode_manifest(await monitor.sink.read_blob(job.manifest_digest))
-    task = await catalog.find_task(task_id)
+    task = await index.catalog.find_task(task_id)
     directory = Path(tempfile.mkdtemp(prefix="forerun-debug-"))
     try:
         executor = Executor(
@@ -49,7 +59,7 @@ async def debug_task(
         )
         await executor.start()
         try:
-            return await _Session(monitor, catalog, manifest, executor, standard_fds).run_shell(task)
+            return await _Session(monitor, index, executor, standard_fds).run_shell(task)
         finally:
             await executor.close()
     except ExecutionError as error:
@@ -64,18 +74,15 @@ class _Session:
     def __init__(
         self,
         monitor: ClusterMonitor,
-        catalog: JobCatalog,
-        manifest: JobManifest,
+        index: JobIndex,
         executor: Executor,
         standard_fds: Sequence[int],
     ) -> None:
         self._monitor = monitor
-        self._catalog = catalog
-        self._manifest = manifest
-        self._settings = msgpack.decode(manifest.settings, type=JobSettings)
+        self._catalog = index.catalog
         self._executor = executor
         self._standard_fds = standard_fds
-        self._index = JobIndex(monitor.sink, catalog)
+        self._index = index
         self._graphs: dict[int, PartitionGraph] = {}
         self._outputs: dict[int, FileSet] = {}  # The committed outputs that the executor has pinned.
 
@@ -85,7 +92,7 @@ class _Session:
             raise InvalidInputError(f"task {spec.id!r} is synthetic, so it has no sandbox")
         inputs = await self._list_inputs(task)
         await self._restore_outputs(inputs)
-        await self._compare_mounts(task, get_task_settings(self._settings, spec).mounts)
+        await self._compare_mounts(task, get_task_settings(self._catalog.settings, spec).mounts)
         request = await self._create_request(task, inputs)
         if os.isatty(self._standard_fds[0]):
             self._print_note('run the script with: bash -euo pipefail "$FORERUN_SCRIPT"')
@@ -187,7 +194,7 @@ class _Session:
             partition=0,
             task=task,
             spec=_SPEC_DECODER.decode(graph.specs[graph.spec_offsets[node] : graph.spec_offsets[node + 1]]),
-            settings=self._settings,
+            settings=self._catalog.settings,
             inputs=[self._outputs[each] for each in inputs],
             input_tasks=inputs,
             cpus=int(graph.cpus[node]),
@@ -197,8 +204,7 @@ class _Session:
 
     async def _load_graph(self, task: int) -> PartitionGraph:
         if (partition := self._catalog.find_partition(task)) not in self._graphs:
-            blob = await self._monitor.sink.read_blob(self._manifest.graph_digests[partition])
-            self._graphs[partition] = decode_graph(blob)
+            self._graphs[partition] = await self._catalog.read_graph(partition)
         return self._graphs[partition]
 
     def _print_note(self, text: str) -> None:

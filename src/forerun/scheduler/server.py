@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import ParamSpec
 
@@ -25,6 +26,7 @@ from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.net.peer_messages import PeerHello, PeerMessage, split_frames
 from forerun.net.rpc import RpcServer
 from forerun.net.status import ExplainTasks, GetStatus
+from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.scheduler.connections import NamedConnections
@@ -34,6 +36,7 @@ from forerun.scheduler.introspection import build_status, explain_tasks
 from forerun.scheduler.loading import read_partition
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
+from forerun.scheduler.stored_outputs import store_outputs
 from forerun.sink.client import SinkClient
 
 P = ParamSpec("P")
@@ -85,6 +88,7 @@ class SchedulerServer:
         rpc.register(GetStatus, lambda request: build_status(core, request), [Role.CLIENT])
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), [Role.CLIENT])
         rpc.register(GetFingerprints, self._fingerprints.query_workers, [Role.CLIENT])
+        rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), [Role.CLIENT])
         acceptors = {
             Role.WORKER: self._workers.accept_connection,
             Role.SCHEDULER: self._greet_peer,
