@@ -85,6 +85,7 @@ def test_tasks_whose_needed_outputs_are_gone_run_afresh_with_other_outputs(parti
 def test_result_is_held_while_another_input_of_its_reused_consumer_may_change(partitions):
     """The late sample needs the index, which is gone and comes out differently, so align needs trim after all."""
     cluster, first = run_first_night(make_lines(is_dated=True))
+    cluster.sink.mean_delay_s = 0.3  # The holds are reviewed while the stores try to copy the index.
     lines = make_lines(PIPELINE | {"late": ["index"]}, is_dated=True)
 
     job, _ = run_next_night(cluster, [first], lines, cached_fraction=0, partitions=partitions)
