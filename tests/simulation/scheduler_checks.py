@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from forerun.lineage.tags import TASK_MASK
 from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKind, Failure, Hello, Inventory, Report
-from forerun.outputs import compute_output_digest
+from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
 from tests.simulation.jobs import list_blobs
 from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt
@@ -180,14 +180,20 @@ def _record_result(lineage, execution, result):
     attempt, task = execution.attempt, execution.attempt.task
     has_same_tag = (result.attempt_id, result.hubs) == (attempt.id, execution.hubs)
     require(has_same_tag, "tag", "a result of {} has another tag than its execution", attempt)
-    if is_wrong := compute_output_digest(result.output) != attempt.expected_digest:
+    has_wrong_files = getattr(result.output, "files", None) != getattr(attempt.expected_output, "files", None)
+    has_wrong_files &= isinstance(attempt.expected_output, FileSet) or _has_wrong_size(result.output)
+    if is_wrong := has_wrong_files or compute_output_digest(result.output) != attempt.expected_digest:
         task.failing_hosts.add(execution.worker.host)
-    if is_wrong or getattr(result.output, "files", None) != getattr(attempt.expected_output, "files", None):
         task.blaming_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         task.recomputation_counts["failed"] += is_wrong
         return True
     return lineage.get_progress(attempt).accept_result(execution, result.input_digest, result.output)
+
+
+def _has_wrong_size(output):
+    """A small synthetic output is an inline file if a command consumes it."""
+    return isinstance(output, FileSet) and output.files[0].size != len(output.files[0].data)
 
 
 def _record_failure(execution, failure):

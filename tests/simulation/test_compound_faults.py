@@ -5,8 +5,8 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from forerun.net.messages import RECOMPUTE, ErrorKind
-from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
+from forerun.net.messages import AUDIT, RECOMPUTE, ErrorKind
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
     finish_job,
@@ -14,6 +14,7 @@ from tests.simulation.scenarios import (
     make_workers,
     start_cluster,
     wait_for_dispatch,
+    wait_for_output,
 )
 
 
@@ -125,3 +126,15 @@ def test_recomputation_of_a_discarded_output_must_report_the_verified_sizes():
     for worker in cluster.list_workers():
         worker.executor.misreports_files = False
     finish_job(cluster, job)
+
+
+def test_adopted_attempt_gets_the_doubled_memory_of_its_primary_again():
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    task = make_command("a", [], Program(Behavior.NEEDS_MORE_MEMORY), memory_mb=100, audit_delay_ms=5000)
+    job = cluster.submit_job([task])
+    wait_for_output(cluster, job["a"])
+    cluster.kill_node("scheduler-0")
+    cluster.restart_node(job["a"].attempts[-1].executions[AUDIT].worker.name)
+    cluster.start_node("scheduler-0")
+    finish_job(cluster, job)
+    assert cluster.counts["adopted attempts"] == 1

@@ -13,7 +13,7 @@ LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1]], ids=["o
 def make_lines(graph=PIPELINE, is_dated=False, **edits):
     """edits are the fields of Program that differ, by task id."""
     return [
-        make_command(name, inputs, Program(output_bytes=BLOB_BYTES, is_dated=is_dated, **edits.get(name, {})))
+        make_command(name, inputs, Program(is_dated=is_dated, **{"output_bytes": BLOB_BYTES} | edits.get(name, {})))
         for name, inputs in graph.items()
     ]
 
@@ -84,13 +84,26 @@ def test_tasks_whose_needed_outputs_are_gone_run_afresh_with_other_outputs(parti
 @pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1, 2]], ids=["one partition", "three partitions"])
 def test_result_is_held_while_another_input_of_its_reused_consumer_may_change(partitions):
     """The late sample needs the index, which is gone and comes out differently, so align needs trim after all."""
-    cluster, first = run_first_night(make_lines(is_dated=True))
+    options = {"is_dated": True, "report": {"output_bytes": 32}}
+    cluster, first = run_first_night(make_lines(**options))
     cluster.sink.mean_delay_s = 0.3  # The holds are reviewed while the stores try to copy the index.
-    lines = make_lines(PIPELINE | {"late": ["index"]}, is_dated=True)
+    lines = make_lines(PIPELINE | {"late": ["index"]}, **options)
 
     job, _ = run_next_night(cluster, [first], lines, cached_fraction=0, partitions=partitions)
 
     assert list_executed(job) == {*PIPELINE, "late"}
+
+
+@pytest.mark.parametrize("speculation", [True, False])
+def test_result_that_waits_for_its_own_descendant_is_stored(speculation):
+    """The reuse of report is certain only once call is verified, which waits for trim, an input of report."""
+    graph = PIPELINE | {"report": ["call", "trim"]}
+    cluster, first = run_first_night(make_lines(graph))
+
+    job, _ = run_next_night(cluster, [first], make_lines(graph, call={"duration_s": 1}), speculation=speculation)
+
+    assert list_executed(job) == {"call"}
+    assert list_stored(job) == {"align", "trim"}
 
 
 def test_input_of_a_failed_consumer_is_stored_for_the_retry():

@@ -61,10 +61,11 @@ class TaskHistory:
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
         self._errors_attempt_id = 0
         self._has_succeeded = False
+        self._unconfirmed_doubling_count = 0
 
     @property
     def memory_doubling_count(self) -> int:
-        return self._failed_attempt_counts[ErrorKind.OUT_OF_MEMORY]
+        return max(self._failed_attempt_counts[ErrorKind.OUT_OF_MEMORY], self._unconfirmed_doubling_count)
 
     @property
     def retry_delay_s(self) -> float:
@@ -99,6 +100,9 @@ class TaskHistory:
         if kind in BLAMABLE_ERRORS:
             self.blamable_sites[site] = None
         is_repeated = site.domain in self._errors
+        if is_repeated and kind is ErrorKind.OUT_OF_MEMORY:
+            # No second domain may ever confirm it: the other execution can have had more memory in an earlier epoch.
+            self._unconfirmed_doubling_count = min(self.memory_doubling_count + 1, ATTEMPT_LIMITS[kind] - 1)
         if kind in ATTEMPT_LIMITS or not is_repeated:
             self._errors[site.domain] = kind
         return is_repeated
