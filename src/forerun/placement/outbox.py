@@ -13,7 +13,9 @@ class WorkerOutbox:
         self._send_frame = send_frame
         self._messages: dict[str, list[ToWorker]] = {}
         self._definitions: dict[str, dict[PartitionKey, DefinePartition]] = {}  # The latest sent on each connection.
-        self._discards: dict[str, list[int]] = {}  # These never cause a frame of their own.
+        # These two never cause a frame of their own.
+        self._discards: dict[str, list[int]] = {}
+        self._deferred: dict[str, list[ToWorker]] = {}
 
     def open_connection(self, worker: str) -> None:
         self._definitions[worker], self._discards[worker] = {}, []
@@ -21,10 +23,20 @@ class WorkerOutbox:
     def close_connection(self, worker: str) -> None:
         del self._definitions[worker], self._discards[worker]
         self._messages.pop(worker, None)
+        self._deferred.pop(worker, None)
 
     def queue_message(self, worker: str, message: ToWorker) -> None:
-        if worker in self._definitions:
-            self._messages.setdefault(worker, []).append(message)
+        if worker in self._messages:
+            self._messages[worker].append(message)
+        elif worker in self._definitions:
+            self._messages[worker] = [*self._deferred.pop(worker, ()), message]
+
+    def defer_message(self, worker: str, message: ToWorker) -> None:
+        """Send message, in order, with the next frame that something else causes. A ping does within 5 s."""
+        if worker in self._messages:
+            self._messages[worker].append(message)
+        elif worker in self._definitions:
+            self._deferred.setdefault(worker, []).append(message)
 
     def send_at_once(self, worker: str, message: ToWorker) -> int:
         """Send message ahead of the queued ones. Returns the size of the frame."""

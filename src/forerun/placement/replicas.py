@@ -138,4 +138,4 @@ class ReplicaIndex:
                         del self._pins_by_worker[worker][task, digest]
                         released.setdefault(worker, []).append((task, digest))
         for worker, replicas in released.items():
-            self._outbox.queue_message(worker, Release(self._key, replicas))
+            self._outbox.defer_message(worker, Release(self._key, replicas))
