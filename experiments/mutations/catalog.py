@@ -135,6 +135,7 @@ MUTATIONS = {
     "plan-ignores-other-inputs": edit_source(
         "client/reuse/planner", "concatenate([job.list_consumers(tasks), ", "concatenate(["
     ),
+    "recompute-small-reused-result": edit_source("partition/reuse", "if is_inline and", "if False and"),
     "hold-for-ever": edit_source("partition/reuse", "if not may_wait or self", "if self"),
     "rollback-keeps-stored-mark": edit_source(
         "partition/rollbacks", "self._outputs.unmark_published(superseded)", "pass"

@@ -94,6 +94,7 @@ class SchedulerChecker:
         execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs)
         if dispatch.role == RECOMPUTE:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
+            require(not attempt.origin, "dead end", "the reused {} is recomputed", attempt)
             attempt.task.recomputation_counts["dispatched"] += 1
             self.counts["recomputations"] += 1
         elif dispatch.role in (PRIMARY, AUDIT):

@@ -4,7 +4,14 @@ import pytest
 
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command
 from tests.simulation.reuse import submit_with_reuse
-from tests.simulation.scenarios import finish_job, get_owner_name, start_cluster, sum_counter, wait_for_dispatch
+from tests.simulation.scenarios import (
+    finish_job,
+    get_owner_name,
+    lose_all_blobs,
+    start_cluster,
+    sum_counter,
+    wait_for_dispatch,
+)
 
 PIPELINE = {"index": [], "trim": [], "align": ["trim", "index"], "call": ["align"], "report": ["call"]}
 LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1]], ids=["one partition", "two partitions"])
@@ -13,7 +20,7 @@ LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1]], ids=["o
 def make_lines(graph=PIPELINE, is_dated=False, **edits):
     """edits are the fields of Program that differ, by task id."""
     return [
-        make_command(name, inputs, Program(is_dated=is_dated, **{"output_bytes": BLOB_BYTES} | edits.get(name, {})))
+        make_command(name, inputs, Program(**{"output_bytes": BLOB_BYTES, "is_dated": is_dated} | edits.get(name, {})))
         for name, inputs in graph.items()
     ]
 
@@ -118,6 +125,36 @@ def test_input_of_a_failed_consumer_is_stored_for_the_retry():
     finish_job(cluster, job)
 
     assert list_executed(job) == {"report"}
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 0, 1, 1, 1]], ids=["one partition", "two partitions"])
+def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
+    options = {"trim": {"output_bytes": 32, "is_dated": True}}
+    cluster, first = run_first_night(make_lines(**options))
+    lines = make_lines(align={"version": 2}, call={"behavior": Behavior.FAILS_UNTIL_RETRY}, **options)
+    job, _ = run_next_night(cluster, [first], lines, expected_state="failed", partitions=partitions)
+    lose_all_blobs(cluster)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+
+    assert [task.id for task in job.tasks if task.recomputation_counts] == ["align"]
+
+
+def test_output_that_replaces_a_stored_result_does_not_count_as_stored():
+    def make_night(graph):
+        lines = make_lines(graph, is_dated=True)
+        lines[2] |= {"publish": True, "audit_delay_ms": 3000}
+        return lines
+
+    cluster, first = run_first_night(make_night(PIPELINE))
+    job = Job(make_night(PIPELINE | {"late": ["align", "index"]}), day=1)
+    submit_with_reuse(cluster, job, [first], cached_fraction=0)
+    wait_for_dispatch(cluster, job["align"])
+    cluster.run_for(1)
+    lose_all_blobs(cluster)
+
+    finish_job(cluster, job)
 
 
 def test_superseded_results_are_never_offered_even_after_a_restart():

@@ -1,9 +1,12 @@
 """Restores outputs that are needed while no reachable worker holds them."""
 
+from collections.abc import Callable
+
 from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
 from forerun.net.messages import RECOMPUTE
 from forerun.net.peer_messages import Missing
+from forerun.outputs import Output
 from forerun.partition.attempts import Attempt, AttemptTable
 from forerun.partition.exports import Exports
 from forerun.partition.imports import Imports
@@ -43,6 +46,11 @@ class Recovery:
         self._instructions = instructions
         self._unchecked: list[int] = []
         self._next_check_at = 0.0
+        self._find_inline_output: Callable[[int, bytes], Output | None] = lambda *_: None
+
+    def set_inline_source(self, find_inline_output: Callable[[int, bytes], Output | None]) -> None:
+        """Look up the discarded value of a verified task, by vertex and digest, before recomputing it."""
+        self._find_inline_output = find_inline_output
 
     def request_output(self, vertex: int) -> None:
         if vertex not in self.missing:
@@ -101,6 +109,9 @@ class Recovery:
         elif tasks.states[vertex] == AUDITED:
             if not self._attempts.live[vertex].reused_from:  # That is being copied to the stores.
                 self._supersede_lost_attempt(self._attempts.live[vertex])
+        elif (output := self._find_inline_output(vertex, self._outputs.get_digest(vertex))) is not None:
+            self._outputs.store_output(vertex, output)
+            self.resume_if_available(vertex)
         elif not self._is_recomputing(vertex):
             self._outputs.change_references(tasks.get_inputs(vertex).tolist(), 1)
             self._instructions.request_executions([self._attempts.open_auxiliary(vertex, RECOMPUTE)], RECOMPUTE)

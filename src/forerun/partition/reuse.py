@@ -5,6 +5,8 @@ Like any other attempt, it is rolled back with its inputs and released after the
 """
 
 from collections import deque
+from collections.abc import Sequence
+from functools import partial
 from math import ceil
 
 import numpy as np
@@ -14,7 +16,7 @@ from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
 from forerun.job.reuse import DELAYED_FLAG, UNNEEDED_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING, copy_to_array
-from forerun.outputs import DIGEST_BYTES, FileSet, combine_input_digests, compute_output_digest
+from forerun.outputs import DIGEST_BYTES, FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.partition.attempts import REPORTED, Attempt
 from forerun.partition.components import Components
 from forerun.partition.imports import SubscriptionState
@@ -46,6 +48,7 @@ class ResultReuse:
         self._unmatched: deque[int] = deque()  # Entries are validated when they are taken.
         self._needed: list[int] = []  # Held results that are to be copied.
         self._next_review_at = 0.0
+        parts.recovery.set_inline_source(partial(_find_inline_output, plan, self._row_offsets))
 
     def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
         expected = self._plan.mount_fingerprints
@@ -217,3 +220,13 @@ class ResultReuse:
         """Run the task of a reused attempt whose bytes are gone."""
         self._has_candidates[attempt.vertex] = 0
         self._parts.rollbacks.supersede_attempt(attempt)
+
+
+def _find_inline_output(plan: ReusePlan, row_offsets: Sequence[int], vertex: int, digest: bytes) -> Output | None:
+    """Return a verified task's value if a candidate holds all of it. The task may no longer reproduce it."""
+    for row in range(row_offsets[vertex], row_offsets[vertex + 1]):
+        output = plan.outputs[row]
+        is_inline = not output.list_blob_digests() if isinstance(output, FileSet) else output is not None
+        if is_inline and plan.digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES] == digest:
+            return output
+    return None
