@@ -16,7 +16,8 @@ import uvloop
 
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import NodeConfig, load_cluster_config
-from forerun.job.spec import CommandSpec, ExternalFile, JobSettings
+from forerun.job.directories import DIRECTORY_FORMAT, DirectoryManifest
+from forerun.job.spec import CommandSpec, ExternalDirectory, ExternalFile, JobSettings
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output
 from forerun.worker.executor import Executor
@@ -30,21 +31,25 @@ SCRIPTS = {
 }
 
 
-def create_request(task_id: str, script: str, inputs: list[Output], files: list[ExternalFile]) -> ExecutionRequest:
-    spec = CommandSpec(task_id, 0, 0, script, ["out"], files, None)
+def create_request(
+    task_id: str, script: str, inputs: list[Output], directories: list[ExternalDirectory]
+) -> ExecutionRequest:
+    spec = CommandSpec(task_id, 0, 0, script, ["out"], [], None, directories=directories)
     return ExecutionRequest(1, 0, 1, spec, JobSettings(), inputs, [0] * len(inputs), 1, 512, None)
 
 
-def create_files(root: Path, count: int, is_in_place: bool) -> list[ExternalFile]:
+def create_directory(root: Path, count: int, is_in_place: bool) -> ExternalDirectory:
     """Write the files to a shared directory, or straight into the worker's cache."""
     (directory := root / ("data" if is_in_place else "worker/executor/blobs")).mkdir(exist_ok=True)
     files = []
     for index in range(count):
         digest = sha256(data := b"%d\n" % index).digest()
         (path := directory / (f"{index:06}" if is_in_place else digest.hex())).write_bytes(data)
-        files.append(ExternalFile(f"data/{index:06}", digest, len(data), False, str(path) if is_in_place else None))
+        files.append(ExternalFile(f"{index:06}", digest, len(data), False, str(path) if is_in_place else None))
     time.sleep(1)  # A newer in-place file is hashed for every execution.
-    return files
+    manifest = DIRECTORY_FORMAT.encode(DirectoryManifest(files, [1] * count))
+    (root / "worker/executor/blobs" / sha256(manifest).hexdigest()).write_bytes(manifest)
+    return ExternalDirectory("data", sha256(manifest).digest(), len(manifest))
 
 
 async def measure_case(root: Path, case: str, file_count: int, duration_s: float) -> str:
@@ -53,13 +58,15 @@ async def measure_case(root: Path, case: str, file_count: int, duration_s: float
     node = NodeConfig(name="worker", role=Role.WORKER, address="127.0.0.1:0", data_dir=root / "worker")
     await (executor := Executor(config, node)).start()  # Creates the cache.
     await executor.close()
-    files = create_files(root, file_count, case == "in_place") if case in ("stored", "in_place") else []
+    directories = [create_directory(root, file_count, case == "in_place")] if case in ("stored", "in_place") else []
     await (executor := Executor(config, node)).start()
     source = await executor.run(create_request("source", "seq 150000 > out", [], []))
     durations: list[float] = []
     while len(durations) < 3 or sum(durations[1:]) < duration_s:
         started_at = time.perf_counter()
-        result = await executor.run(create_request(case, SCRIPTS[case], [source.output] * (case == "input"), files))
+        result = await executor.run(
+            create_request(case, SCRIPTS[case], [source.output] * (case == "input"), directories)
+        )
         durations.append(time.perf_counter() - started_at)
         assert isinstance(result.output, FileSet) and result.output.files[0].data == b"1\n"
     await executor.close()

@@ -13,6 +13,7 @@ from forerun.worker.cache import BlobCache
 from forerun.worker.command.directory import ExecutionDirectory, remove_tree
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.command.shared_files import SharedFiles
+from forerun.worker.command.stored_trees import StoredTreeCache
 from forerun.worker.mounts.host_programs import HostPrograms
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.runner import ProducedOutput
@@ -29,6 +30,7 @@ class CommandTaskRunner:
     def __init__(self, cache: BlobCache, host_programs: HostPrograms, private_paths: list[Path], root: Path) -> None:
         self._shared_files = SharedFiles(cache.directory, root)
         self._runner = CommandRunner(self._shared_files, host_programs, private_paths)
+        self.stored_trees = StoredTreeCache(self._shared_files)
         self._root = root
         self._cache = cache
         self._execution_numbers = itertools.count()

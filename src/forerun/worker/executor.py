@@ -73,10 +73,7 @@ class Executor:
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._mounts = MountTable(self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(self._cache, self._mounts.host_programs, private_paths, scratch_root)
-        self._runners: dict[type, TaskRunner] = {
-            CommandSpec: self._command_runner,
-            SyntheticSpec: SyntheticTaskRunner(self._cache),
-        }
+        self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._start_background_task(self._pins.maintain_log())
         self._start_background_task(self._cache.scrub_blobs())
         self._start_background_task(self._cache.follow_free_space())
@@ -89,13 +86,19 @@ class Executor:
         A cancellation kills the process tree and pins no output. The inputs stay pinned either way, for other
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
         """
+        if isinstance(request.spec, CommandSpec) and request.spec.directories:
+            return await self._command_runner.stored_trees.run_request(
+                request, self._expand_directories, self._execute_request
+            )
+        return await self._execute_request(request, [])
+
+    async def _execute_request(self, request: ExecutionRequest, other_files: list[ExternalFile]) -> ExecutionResult:
         spec = request.spec
+        runner: TaskRunner = self._command_runner if isinstance(spec, CommandSpec) else self._synthetic_runner
         files, fingerprints = [], {}
         if isinstance(spec, CommandSpec):
             settings = request.settings = get_task_settings(request.settings, spec)
-            if spec.directories:
-                spec = request.spec = await self._expand_directories(request, spec)
-            files = [file for file in (*spec.files, settings.image) if file and file.is_stored]
+            files = [file for file in (*spec.files, *other_files, settings.image) if file and file.is_stored]
             fingerprints = {path: each for path, each in request.mount_fingerprints.items() if path in settings.mounts}
         plan = await self._pin_inputs(request, files)
         plan.accepts_packs = isinstance(spec, SyntheticSpec)
@@ -105,7 +108,7 @@ class Executor:
             self._mounts.guard_mounts(fingerprints) as mount_states,
         ):
             started_at = time.monotonic()
-            async with self._runners[type(spec)].run_task(request) as produced:
+            async with runner.run_task(request) as produced:
                 await self._mounts.check_mounts(mount_states)
                 await self._fetcher.check_inputs(plan, copies)
                 output = await self._pin_output(request, produced)

@@ -4,11 +4,13 @@ import os
 
 import pytest
 
-from forerun.job.spec import ExternalFile
+from forerun.job.directories import DIRECTORY_FORMAT, DirectoryManifest
+from forerun.job.spec import ExternalDirectory, ExternalFile
 from forerun.net.messages import ErrorKind
+from forerun.worker import manifests
 from forerun.worker.command import external_files, staging
 from forerun.worker.command.process import SupervisorConnection
-from tests.unit.executor.harness import create_inline_input
+from tests.unit.executor.harness import create_command, create_inline_input
 
 LARGE_DATA = b"ACGT\n" * 100_000
 
@@ -107,16 +109,23 @@ def test_without_interception_every_file_is_a_copy(harness, worker, monkeypatch)
 def test_large_stored_directory_is_built_once_and_never_changed(harness, monkeypatch):
     worker = harness.start_worker(disk_mb=None)
     monkeypatch.setattr(external_files, "MAX_SEPARATE_FILE_COUNT", 2)
-    shared = [harness.store_file(f"d/{name}", name.encode()) for name in ("a", "b", "c/d")]
+    expansions, expand = [], manifests.expand_directories
+    monkeypatch.setattr(manifests, "expand_directories", lambda *args: expansions.append(args) or expand(*args))
+    entries = [harness.store_file(name, name.encode()) for name in ("a", "b", "c/d")]
+    manifest = harness.store_file("d", DIRECTORY_FORMAT.encode(DirectoryManifest(entries, [3, 1, 2])))
 
     def run_with_sample(sample, command):
-        return worker.read_stdout(command, files=[*shared, harness.store_file("e", sample)], mtime_ranks=[3, 1, 2, 4])
+        request = create_command(f"exec > out; {command}", files=[harness.store_file("e", sample)], mtime_ranks=[7])
+        request.spec.directories = [ExternalDirectory("d", manifest.digest, manifest.size)]
+        return worker.run(request).output.files[0].data.decode()
 
-    identity = run_with_sample(b"1", "stat -c '%i %z' d/a")
+    describe = "stat -c '%i %z' d/a; stat -c %y d/a d/b e"
+    identity = run_with_sample(b"0", describe)
+    assert (run_with_sample(b"1", describe), len(expansions)) == (identity, 1)
     for change in ("echo x > d/a", "rm d/a", "mv d/a d/z", "mkdir d/z", "ln -s a d/z", "mkfifo d/z", "ln e d/z"):
         assert run_with_sample(b"2", f"{change} 2> /dev/null && echo changed") == "changed\n"
     assert run_with_sample(b"3", "cat $(ls -t d/[ab] d/c/d e); ls d") == "3ac/dba\nb\nc\n"
-    assert run_with_sample(b"4", "stat -c '%i %z' d/a") == identity
+    assert run_with_sample(b"4", describe) == identity
 
 
 def test_other_executions_do_not_change_an_input_that_is_being_read(harness, worker):

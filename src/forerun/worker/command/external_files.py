@@ -1,7 +1,9 @@
 """Divides a task's external files into large directories, each of which is one mount, and single files."""
 
 from bisect import bisect_left
+from collections.abc import Hashable
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NamedTuple
 
 from forerun.job.spec import CommandSpec, ExternalFile, list_output_rules
@@ -19,6 +21,15 @@ class FileList(NamedTuple):
     mtime_ranks: tuple[int, ...] = ()  # Of each of files, or 0.
 
 
+class StoredTree(NamedTuple):
+    """A copy of a stored directory, which executions share."""
+
+    key: Hashable  # In SharedFiles.
+    root: Path
+    origin: ExternalFile  # A job's external files are cached and suspected together, so this one stands for all.
+    origin_version: Hashable
+
+
 @dataclass
 class ExternalLayout:
     """Each key is a name in the working directory."""
@@ -27,6 +38,24 @@ class ExternalLayout:
     in_place_files: dict[str, InPlaceFile] = field(default_factory=dict)  # Among single_files.
     in_place_directories: dict[str, InPlaceDirectory] = field(default_factory=dict)
     stored_directories: dict[str, FileList] = field(default_factory=dict)
+    stored_trees: dict[str, StoredTree] = field(default_factory=dict)  # Staging builds one for each of the former.
+    anchor_rank: int = 0  # The mtime rank from which the times of all stored files count, if there are trees.
+
+    def copy_trees(self, files: tuple[ExternalFile, ...]) -> "ExternalLayout":
+        """Return the layout of a task with the same trees, and with other single files of the same ranks."""
+        single_files = FileList(files, self.single_files.mtime_ranks)
+        return ExternalLayout(single_files, stored_trees=dict(self.stored_trees), anchor_rank=self.anchor_rank)
+
+
+class LaidOutSpec(CommandSpec):
+    """The spec of a task with directories. They are expanded into files unless earlier_layout has their trees."""
+
+    earlier_layout: ExternalLayout | None = None
+    layout: ExternalLayout | None = None  # Of the latest start of the script.
+
+
+class ExpansionRequiredError(Exception):
+    """The execution must start again with the entries of its directories in the spec."""
 
 
 class ExternalFileResolver:
@@ -38,10 +67,17 @@ class ExternalFileResolver:
 
     async def resolve_files(self, spec: CommandSpec, mounts_directories: bool) -> ExternalLayout:
         """Raise ExecutionError if an in-place file differs from its pin."""
-        layout = ExternalLayout(FileList(tuple(spec.files), tuple(spec.mtime_ranks) or (0,) * len(spec.files)))
-        if mounts_directories and len(spec.files) > MAX_SEPARATE_FILE_COUNT:
-            await self._extract_directories(layout, [rule.path for rule in list_output_rules(spec.outputs)])
+        if isinstance(spec, LaidOutSpec) and spec.earlier_layout:
+            if not mounts_directories:
+                raise ExpansionRequiredError
+            layout = spec.earlier_layout.copy_trees(tuple(spec.files))
+        else:
+            layout = ExternalLayout(FileList(tuple(spec.files), tuple(spec.mtime_ranks) or (0,) * len(spec.files)))
+            if mounts_directories and len(spec.files) > MAX_SEPARATE_FILE_COUNT:
+                await self._extract_directories(layout, spec)
         layout.in_place_files = await self._file_verifier.verify_files(layout.single_files.files)
+        if isinstance(spec, LaidOutSpec):
+            spec.layout = layout
         return layout
 
     async def verify_unchanged(self, layout: ExternalLayout) -> None:
@@ -50,9 +86,11 @@ class ExternalFileResolver:
         for directory in layout.in_place_directories.values():
             await self._directory_verifier.verify_unchanged(directory)
 
-    async def _extract_directories(self, layout: ExternalLayout, output_paths: list[str]) -> None:
+    async def _extract_directories(self, layout: ExternalLayout, spec: CommandSpec) -> None:
         """Move the outermost directories that can be mounted whole out of single_files, which are sorted by name."""
         files, ranks = layout.single_files
+        # A parent of a declared directory, such as the builder's files/, may have other entries in each task.
+        inner_paths = [each.name for each in spec.directories] + [rule.path for rule in list_output_rules(spec.outputs)]
         single_indices = []
         inspected_prefixes = set()
         start = 0
@@ -65,7 +103,7 @@ class ExternalFileResolver:
                 continue
             inspected_prefixes.add(prefix)
             end = bisect_left(files, f"{prefix[:-1]}0", start, key=lambda file: file.name)  # "0" follows "/".
-            if end - start <= MAX_SEPARATE_FILE_COUNT or any(path.startswith(prefix) for path in output_paths):
+            if end - start <= MAX_SEPARATE_FILE_COUNT or any(path.startswith(prefix) for path in inner_paths):
                 continue
             if await self._add_directory(layout, prefix[:-1], FileList(files[start:end], ranks[start:end])):
                 start = end
@@ -82,4 +120,5 @@ class ExternalFileResolver:
             return False
         if has_files := any(file.is_stored for file in entries.files):
             layout.stored_directories[name] = entries
+            layout.anchor_rank = layout.anchor_rank or max(entries.mtime_ranks)
         return has_files

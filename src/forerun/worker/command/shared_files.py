@@ -86,9 +86,19 @@ class SharedFiles:
             _build_entry(entry, build)
             yield entry.directory
         finally:
-            with self._lock:
-                entry.user_count -= 1
-                entry.released_at = time.monotonic()
+            self._release_entry(entry)
+
+    @contextmanager
+    def hold_built_directory(self, key: Hashable) -> Iterator[Path | None]:
+        """Yield the directory of key, or None if it is not built. Entering this context does not block."""
+        with self._lock:
+            if entry := self._entries.get(key):
+                entry.user_count += 1
+        try:
+            yield entry.directory if entry and entry.is_built else None
+        finally:
+            if entry:
+                self._release_entry(entry)
 
     def get_blob_version(self, digest: bytes) -> Hashable:
         """Return a key for copies of a blob. The cache hashes no copy, so suspecting the blob must replace them."""
@@ -107,6 +117,11 @@ class SharedFiles:
             directories = [self._entries.pop(key).directory for key in keys]
         for directory in directories:
             remove_tree(directory)
+
+    def _release_entry(self, entry: _Entry) -> None:
+        with self._lock:
+            entry.user_count -= 1
+            entry.released_at = time.monotonic()
 
     def _claim_blob(self, file: StagedFile) -> bool:
         path = str(file.content)

@@ -10,14 +10,17 @@ import os
 from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass, field
+from hashlib import sha256
 from pathlib import Path
+
+from msgspec import msgpack
 
 from forerun.blocking import raise_if_cancelled
 from forerun.job.paths import INPUTS_DIRECTORY, find_path_violation
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet
 from forerun.worker.command.directory import ExecutionDirectory
-from forerun.worker.command.external_files import ExternalLayout, FileList
+from forerun.worker.command.external_files import ExternalLayout, FileList, StoredTree
 from forerun.worker.command.files import FileVersion, create_directory, read_version, write_file
 from forerun.worker.command.in_place import InPlaceFile
 from forerun.worker.command.launcher.protocol import FileIdentity
@@ -100,15 +103,16 @@ class Stager:
         self._mounted_sources: set[str] = set()
 
     def stage_files(self, inputs: list[FileSet], layout: ExternalLayout) -> StagedFiles:
-        anchor_rank = next((max(each.mtime_ranks) for each in layout.stored_directories.values()), 0)
         for name, directory in layout.in_place_directories.items():
             self._mount_directory(name, directory.source)
         for name, entries in layout.stored_directories.items():
-            self._mount_directory(name, self._hold_stored_directory(name, entries, anchor_rank))
+            layout.stored_trees[name] = self._hold_tree(entries, layout.anchor_rank)
+        for name, tree in layout.stored_trees.items():
+            self._mount_directory(name, f"{tree.root}/{name}")
         try:
             files = [file for file_set in inputs for file in self._tree.add_input(file_set)]
             files += self._tree.add_external_files(layout.single_files, layout.in_place_files)
-            assign_modification_times(files, anchor_rank)
+            assign_modification_times(files, layout.anchor_rank)
             for index, file in enumerate(sorted(files, key=lambda file: file.size, reverse=True)):
                 if index < MAX_FILE_MOUNT_COUNT and self._policy.mounts_file(file):
                     self._mount_file(file)
@@ -123,7 +127,7 @@ class Stager:
             self._staged.external_versions[name] = read_version(f"{self._work}/{name}")
         return self._staged
 
-    def _hold_stored_directory(self, name: str, entries: FileList, anchor_rank: int) -> str:
+    def _hold_tree(self, entries: FileList, anchor_rank: int) -> StoredTree:
         def copy_files(root: Path) -> None:
             tree = _TreeBuilder(str(root), self._shared_files)
             files = list(tree.add_external_files(entries, {}))
@@ -132,11 +136,12 @@ class Stager:
                 tree.copy_file(file)
             tree.date_directories()
 
-        # A job's external files are cached and suspected together, so one of them stands for all.
-        origin = next(file.digest for file in entries.files if file.is_stored)
-        time_offsets = tuple([rank and rank - anchor_rank for rank in entries.mtime_ranks])
-        key = entries.files, time_offsets, self._shared_files.get_blob_version(origin)
-        return f"{self._holds.enter_context(self._shared_files.hold_directory(key, origin, copy_files))}/{name}"
+        origin = next(file for file in entries.files if file.is_stored)
+        version = self._shared_files.get_blob_version(origin.digest)
+        time_offsets = [rank - anchor_rank if rank else None for rank in entries.mtime_ranks]
+        key = sha256(msgpack.encode((entries.files, time_offsets))).digest(), version
+        root = self._holds.enter_context(self._shared_files.hold_directory(key, origin.digest, copy_files))
+        return StoredTree(key, root, origin, version)
 
     def _mount_directory(self, name: str, source: str) -> None:
         # The hidden subdirectory keeps the command from deleting the mount point, so no output reuses its inode.
