@@ -44,8 +44,9 @@ or empty results, and twelve more, such as `samtools index`, failed. Inputs are 
 | `sort -o f f && ...` on an input | Inputs stay read-only, as documented. An EROFS message that names one fails the task. |
 
 Failing the task on the first two messages was the alternative to a restart. But tools that fail to write an index often warn
-and continue correctly, and a confined command has no side effect, so a restart is always safe. A command that discards
-both the message and the exit status is still missed.
+and continue correctly, and a confined command has no side effect, so a restart is always safe. A command that discarded
+both the message and the exit status was still missed, so [interception](command-interception.md) replaced the messages.
+[Times](command-timestamps.md) were revisited too.
 
 ## In-place directories
 

@@ -70,3 +70,10 @@ Checks run in daemon threads, at most one per mount. A scan that makes no progre
 until it returns. With a real FUSE mount (bindfs) whose server was paused, the check timed out, another mount still
 answered, and the mount recovered when the server resumed. Starting a thread for each check cost 0.5-1.1 ms under load;
 reusing threads, 0.2-0.4 ms.
+
+## A misread digest
+
+Digests are saved by stat data, so one misread kept a worker out of every job with that mount, even after a restart. A worker
+whose fingerprint differs gets no task and so never sees the pin, but the scheduler keeps asking it. After three queries
+and 5 s without an execution that confirms the fingerprint, it drops the files' cached pages and hashes them again. The delay
+grows eightfold up to an hour, because the mount may really differ.

@@ -1,0 +1,25 @@
+# A fingerprint of the host's programs
+
+Reuse must notice a changed tool, and a command can run anything under `/usr`: here 140,000 entries in 15,800 directories,
+5.8 GB.
+
+| Option | Problem |
+| --- | --- |
+| Hash the content, like a mount | Gigabytes before a worker's first result. |
+| The package database | Misses `pip install`, `make install` and an edited script. |
+| The programs that the script names | Misses libraries and the programs that those start. |
+| Sizes and mtimes | Files that an installation generates have each host's own times. |
+| Sizes and mtimes for packaged files, content for the rest (chosen) | An edit to a packaged library that restores both is missed. |
+
+Packages date their files in whole seconds, and a file written on the host has a fraction. Here 1,988 files have one. They
+and the programs are hashed, smallest first, up to 64 MiB. Equality was tested on two copies of a small tree, not on two
+separately installed machines. An error in that direction only prevents reuse.
+
+`find` and `sort` list the files, so the worker's GIL stays free. A scan takes 0.88 s with warm caches, and up to 6 s at a load
+average of 100. It starts when the first command arrives, and only that command's result waits. The workers of a host share a
+scan through a file; checking that it still applies takes 30 ms.
+
+inotify on every directory would use this machine's whole limit with 66 workers. Only `/etc`, the `bin` directories and
+those in which package managers install are watched. Elsewhere a change is found by the next scan, after 60 s or 100 times
+the scan's duration, and by the scan that every `submit --reuse` forces. A result from within that interval carries the old
+fingerprint. It is reused wrongly only if the change is later undone exactly.
