@@ -33,9 +33,11 @@ intercept no write.
 
 Known costs:
 
+- Each `open` for writing takes about 50 µs longer (20,000 appends in 1.22 s instead of 0.28 s, at a load average of 130).
 - A program that opens a large file for writing and never writes, as SQLite does, causes a copy.
-- A signal whose handler lacks `SA_RESTART` can make an intercepted `open` return EINTR. A failure that prints that error
-  restarts with copies. No test provokes it.
+- A signal whose handler lacks `SA_RESTART` can make an intercepted `open` return EINTR. Under 1,000 alarms a second,
+  270 of Perl's 20,000 opens did. A failure that prints that error restarts with copies. If the program ignores the error, the
+  two executions differ at random, and the audit is relied on.
 - A 32-bit process has other call numbers, so its first call restarts the command with copies. io_uring is refused.
 - The ARM64 call numbers were not run.
 
