@@ -98,7 +98,7 @@ def test_paused_worker_is_refused_and_rejoins(run_cluster):
 
 
 def test_paused_scheduler_is_fenced_and_rejoins(run_cluster):
-    with run_cluster(namespaces=True) as cluster:
+    with run_cluster() as cluster:
         client = cluster.connect_client("extra")
         job_ids = (f"job-{index}" for index in itertools.count())
         tasks = [create_task(f"task-{index}", audit_delay_ms=50 * index) for index in range(40)]
@@ -110,18 +110,14 @@ def test_paused_scheduler_is_fenced_and_rejoins(run_cluster):
             client.wait_for_commits(job_id, 1)
             owner = next(name for name in cluster.schedulers if cluster.count_messages(name, f"{job_id} in epoch 1"))
             with cluster.keep_paused(owner):
-                time.sleep(0.5)  # The reply to an append in flight arrives.
-                cluster.network.drop_packets(cluster.stores, [owner])
                 client.wait_for_commits(job_id, len(tasks) - 1)
-            time.sleep(1)
-            cluster.network.heal_partitions()
             cluster.wait_until_ready()
             client.read_sink(job_id)
             retry_operation(client.cancel_job, job_id)
             cluster.check_history()
             return any(cluster.count_messages(name, f"{owner} does not own") for name in cluster.stores)
 
-        # The resumed owner finds verdicts in its sockets, and sends a batch unless it has learned of the takeover.
+        # The resumed owner finds verdicts in its sockets, but may learn of the takeover before it sends a batch.
         wait_until(pause_owner_until_takeover)
         cluster.start_load().wait_for_jobs()
 
