@@ -5,16 +5,21 @@ The tests and the simulator were written with knowledge of the code, so they can
 `forerun`, reuses no test or checker, and drives only the CLI and `cluster.json`.
 
 ```sh
-python -m experiments.promise_check --seed 1 --duration 120
+python -m experiments.promise_check --seed 1 --duration 120                  # a local cluster
+python -m experiments.promise_check --seed 1 --damage-files                  # also damages a minority's files
+python -m experiments.promise_check --seed 1 --cluster client.json           # faults come from outside
 ```
 
 It exits 1 on a violation and keeps the history and logs. The seed determines the jobs and the faults, but not their timing.
+
+There have been two checks. The [first](#first-check) used random faults only, and missed three ways to lose committed
+results. The [second](#second-check) followed the rewrite of the scheduler and the sink, and began by reading the code.
 
 ## Promises
 
 | Promise | Check of the recorded history |
 | --- | --- |
-| P1: released only if the whole ancestry passed audit | Every read lists a task after its inputs. No commit precedes an audit delay in its ancestry, has an attempt within `corrupt_attempts`, or descends from a failing task. `worker` differs from `auditor`. Every exported file is published and has the right bytes. |
+| P1: released only if the whole ancestry passed audit | Every read lists a task after its inputs. No commit precedes an audit delay in its ancestry, has an attempt within `corrupt_attempts`, or descends from a failing task. The two workers differ, and so do their domains. Every exported file is published and has the right bytes. |
 | P1: never retracted | A complete read contains every line of every read that ended before it started. |
 | P2: equivalence | Digests, file lists and input digests equal those of a sequential computation. The final ledger is complete. |
 | P3: exactly once | No read has a task twice, and all reads give the same line for a task. |
@@ -27,6 +32,134 @@ It exits 1 on a violation and keeps the history and logs. The seed determines th
 | `submit` is idempotent and pins files | A repetition exits 0, also after SIGKILL of the first client; other content exits 2. The external file is overwritten after submission. |
 | `results --follow` loses and repeats nothing | After each SIGKILL, every complete line has its files. The resumed ledger ends equal to the sink. |
 | Reports are current | `committed_count` lies between the sizes of the preceding and the following read. |
+| A backup restores every job | Backups run, and are killed, during the faults. A new cluster that restores the last one exports the same lines and files. |
+
+## Method
+
+Two or three clients each run one random job after another: wide or deep graphs, with or without groups, outputs from 16
+bytes to 3 MB, synthetic and command tasks, chains of up to eight references that fail late, published intermediates, and
+injected failure rates of 0 to 30%. A command propagates a corrupt input, crashes on it, hangs on it or ignores it.
+
+Each fault selects a minority or a majority of stores, some schedulers, some workers, one node of each role, or every
+node. Each node is paused, killed, or restarted with an empty or an old data directory. At most a minority of stores has
+lost data without having been `ready` since. Blobs on running workers are also overwritten.
+
+To see that the checker can fail, eight edits were made to a passing history, one at a time: a repeated line, a missing
+first or last line, a changed digest, attempt or commit time, a wrong file, and an acknowledgement during an outage. Each
+was reported. So were a missing line and two equal domains in a restored ledger.
+
+The second check added:
+
+- Jobs of 12,000 tasks. The earlier ones had at most about 2,000, and so one partition: no edge had ever crossed partitions.
+- Tasks of up to 4 s, which are still running at a failover and are adopted.
+- SIGTERM, followed by SIGKILL after 5 s, for drains and handovers.
+- With `--damage-files`, a flipped bit, a truncation or a deletion in 5%, 30% or all of the files of a fixed minority of
+  stores, running or stopped.
+
+## Second check
+
+Reading `partition/`, `placement/`, `scheduler/`, the worker's state machine, `store/` and `sink/` gave a list of windows,
+and a fault was aimed at each. Of the 13 defects below, the random runs showed one, after reading had predicted it. One
+needed separate machines: a copy on loopback ends before the next check can repeat it.
+
+### Defects
+
+No run released a wrong result.
+
+| | Broken | Fault and effect | Cause | State |
+| --- | --- | --- | --- | --- |
+| 8 | P1 | One flipped bit in one store's old etcd database. The upgrade lost an acknowledged job on all three stores. | A key's revision, which has no checksum, ranked the readings. 17 upgrades with random flips had passed. | Fixed in 55aaa93 |
+| 9 | P5 | 6 of 60 hosts fail every command at once. 273 of 300 correct tasks failed. | Those hosts are the only idle ones, so they got every retry. | Fixed in 6a83692; also holds with 15 hosts that lack one tool |
+| 10 | P5 | One worker is paused. A job with an empty mount never started. | The pin waited for every worker's fingerprint. | Fixed in 6a83692 |
+| 11 | P5 | A recomputation hangs on one worker. The job never ended. | Only an execution with a partner could be a straggler. | Fixed in 6a83692 |
+| 12 | P5 | A dead worker's duplicate hangs. The job stalled. | A duplicate was not duplicated until the dead worker expired, after an hour. | Fixed in 6a83692 |
+| 13 | P5 | Both executions hang, on 2 of 20 hosts. The job never ended. | Neither had a finished partner. | Fixed in 8515ee7 |
+| 14 | P5, invariant 12 | A scheduler restarts while two workers hold 300,000 unverified results of 4 KiB. They never connected again. | An inventory was one frame, of 1.25 GB. | Fixed; the job succeeds at 5335a60, with 16,086 attempts adopted |
+| 15 | Invariant 9 | A host with two containers reboots, and gets another domain. It could then audit its own earlier result. | A domain was named after the first container to connect. | Fixed in 6a83692 |
+| 16 | Invariant 10 | A recomputed output took its file sizes from one worker. Found by reading only. | The digest does not cover sizes, and the simulator's faulty worker skipped this case. | Fixed; tested in 22da0e9 |
+| 17 | Invariant 12 | A rolling restart stalled `lab` for 45 s, and drains took up to 60 s. | A 100 MB output was requested on one more worker at every check while its copy was in flight. | Fixed in 39db134; see [below](#separate-machines) |
+| 18 | Work kept | A batch system terminates an audit and then its replacement. The finished primary was discarded. | Two such errors superseded the attempt. | Fixed; passes at 5335a60 |
+| 19 | T13 | After a 60 s outage of all workers, a worker that returned late had its outputs declared lost. | The timeout ran from the start of the outage. | Fixed; none in 20 runs at 5335a60, against 1 |
+| 20 | T13 | After a failover, healthy executions of a minute were preempted, 11 times in 20 runs. | A new owner knew no durations, so 5 s without a result was a stall. | Fixed; none in 20 runs at 5335a60 |
+
+Still open:
+
+- Workers keep their reports in memory only. A rolling restart of the workers followed by a failover repeats uncommitted
+  attempts and their descendants: 66 extra attempts in 20 simulated jobs of 25 tasks.
+- On separate machines, 2 of 6 healthy workers were quarantined. Concurrent jobs had injected failure rates from 0 to 30%,
+  and the comparison between workers pools all jobs, which is the probable cause.
+
+Wrong guesses: a failover alone does not preempt long executions, and workers that redial a scheduler whose machine was
+unreachable still arrive in time for adoption. A backup with three running jobs restored into a new cluster, where they
+reached their expected states.
+
+The review of the changed tests found P3 and P4 as strict as adoption allows. Three checks had become weaker than
+necessary and were tightened: one recomputation excused every later preemption, the faulty worker never misreported a
+recomputation's sizes, and no error arrived while its duplicate ran. One remains: after a failover, the random runs accept
+a needless rollback of an adopted attempt's consumers in another partition. One scripted test covers that.
+
+### Recorded histories
+
+| Seed | Commit | `--duration` | `--time-scale` | Stores, schedulers, workers | Faults | Damaged store files | Jobs | Commits | Adopted | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 21 | 601fe86 | 280 | | 3, 3, 6 | 26 | | 42 | 60,748 | 69 | 0 |
+| 22 | 601fe86 | 120 | 0.4 | 3, 3, 5 | 23 | | 10 | 15,101 | 1,011 | Defect 10 |
+| 23 | 601fe86 | 120 | 0.4 | 3, 3, 5 | 32 | | 14 | 4,021 | 23 | 0 |
+| 24 | 3270b94 | 120 | 0.4 | 3, 3, 5 | 28 | 149 | 15 | 29,722 | 797 | Defect 10 |
+| 25 | 24749b6 | 180 | 0.3 | 5, 3, 5 | 49 | 1,681 | 27 | 54,540 | 1,903 | 0 |
+| 26 | 6a83692 | 180 | 0.6 | 3, 4, 3 | 31 | | 20 | 26,710 | 2,908 | 0 |
+| 27 | 55aaa93 | 180 | 0.15 | 3, 3, 5 | 67 | 961 | 24 | 19,358 | 707 | 0 |
+| 28 | 99bbbce | 150 | 0.4 | 3, 3, 5 | 37 | 182 | 20 | 19,035 | 253 | 0 |
+| 29 | 5335a60 | 150 | 0.3 | 3, 3, 5 | 23 | 130 | 11 | 26,961 | 2,222 | 0 |
+| 30 | 5335a60 | 150 | 1 | 3, 3, 5 | 17 | | 13 | 16,959 | 6 | 0 |
+| 31 | 9c4daa8 | 150 | 0.3 | 5, 3, 5 | 26 | 171 | 17 | 40,001 | 1,473 | 0 |
+
+Seed 21 ran on 13 virtual machines, with 12 partitions, some of them one-way, and 14 power losses that dropped unsynced
+writes, twice on all stores at once. `tests.faults.load` ran beside it: 135 jobs, 5,272 commits, no violation. The other
+seeds ran on one shared, heavily loaded machine.
+
+Not checked: reuse of results, omitted inputs, images, priorities and disk budgets, which were built during the check;
+clock changes; and torn sectors.
+
+### Separate machines
+
+These used 60 one-core workers, and three stores and three schedulers with two cores each, all on virtual machines whose
+network traffic costs CPU time. Tasks sleep. Each figure is from one run, and every ledger was correct.
+
+T13, at d4b876f, with `benchmarks/interruptions.py --task-s 60 --cluster FILE`. No attempt was replaced or recomputed.
+
+| Fault | Time beyond 60 s | Extra executions |
+| --- | --- | --- |
+| Every worker cut off from 30 s to 34 s | 0.26 s | 15 duplicates |
+| Every worker cut off from 30 s to 90 s | 31.0 s | 2 duplicates |
+| The owner killed | 0.17 s | 0 |
+| Every scheduler killed for 4 s | 0.31 s | 0 |
+| Every scheduler loses power during a 33 s partition from the workers | 0.16 s | 0 |
+| Every worker killed at 15 s and started at 19 s | 19.7 s | The killed ones |
+
+T10, at d4b876f, with `benchmarks/run.py nightly --samples 4000 --seed 7 --cluster FILE`. The machines were cut off at 37 s,
+with no connection closed, and did not return before the job ended.
+
+| Lost | Makespan | Longest commit gap |
+| --- | --- | --- |
+| Nothing | 79.0 s | 0.21 s |
+| etcd's leader | 79.1 s | 0.74 s |
+| One scheduler | 79.9 s | 2.04 s |
+| 6 workers | 82.2 s | 0.21 s |
+
+A rolling restart during `lab --samples 400 --seed 7`: from 15 s on, one worker a second got SIGTERM and was started again
+when it had exited, and so did a store and a scheduler every 20 s.
+
+| Run | Makespan | Transferred | Longest drain | `recomputed_count` |
+| --- | --- | --- | --- | --- |
+| 99bbbce, only two workers restarted | 105 s | 16 GB | 9 s | 0 |
+| 99bbbce | 179 s | 41 GB | 60 s | 0 |
+| 967f01e with the fix of defect 17 | 133 s | 37 GB | 16 s | 0 |
+
+967f01e also spreads large blobs in pieces, so the last row is not the gain of the fix alone. Why the restart still doubles
+the transfers was not investigated.
+
+## First check
 
 These were tried once each, outside the harness, and held except as listed under [Findings](#findings):
 
@@ -45,21 +178,7 @@ Not checked here: network partitions, loss of unsynced writes, clock changes, se
 Python API and the dashboard. Tags and the refusal of superseded results are visible only through their effect on the sink.
 A stale result with the right bytes is indistinguishable from a current one.
 
-## Method
-
-Two or three clients each run one random job after another: wide or deep graphs, with or without groups, outputs from 16
-bytes to 3 MB, synthetic and command tasks, chains of up to eight references that fail late, published intermediates, and
-injected failure rates of 0 to 30%. A command propagates a corrupt input, crashes on it, hangs on it or ignores it.
-
-Each fault selects a minority or a majority of stores, some schedulers, some workers, one node of each role, or every
-node. Each node is paused, killed, or restarted with an empty or an old data directory. At most a minority of stores has
-lost data without having been `ready` since. Blobs on running workers are also overwritten.
-
-To see that the checker can fail, eight edits were made to a passing history, one at a time: a repeated line, a missing
-first or last line, a changed digest, attempt or commit time, a wrong file, and an acknowledgement during an outage. Each
-was reported.
-
-## Runs
+### Runs
 
 All ran on one shared, heavily loaded machine.
 
@@ -93,7 +212,7 @@ The harness grew during seeds 1 to 11. Seed 1 had too few faults, which led to `
 seed 5 every node came back, which would hide a job that waits for a lost node, so later runs leave a minority down. In
 seeds 6 and 8 no commit followed that last fault, so later runs submit one more job after it.
 
-## Findings
+### Findings
 
 No run lost, repeated or released a wrong result.
 
