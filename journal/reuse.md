@@ -1,0 +1,79 @@
+# Reusing the results of earlier jobs
+
+## Problem
+
+In a week's trial, a typo in the last step discarded 290 committed tasks, three late samples reran everything, and every
+job rebuilt the index. A stale reuse is worse than any of these: it puts a wrong variant into a report.
+
+## Where the decision is made
+
+| Option | Outcome |
+| --- | --- |
+| A key per task in every commit record, and a lookup table in the sink | Rejected unbuilt. Every job would pay a hash and 32 bytes per task, and a hash cannot say *why* a task runs. |
+| The client writes the reused results straight into the new logs | Rejected unbuilt. It is the fastest, but cannot cut off early, and needs a second commit path without the check of input digests. |
+| The client selects candidates, and the scheduler matches input digests | Chosen. |
+
+The client compares the two compiled jobs field by field, so a field that is added later prevents reuse until someone
+lists it as invisible. It copies the candidates into the submission, so the earlier job can be deleted at once.
+
+In the scheduler a reused result is an attempt that is audited from the start. Rollback, release order, failover and the
+edges between partitions needed no new state, and early cut-off works on unaudited outputs.
+
+## Dead ends
+
+A committed result whose bytes are gone can only be recomputed to the same digest. A command that prints the date passes
+its audit and fails that recomputation the next day, for ever. So a reused result must stay uncommitted while a task may
+need bytes that the sink lacks.
+
+| Rule | Why it fails |
+| --- | --- |
+| Commit when every consumer is verified or reused | A consumer is verified only after its inputs are. And a consumer's reuse can be undone: a late sample needs the index, the index is gone and comes out differently, and now `align` needs `trim`. |
+| Commit when two workers still have the bytes | Only narrows the window. |
+| Hold everything until the whole job is decided | A night that reuses only its index would release nothing until its end. |
+| Copy every reused intermediate to the sink | Terabytes for a typo, and an evicted file reruns a task that nobody needs. |
+
+The chosen rule has three parts.
+
+1. The client computes a closure: a task that may run makes its consumers and its inputs outside the sink "may run" too.
+   Whatever lies outside is never held. An identical job therefore needs no cache at all.
+2. A partition computes the same closure over its held results as outcomes arrive, and releases what drops out.
+3. A result is copied to the sink when a task will read it, when another partition consumes it, or when no outcome is due
+   that could end its wait. If the copy fails, the attempt is superseded and the task runs.
+
+Copying whatever crosses a partition avoids distributed termination detection. A partition waits for a remote input only
+if the client has shown that nothing in that input's ancestry waits, so waits have no cycle.
+
+One dead end escaped the design and the first 2,900 seeds. Small outputs are in the log, so they were never held, but a
+scheduler forgets a value once its consumers have committed. Recomputing such a consumer then recomputed the reused
+input. The value now comes from the plan, and the simulator refuses any recomputation of a reused attempt.
+
+The cost that remains: a new owner adopts no execution that read an uncommitted reused result, so a failover repeats it.
+
+## Speed
+
+`nightly` (2,000,417 tasks) with one sample changed runs 6,644 tasks. About 35 of them fail an audit of up to 6 s, so
+two audit rounds, about 12 s, are a floor. These runs had 24 workers with 100 slots and 8 schedulers, on a machine that
+other work loaded to 20 to 40 on 32 cores; two runs each.
+
+| Version | `submit_s` | `makespan_s` |
+| --- | --- | --- |
+| First | 11.7, 12.2 | 18.1, 20.0 |
+| Ids hashed in numpy, logs read during the compilation, partitions with changed tasks matched first | 9.0, 9.8 | 16.1, 16.4 |
+
+- Comparing the jobs took 2.8 to 3.1 s with a dictionary of ids, and 0.7 to 1.0 s with vectorized hashes.
+- Reading the logs in a thread beside the compiler gained almost nothing: both need the GIL, and the read grew from
+  3.6 s to 5.5 to 7.0 s. It has 271 MB in 3,884 entries: 0.8 s of transfer, 1.0 s of decoding and 0.9 s for the columns.
+  Up to eight processes now do it.
+- At first the changed tasks started after about 5 s, when nearly everything had been matched. Partitions without any
+  now get an eighth of the matches per tick, so the changed tasks start after 2 to 3 s and the rest overlaps their audits.
+
+A job without reuse pays nothing measurable: `benchmarks/state_machines.py nightly --samples 2000 --time-scale 0` gave
+23.0 to 26.4 µs of scheduler time per task before and 17.9 to 24.3 µs after, in three alternating runs on the loaded
+machine, and 141 log bytes per task in both.
+
+## Checks
+
+Half of the simulator's seeds continue with up to three edited jobs that reuse the earlier ones, with commands whose
+output depends on the day and with caches that have lost some files. The expected output of a reused attempt is computed
+from the new job's definition. Random runs missed the seeded bugs that need a slow copy, a diamond or a rollback after a
+copy, so those have scripted scenarios.
