@@ -45,7 +45,7 @@ class PieceStatus(Struct, array_like=True):
     size: int
     bitmap: bytes | None  # Little-endian, one bit for each present piece. None if the blob is complete and checked.
     peers: list[str]
-    is_busy: bool = False
+    busy_rank: int = 0  # If the sender should prefer its peers, its position among the downloaders, from 1.
 
 
 class ReadPiece(Struct, tag="pieces.read"):
@@ -154,9 +154,8 @@ class PieceServer:
         (entry,) = await read_source(lambda: self._source.read_entries([digest]), SLOW_READ_S)
         if not isinstance(entry, int):
             raise BlobUnavailableError("missing, or smaller than a piece")
-        return PieceStatus(
-            entry, None, swarm.introduce_peer(request.address), not swarm.admit_downloader(request.address)
-        )
+        peers = swarm.introduce_peer(request.address)
+        return PieceStatus(entry, None, peers, 0 if swarm.admit_downloader(request.address) else len(swarm.peers))
 
     def list_peers(self, digest: bytes) -> list[str]:
         """Return the downloaders that have asked this server for the blob."""

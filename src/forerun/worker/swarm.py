@@ -35,7 +35,9 @@ logger = logging.getLogger(__name__)
 
 MAX_PEER_COUNT = 8
 MAX_REQUEST_COUNT = 4  # Piece requests in flight.
-PEER_TIMEOUT_S = 1.0  # After this long without a piece from a peer, busy sources are used too.
+PEER_TIMEOUT_S = 2.0  # After this long without a piece from a peer, busy sources are used too.
+# For each earlier downloader. If all turned to the source at once, they would starve those that feed them.
+PEER_TIMEOUT_STEP_S = 0.05
 CLAIM_TIMEOUT_S = 3.0  # After this long, the pieces of a request may be requested elsewhere.
 
 _WINDOW_PIECES = 128  # Pieces arrive in any order within this window, so hashing overlaps a long download.
@@ -51,7 +53,7 @@ class Holder:
     client: BlobClient
     is_source: bool = True
     bits: int = 0  # Its pieces. -1 stands for all.
-    is_busy: bool = False
+    busy_rank: int = 0
 
     def set_bitmap(self, bitmap: bytes | None) -> None:
         self.bits = -1 if bitmap is None else int.from_bytes(bitmap, "little")
@@ -150,9 +152,10 @@ class SwarmDownload:
             self._known_addresses.add(address)
             self._start_task(Holder(address, self._peer_client, is_source=False), True)
 
-    def _are_peers_stalled(self) -> bool:
+    def _are_peers_stalled(self, rank: int = 0) -> bool:
+        timeout_s = PEER_TIMEOUT_S + rank * PEER_TIMEOUT_STEP_S
         has_peer_request = any(isinstance(key, Holder) for key in self._claims)
-        return not has_peer_request and time.monotonic() - self._peer_progress_at >= PEER_TIMEOUT_S
+        return not has_peer_request and time.monotonic() - self._peer_progress_at >= timeout_s
 
     def _get_missing_bits(self) -> int:
         """Return the missing pieces within the window."""
@@ -163,8 +166,8 @@ class SwarmDownload:
         if len(self._claims) >= MAX_REQUEST_COUNT:
             return 0
         if (
-            holder.is_busy
-            and not self._are_peers_stalled()
+            holder.busy_rank
+            and not self._are_peers_stalled(holder.busy_rank)
             and not all(each.is_source for each in self._tasks.values())
         ):
             return 0
@@ -176,7 +179,7 @@ class SwarmDownload:
     async def _fetch_from_holder(self, holder: Holder, is_first: bool) -> None:
         if is_first:
             await self._update_holder(holder)
-            for _ in range(_REQUESTS_PER_SOURCE - 1 if holder.is_source and not holder.is_busy else 0):
+            for _ in range(_REQUESTS_PER_SOURCE - 1 if holder.is_source and not holder.busy_rank else 0):
                 self._start_task(holder, False)
         while not self._is_complete:
             if bits := self._get_requestable_bits(holder):
@@ -185,7 +188,7 @@ class SwarmDownload:
             elif self._get_missing_bits() & holder.bits:
                 await self._blob.wait_until(
                     lambda: self._get_requestable_bits(holder) or not self._get_missing_bits() & holder.bits,
-                    PEER_TIMEOUT_S * random.uniform(0.5, 1),
+                    PEER_TIMEOUT_S / 4,
                 )
             else:
                 await self._update_holder(holder)
@@ -199,7 +202,7 @@ class SwarmDownload:
         if status.size not in (0, self._blob.size):
             raise BlobUnavailableError(f"expected size {self._blob.size}, got {status.size}")
         holder.set_bitmap(status.bitmap)
-        holder.is_busy = status.is_busy and holder.is_source
+        holder.busy_rank = status.busy_rank if holder.is_source else 0
         if holder.is_source and all(each.is_source for each in self._tasks.values()):
             self._add_peers(status.peers)
 
