@@ -59,6 +59,7 @@ class BlobCache:
                     other.rmdir()
                 marker.mkdir()
         self.disk = Disk(self.directory.root, self.byte_count, self._budget_mb)
+        await self._evict_excess()
 
     @property
     def byte_count(self) -> int:
@@ -152,6 +153,11 @@ class BlobCache:
 
     def contains_blobs(self, digests: Collection[bytes]) -> bool:
         return not self.blobs.select_missing(digests) and self._deletions.keys().isdisjoint(digests)
+
+    def select_missing_or_evictable(self, digests: Collection[bytes]) -> set[bytes]:
+        return {digest for digest in digests if digest not in self._reference_counts}.union(
+            self.blobs.select_missing(digests)
+        )
 
     async def fetch_blobs(self, digests: Collection[bytes], fetch: Callable[[list[bytes]], Awaitable[None]]) -> None:
         """Call fetch for those of the held digests that are missing.

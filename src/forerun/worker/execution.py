@@ -44,7 +44,6 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     request: ExecutionRequest | None = None  # From its preparation on.
     started_at: float = 0
     ended_at: float = 0  # When it left its slot.
-    transfer_s: float = 0  # Time in its slot in which it waited for inputs.
     is_dropped: bool = False
     outcome: Result | Failure | None = None
 

@@ -104,7 +104,7 @@ class Executor:
         plan.accepts_packs = isinstance(spec, SyntheticSpec)
         async with (
             self._convert_errors(),
-            self._fetcher.hold_inputs(plan, request.slot) as copies,
+            self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
             self._mounts.guard_mounts(fingerprints) as mount_states,
         ):
             started_at = time.monotonic()

@@ -18,11 +18,12 @@ from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, compute_output_digest
+from forerun.worker.admission import SpaceAdmission
 from forerun.worker.blob_files import BlobCopy, BlobFiles
 from forerun.worker.cache import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.downloads import MIN_SWARM_BYTES, DownloadTable
 from forerun.worker.local_blobs import LocalBlobs
-from forerun.worker.request import ExecutionError, Slot
+from forerun.worker.request import ExecutionError
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
@@ -67,7 +68,8 @@ class InputFetcher:
     def __init__(self, config: ClusterConfig, cache: BlobCache, piece_server: PieceServer, own_address: str) -> None:
         self.transferred_bytes: Counter[PartitionKey] = Counter()
         self._cache = cache
-        self._deferred_count = 0  # Executions that wait for their slot before they fetch.
+        self._admission = SpaceAdmission(cache)
+        self._is_worker = config.role is Role.WORKER  # `forerun debug` fetches as a client, and serves no peers.
         self._own_address = own_address
         self._worker_client = BlobClient(config.credentials, Role.WORKER)
         self._store_client = BlobClient(config.credentials, Role.STORE)
@@ -78,18 +80,20 @@ class InputFetcher:
         )
 
     @asynccontextmanager
-    async def hold_inputs(self, plan: InputPlan, slot: Slot | None = None) -> AsyncIterator[dict[bytes, BlobCopy]]:
+    async def hold_inputs(self, plan: InputPlan, waits_for_space: bool = False) -> AsyncIterator[dict[bytes, BlobCopy]]:
         """Make every blob of plan available and yield the copies, or raise ExecutionError.
 
         After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
         """
         cache = self._cache
-        async with cache.hold_blobs(plan.files):
+        admission = self._admission.admit_execution(plan.files if waits_for_space else {})
+        async with admission as end_fetch, cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
             await cache.packs.discard_damaged(plan.files)
             if plan.inline_failures or not cache.contains_blobs(plan.files):
-                await self._fetch_missing_blobs(plan, slot)
+                await self._fetch_missing_blobs(plan)
+            end_fetch()
             if not plan.accepts_packs:
                 await cache.unpack_blobs(plan.files)
             copies = cache.directory.get_copies(plan.files)
@@ -129,20 +133,9 @@ class InputFetcher:
         self._worker_client.close()
         self._store_client.close()
 
-    async def _defer_prefetch(self, missing_bytes: int, slot: Slot) -> None:
-        """Wait for slot if an early fetch could take the space that an earlier execution needs."""
-        if self._deferred_count or self._cache.get_usage(2 * missing_bytes) > 1:
-            self._deferred_count += 1
-            try:
-                await slot.acquire()
-            finally:
-                self._deferred_count -= 1
-
-    async def _fetch_missing_blobs(self, plan: InputPlan, slot: Slot | None) -> None:
+    async def _fetch_missing_blobs(self, plan: InputPlan) -> None:
         missing = self._cache.directory.select_missing(plan.files)
         missing_bytes = sum(plan.files[digest].size for digest in missing)
-        if slot is not None:
-            await self._defer_prefetch(missing_bytes, slot)
         try:
             if failures := await self._fetch_groups(plan):
                 raise _build_unavailable_error(failures)
@@ -202,7 +195,8 @@ class InputFetcher:
             self.transferred_bytes[plan.partition_key] += byte_count
 
         async with self._cache.reserve_space(sum(plan.files[digest].size for digest in digests)):
-            if large_digests := [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]:
+            large_digests = [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]
+            if large_digests and self._is_worker:
                 await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
             # A large blob that is still missing is read from one source at a time, which names each one's failure.
             digests = target.select_missing(digests)

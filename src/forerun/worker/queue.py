@@ -14,7 +14,7 @@ class ExecutionQueue:
     """An execution is unprepared, then preparing, then prepared. An inline one is prepared from the start.
 
     Preparation begins in queue order, and the first prepared execution starts next. So an execution is overtaken only
-    while it is being prepared.
+    until it is prepared.
     """
 
     def __init__(self, slots: int) -> None:
@@ -54,10 +54,13 @@ class ExecutionQueue:
         self._preparing.pop(execution, None)
 
     def find_next(self) -> AcceptedExecution | None:
-        """Return the first prepared execution, unless one before it has not begun its preparation."""
+        """Return the first prepared execution, unless the head of the queue is about to begin its preparation."""
         for execution in self.executions:
-            if execution not in self._preparing:
-                return None if execution in self._unprepared else execution
+            if execution in self._unprepared:
+                if execution is self.executions[0]:
+                    break
+            elif execution not in self._preparing:
+                return execution
         return None
 
     def list_transfer_waits(self, free_slots: int) -> dict[AcceptedExecution, float]:

@@ -172,7 +172,7 @@ class ResultTable:
                 continue
             previous, now = now, get_time()
             report.ended_count += 1
-            report.busy_s += execution.ended_at - execution.started_at - execution.transfer_s + now - previous
+            report.busy_s += execution.ended_at - execution.started_at + now - previous
             retained = _RetainedResult(partition, dispatch.role, entry.remote_attempts, execution.started_at, outcome)
             if dispatch.role == AUDIT and (delay_s := execution.spec.audit_delay_ms / 1000):
                 slack_s = 0 if dispatch.urgent else min(VERDICT_DELAY_FRACTION * delay_s, MAX_REPORT_DELAY_S)

@@ -283,16 +283,15 @@ class WorkerSlots:
         return now if has_startable else min(self._occupancy_at, results.flush_at, sleeping[0][0] if sleeping else inf)
 
     def _prepare_queued(self, now: float) -> bool:
-        """Returns whether an execution was prepared at once."""
-        has_prepared = False
-        for execution in self._queue.begin_preparations(now):
+        """Returns whether an execution has begun its preparation."""
+        executions = self._queue.begin_preparations(now)
+        for execution in executions:
             execution.request = execution.build_request()
             if self._effects.prepare_request(execution, execution.request):
                 self._queue.mark_prepared(execution)
-                has_prepared = True
             else:
                 self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
-        return has_prepared
+        return bool(executions)
 
     def _start_queued(self, now: float) -> bool:
         """Returns whether more executions could start."""
@@ -330,10 +329,7 @@ class WorkerSlots:
                 self._end_execution(execution, now + self._effects.get_time() - called_at)
 
     def end_preparation(self, execution: AcceptedExecution) -> None:
-        """If the execution has its slot already, because its inputs had no room earlier, its duration starts again."""
         self._queue.mark_prepared(execution)
-        if execution in self._running:
-            execution.transfer_s = self._effects.get_time() - execution.started_at - execution.sleep_s
 
     def end_burn(self, execution: AcceptedExecution) -> None:
         execution.cpu_s = 0

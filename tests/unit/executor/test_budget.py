@@ -98,7 +98,8 @@ def test_inputs_are_prefetched_only_while_the_budget_has_room(harness):
     for request in requests:
         request.slot = BlockedSlot()
         tasks.append(harness.start_task(worker.executor.run(request)))
-        harness.wait_until(lambda slot=request.slot: slot.is_awaited)
+    harness.wait_until(lambda: requests[0].slot.is_awaited)
+    assert not any(request.slot.is_awaited for request in requests[1:])
     assert list_presence(worker, *files) == [True, False, False]
     for request, task in zip(requests, tasks, strict=True):
         assert not task.done()

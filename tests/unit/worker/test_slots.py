@@ -291,3 +291,12 @@ def test_transfer_for_a_free_slot_is_not_recalled_but_reported_when_long():
     assert not any(isinstance(message, Occupancy) for message in worker.sent)
     worker.run_until(LONG_TRANSFER_S + 1)
     assert worker.sent[-1].elapsed_s.keys() == {1}
+
+
+def test_prepared_execution_runs_while_urgent_ones_wait_for_its_disk_space():
+    worker = WorkerHarness()
+    (execution,) = worker.dispatch_commands(1)
+    entries = [execution.entry] * 2 * EXTRA_PREPARING_COUNT
+    worker.send_message(Dispatch(PARTITION_KEY, PRIMARY, 2, entries, urgent=True))
+    worker.slots.end_preparation(execution)
+    assert worker.list_called("run_prepared") == [1]
