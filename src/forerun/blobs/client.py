@@ -190,7 +190,7 @@ class BlobClient:
         async with self._small_file_lock:
             return await run_disk_io(function)
 
-    def _demote_source(self, address: str) -> None:
+    def demote_source(self, address: str) -> None:
         now = time.monotonic()
         self._demoted_until = {address: end for address, end in self._demoted_until.items() if end > now}
         self._demoted_until[address] = now + _DEMOTION_S
@@ -214,11 +214,11 @@ class BlobClient:
                     is_corrupt = await self._fetch_from_source(client, timeout_s, missing, save_small, save_large)
                 failures[address] = f"{self._server_role} {address}: {'corrupt' if is_corrupt else 'missing'}"
             except PeerUnreachableError as error:
-                self._demote_source(address)
+                self.demote_source(address)
                 failures[address] = str(error)
                 unreachable_sources.append(address)
             except (InternalError, BlobUnavailableError, SlowReadError) as error:
-                self._demote_source(address)
+                self.demote_source(address)
                 failures[address] = f"{self._server_role} {address}: {error}"
                 if isinstance(error, SlowReadError) and wait_for_slow_disks and timeout_s < MAX_READ_S:
                     attempts.append((address, MAX_READ_S))

@@ -12,6 +12,8 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
 T = TypeVar("T")
+# Runs on the event loop. Returns the reply to ReadBlobs, or an empty list if reading the first blob might block.
+CachedReader = Callable[[list[bytes]], list[BlobEntry]]
 
 _MAX_QUEUED_VERIFICATIONS = 10_000  # A further report is dropped. The next reader of that blob repeats it.
 
@@ -27,8 +29,10 @@ class BlobSource(Protocol):
         """Return whether the blob exists and is intact, and discard a corrupt copy."""
 
 
-def register_blob_handlers(server: RpcServer, source: BlobSource, read_roles: Collection[Role]) -> None:
-    handlers = _ReadHandlers(source)
+def register_blob_handlers(
+    server: RpcServer, source: BlobSource, read_roles: Collection[Role], read_cached: CachedReader = lambda digests: []
+) -> None:
+    handlers = _ReadHandlers(source, read_cached)
     server.register(ProbeServer, lambda request: None, read_roles)
     server.register_bulk(ReadBlobs, handlers.read_blobs, read_roles)
     server.register_bulk(ReadChunk, handlers.read_chunk, read_roles)
@@ -36,12 +40,15 @@ def register_blob_handlers(server: RpcServer, source: BlobSource, read_roles: Co
 
 
 class _ReadHandlers:
-    def __init__(self, source: BlobSource) -> None:
+    def __init__(self, source: BlobSource, read_cached: CachedReader) -> None:
         self._source = source
+        self._read_cached = read_cached
         self._suspected_digests: dict[bytes, None] = {}
         self._verifier: asyncio.Task[None] | None = None
 
     async def read_blobs(self, request: ReadBlobs) -> list[BlobEntry]:
+        if entries := self._read_cached(request.digests):
+            return entries
         return await read_source(lambda: self._source.read_entries(request.digests), request.timeout_s)
 
     async def read_chunk(self, request: ReadChunk) -> bytes:

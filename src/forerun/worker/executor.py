@@ -62,7 +62,8 @@ class Executor:
         self._pins = PinTable(self._cache, PinLog(self._root / "pins.log", self._config.cluster_id))
         await self._pins.restore_pins(self._config.cluster_id)
         self._server = RpcServer()
-        register_blob_handlers(self._server, self._cache.blobs, read_roles=(Role.WORKER, Role.STORE))
+        blobs = self._cache.blobs
+        register_blob_handlers(self._server, blobs, (Role.WORKER, Role.STORE), blobs.read_cached_entries)
         piece_server = PieceServer(self._cache.directory)
         piece_server.register_handlers(self._server)
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())

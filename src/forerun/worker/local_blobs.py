@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from hashlib import sha256
+from itertools import takewhile
 from pathlib import Path
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
@@ -49,6 +50,19 @@ class LocalBlobs:
         while remaining_bytes > 0 and len(entries) < len(digests):
             entries.append(entry := self._read_entry(digests[len(entries)]))
             remaining_bytes -= len(entry) if isinstance(entry, bytes) else 0
+        return entries
+
+    def read_cached_entries(self, digests: list[bytes]) -> list[BlobEntry]:
+        """Like read_entries, but ends before the first blob that is neither in memory nor in a cached pack."""
+        entries: list[BlobEntry] = []
+        remaining_bytes = CHUNK_BYTES
+        for digest in takewhile(lambda _: remaining_bytes > 0, digests):
+            location = self._packs.locate_blob(digest)
+            data = read_range(*location, may_block=False) if isinstance(location, tuple) else location
+            if data is None or len(data) != self._packs.get_size(digest):
+                break
+            entries.append(data)
+            remaining_bytes -= len(data)
         return entries
 
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:

@@ -15,6 +15,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from forerun.blocking import run_blocking
+from forerun.worker.page_cache import read_cached_range
 
 logger = logging.getLogger(__name__)
 
@@ -231,8 +232,7 @@ def read_range(path: Path, offset: int, size: int, may_block: bool) -> bytes | N
     except OSError:
         return None
     try:
-        buffer = bytearray(size)
-        return bytes(memoryview(buffer)[: os.preadv(descriptor, [buffer], offset, 0 if may_block else os.RWF_NOWAIT)])
+        return (os.pread if may_block else read_cached_range)(descriptor, size, offset)
     except OSError as error:  # tmpfs does not support RWF_NOWAIT, and does not need it.
         return read_range(path, offset, size, True) if error.errno == errno.EOPNOTSUPP and not may_block else None
     finally:

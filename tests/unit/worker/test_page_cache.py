@@ -1,0 +1,33 @@
+from hashlib import sha256
+
+import pytest
+
+from forerun.blobs.protocol import CHUNK_BYTES
+from forerun.worker import page_cache
+from forerun.worker.blob_files import BlobFiles
+from forerun.worker.local_blobs import LocalBlobs
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_range
+from tests.cluster.store_harness import run_async
+
+
+@pytest.mark.parametrize(("offset", "size", "expected"), [(1, 2, b"bc"), (2, 10, b"cd"), (0, 0, b"")])
+def test_cached_range_is_read_only_if_libc_can_avoid_blocking(tmp_path, monkeypatch, offset, size, expected):
+    (path := tmp_path / "file").write_bytes(b"abcd")
+    assert read_range(path, offset, size, may_block=False) == expected
+    monkeypatch.setattr(page_cache, "_preadv2", None)
+    assert read_range(path, offset, size, may_block=False) is None
+    assert read_range(path, offset, size, may_block=True) == expected
+
+
+@run_async
+async def test_cached_reply_is_bounded_and_ends_before_a_blob_that_needs_a_thread(tmp_path):
+    blobs = LocalBlobs(BlobFiles(tmp_path), packs := PackStore(tmp_path))
+    contents = [bytes([index]) * MAX_PACKED_BLOB_BYTES for index in range(20)]
+    digests = [sha256(data).digest() for data in contents]
+    await blobs.write_blobs(dict(zip(digests, contents, strict=True)))
+    for _ in ("in memory", "in packs"):
+        assert blobs.read_cached_entries(digests) == contents[: CHUNK_BYTES // MAX_PACKED_BLOB_BYTES]
+        assert blobs.read_cached_entries([digests[0], bytes(32), digests[1]]) == contents[:1]
+        await packs.write_changes()
+    packs.locate_blob(digests[0])[0].write_bytes(bytes(1000))
+    assert blobs.read_cached_entries(digests) == []
