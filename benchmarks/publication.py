@@ -19,14 +19,14 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from tests.cluster.store_harness import run_stores
 
-BLOB_COUNT, BLOB_BYTES = 8192, 64 << 10
+BLOB_COUNT, BLOB_BYTES = 16_384, 64 << 10
 PROCESS_COUNT, SOURCES_PER_PROCESS, SCHEDULER_COUNT = 8, 75, 16
 
 
 async def serve_blobs(credentials, blobs, address_queue):
     server = RpcServer()
     source = SimpleNamespace(read_entries=lambda digests: [*map(blobs.get, digests[: CHUNK_BYTES // BLOB_BYTES])])
-    register_blob_handlers(server, source, [Role.STORE])
+    register_blob_handlers(server, source, [Role.STORE], source.read_entries)
     listeners = [Listener("127.0.0.1:0", credentials, server.get_acceptors()) for _ in range(SOURCES_PER_PROCESS)]
     address_queue.put([f"127.0.0.1:{listener.port}" for listener in listeners])
     await asyncio.Event().wait()

@@ -23,9 +23,12 @@ from forerun.sink.pool import StorePool
 from forerun.sink.tasks import BackgroundTasks, run_for_each, split_batches
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.disk.write_queue import DiskError
+from forerun.store.fetchers.messages import Configure
+from forerun.store.fetchers.pool import FetcherPool
 
 Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the workers that hold it, if any.
 
+BURST_BLOB_COUNT = 128  # The fetchers start once this many blobs are being pulled at the same time.
 _STALL_TIMEOUT_S = 3.0
 _WRITE_BUFFER_BYTES = 2 << 20  # For each batch.
 _CONCURRENT_BATCHES = 4  # For each request.
@@ -78,6 +81,9 @@ class Replica:
         self._pool = pool
         self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
         self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._fetchers = FetcherPool(
+            Configure(credentials, _STALL_TIMEOUT_S), storage, self._worker_client.demote_source
+        )
         self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
         self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By group and digest. Set when the pull ends.
         self._user_counts: Counter[str] = Counter()
@@ -88,6 +94,7 @@ class Replica:
 
     def close(self) -> None:
         self._tasks.close()
+        self._fetchers.close()
         self._store_client.close()
         self._worker_client.close()
 
@@ -189,6 +196,7 @@ class Replica:
         try:
             async with self.open_group(group) as target:
                 missing = await self._storage.adopt_blobs(group, sources)
+                missing = await self._pull_through_fetchers(group, {key: sources[key] for key in missing})
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):
                     missing = await self._pull_from_workers(
@@ -201,6 +209,14 @@ class Replica:
             for key in pulls:
                 del self._pulls[key]
             ended.set()
+
+    async def _pull_through_fetchers(self, group: str, sources: Sources) -> list[bytes]:
+        """Return the digests that are still missing."""
+        addresses = {digest: self._worker_client.rank_sources(each)[0] for digest, each in sources.items() if each}
+        if not addresses or not (self._fetchers.has_started or len(self._pulls) >= BURST_BLOB_COUNT):
+            return list(sources)
+        stored = await self._fetchers.fetch_blobs(group, addresses)
+        return [digest for digest in sources if digest not in stored]
 
     async def _pull_from_workers(self, group: str, sources: Sources, is_last_round: bool) -> list[bytes]:
         target = _BufferedTarget(self._storage, group)

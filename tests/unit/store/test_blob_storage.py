@@ -13,7 +13,7 @@ import pytest
 from forerun.blobs.files import DigestMismatchError
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
 from forerun.errors import ClusterUnavailableError
-from forerun.store.disk.packs import append_records, parse_records
+from forerun.store.disk.packs import encode_records, parse_records
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from tests.blob_files import corrupt_blobs, find_blob_path, list_blobs, make_reads_fail, make_reads_hang
 from tests.cluster.store_harness import run_async, wait_until
@@ -44,9 +44,8 @@ async def read_blobs(storage, digests=BLOBS):
     return await storage.read_blobs(digests, SLOW_READ_S)
 
 
-def test_damage_to_one_record_spares_the_rest_of_its_pack(tmp_path):
-    extents = append_records(tmp_path / "pack", 0, create_blobs(10, 0, 20))
-    content = (tmp_path / "pack").read_bytes()
+def test_damage_to_one_record_spares_the_rest_of_its_pack():
+    content, extents = encode_records(create_blobs(10, 0, 20))
     for position in range(len(content)):
         complete_count = sum(offset + size <= position for _, offset, size in extents)
         assert parse_records(content[:position]) == extents[:complete_count]

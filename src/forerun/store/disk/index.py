@@ -57,9 +57,7 @@ class BlobIndex:
 
     def find_locations(self, digests: Collection[bytes], groups: Sequence[str] = ()) -> dict[bytes, Location]:
         """Return one location of each digest that has any, or any in groups if those are given."""
-        condition = (
-            f"AND group_id IN (SELECT id FROM groups WHERE name IN ({_repeat_text('?', groups)}))" if groups else ""
-        )
+        condition = _build_group_condition(groups)
         locations = {}
         for batch in split_batches(digests, _ROWS_PER_STATEMENT):
             query = (
@@ -68,6 +66,17 @@ class BlobIndex:
             )
             locations.update({each.digest: each for each in self._select_rows(list[Location], query, *batch, *groups)})
         return locations
+
+    def find_digests(self, digests: Collection[bytes], groups: Sequence[str]) -> set[bytes]:
+        """Return the keys of find_locations. They are selected as one row, because each row releases the GIL."""
+        found: set[bytes] = set()
+        for batch in split_batches(digests, _ROWS_PER_STATEMENT):
+            query = (
+                "SELECT coalesce(group_concat(hex(digest), ' '), '') FROM blobs CROSS JOIN groups ON id = group_id "
+                f"WHERE digest IN ({_repeat_text('?', batch)}) {_build_group_condition(groups)}"
+            )
+            found.update(map(bytes.fromhex, self._select_rows(list[tuple[str]], query, *batch, *groups)[0][0].split()))
+        return found
 
     def list_groups(self) -> dict[str, int]:
         """Return each group with the modification time at which its directory's entries matched the index."""
@@ -207,6 +216,10 @@ def _check_rows(connection: sqlite3.Connection, group_id: int, digests: set[byte
     query = f"SELECT count(*) FROM blobs WHERE digest IN ({_repeat_text('?', digests)}) AND +group_id = {group_id}"
     if connection.execute(query, list(digests)).fetchall() != [(len(digests),)]:
         raise sqlite3.DatabaseError("a row that was just written cannot be found")
+
+
+def _build_group_condition(groups: Sequence[str]) -> str:
+    return f"AND group_id IN (SELECT id FROM groups WHERE name IN ({_repeat_text('?', groups)}))" if groups else ""
 
 
 def _repeat_text(placeholder: str, values: Collection[Any]) -> str:

@@ -1,8 +1,10 @@
 """Packs: append-only files of small blobs. They describe themselves, so the index can be rebuilt from them.
 
-A record is the marker, the blob's SHA-256, its size as 4 big-endian bytes, and its content.
+A record is the marker, the blob's SHA-256, its size as 4 big-endian bytes, and its content. Zeros may precede it.
 """
 
+import errno
+import fcntl
 import os
 import struct
 from collections.abc import Mapping
@@ -17,22 +19,33 @@ Extent = tuple[bytes, int, int]  # A blob's digest, and the offset and size of i
 
 _MARKER = b"\xf0FRpack1"  # Ends in the format's version. A scan resumes at the next marker after a damaged record.
 _HEADER = struct.Struct(">8s32sI")
+RECORD_HEADER_BYTES = _HEADER.size
+_BLOCK_BYTES = 4096  # The alignment for direct I/O.
 
 
-def append_records(path: Path, pack_size: int, blobs: Mapping[bytes, bytes]) -> list[Extent]:
-    """Durably append blobs to a pack of pack_size bytes, or create it if that is 0. After an error, use a new pack."""
-    parts = []
+def encode_records(blobs: Mapping[bytes, bytes], is_padded: bool = False) -> tuple[bytes, list[Extent]]:
+    """With is_padded, the data consists of whole blocks. The padding comes first, so a pack ends with a record."""
+    offset = -sum(_HEADER.size + len(data) for data in blobs.values()) % _BLOCK_BYTES if is_padded else 0
+    parts = [bytes(offset)]
     extents = []
-    offset = pack_size
     for digest, data in blobs.items():
         parts += [_HEADER.pack(_MARKER, digest, len(data)), data]
         extents.append((digest, offset + _HEADER.size, len(data)))
         offset += _HEADER.size + len(data)
+    return b"".join(parts), extents
+
+
+def append_records(path: Path, pack_size: int, records: memoryview, is_aligned: bool) -> int:
+    """Durably append to a pack of pack_size bytes, or create it if that is 0, and return the offset of records.
+
+    is_aligned says that records is padded and starts at a page boundary. After an error, use a new pack.
+    """
+    offset = pack_size + (-pack_size % _BLOCK_BYTES if is_aligned else 0)
     descriptor = os.open(path, os.O_WRONLY | (0 if pack_size else os.O_CREAT | os.O_EXCL), 0o600)
     try:
-        remainder = memoryview(b"".join(parts))
-        while remainder:
-            remainder = remainder[os.pwrite(descriptor, remainder, offset - len(remainder)) :]
+        written_bytes = _write_directly(descriptor, records, offset) if is_aligned else 0
+        while written_bytes < len(records):
+            written_bytes += os.pwrite(descriptor, records[written_bytes:], offset + written_bytes)
         os.fdatasync(descriptor)
         if not pack_size:
             sync_path(path.parent)
@@ -44,7 +57,20 @@ def append_records(path: Path, pack_size: int, blobs: Mapping[bytes, bytes]) -> 
         raise
     finally:
         os.close(descriptor)
-    return extents
+    return offset
+
+
+def _write_directly(descriptor: int, data: memoryview, offset: int) -> int:
+    """Bypass the page cache. Return the number of bytes written, which is 0 if the file system has no direct I/O."""
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        return os.pwrite(descriptor, data, offset)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return 0
+    finally:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
 
 
 def scan_pack(path: Path, start_offset: int) -> list[Extent]:

@@ -19,6 +19,7 @@ from forerun.store.disk.damage import DamageLog
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
 from forerun.store.disk.layout import UNGROUPED, Layout
+from forerun.store.disk.packs import Extent
 from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
 from forerun.store.disk.write_queue import WRITE_TIMEOUT_S, DiskError, WriteQueue
 from forerun.store.disk.writer import BlobWriter
@@ -103,7 +104,9 @@ class BlobStorage:
 
     async def find_missing_digests(self, group: str | None, digests: Collection[bytes]) -> list[bytes]:
         """Like verify_blobs, but consults only the index."""
-        present = await self._run_reads(lambda: self._index.find_locations(digests, _list_searched_groups(group)))
+        if not digests:
+            return []
+        present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_groups(group)))
         return [digest for digest in digests if digest not in present]
 
     async def adopt_blobs(self, group: str, digests: Collection[bytes]) -> list[bytes]:
@@ -121,6 +124,10 @@ class BlobStorage:
 
     async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
         await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
+
+    async def write_records(self, group: str, records: memoryview, extents: list[Extent]) -> None:
+        """Write padded records whose digests were checked, from memory that starts at a page boundary."""
+        await self._run_write(group, lambda: self._writer.write_records(group, records, extents, is_aligned=True))
 
     async def install_file(self, group: str, digest: bytes, path: Path) -> None:
         timeout_s = WRITE_TIMEOUT_S + (await self._run_reads(path.stat)).st_size / MIN_DISK_BYTES_PER_S

@@ -15,7 +15,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.reads import forget_reads
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
-from forerun.store.disk.packs import append_records
+from forerun.store.disk.packs import Extent, append_records, encode_records
 
 MAX_PACK_BYTES = 64 << 20
 _PROBE_BYTES = 64 << 10
@@ -47,7 +47,16 @@ class BlobWriter:
                 file.path.write_bytes(data)
                 self.install_file(group, digest, file.path)
         if small_blobs:
-            self._append_blobs(group, small_blobs)
+            records, extents = encode_records(small_blobs)
+            self.write_records(group, memoryview(records), extents, is_aligned=False)
+
+    def write_records(self, group: str, records: memoryview, extents: list[Extent], is_aligned: bool) -> None:
+        """Append the result of encode_records to a pack. The caller has checked the digests."""
+        pack, size = self._take_pack(group)
+        start = append_records(self._layout.get_path(group, pack), size, records, is_aligned)
+        self._index.add_blobs(group, pack, [(digest, start + offset, size) for digest, offset, size in extents])
+        if (size := start + len(records)) < MAX_PACK_BYTES:
+            self._idle_packs[group].append((pack, size))
 
     def install_file(self, group: str, digest: bytes, path: Path) -> None:
         size = path.stat().st_size
@@ -103,13 +112,6 @@ class BlobWriter:
             self._index.remove_blobs(UNGROUPED, NO_PACK, migrated)
             for digest in migrated:
                 self._layout.get_path(UNGROUPED, NO_PACK, digest).unlink(missing_ok=True)
-
-    def _append_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
-        pack, size = self._take_pack(group)
-        extents = append_records(self._layout.get_path(group, pack), size, blobs)
-        self._index.add_blobs(group, pack, extents)
-        if (size := sum(extents[-1][1:])) < MAX_PACK_BYTES:
-            self._idle_packs[group].append((pack, size))
 
     def _take_pack(self, group: str) -> tuple[int, int]:
         """Return the number and size of a pack for this thread alone, so that no flush waits for another."""
