@@ -3,7 +3,6 @@
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from hashlib import sha256
-from itertools import takewhile
 from pathlib import Path
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
@@ -56,13 +55,14 @@ class LocalBlobs:
         """Like read_entries, but ends before the first blob that is neither in memory nor in a cached pack."""
         entries: list[BlobEntry] = []
         remaining_bytes = CHUNK_BYTES
-        for digest in takewhile(lambda _: remaining_bytes > 0, digests):
+        for digest in digests:
             location = self._packs.locate_blob(digest)
             data = read_range(*location, may_block=False) if isinstance(location, tuple) else location
             if data is None or len(data) != self._packs.get_size(digest):
                 break
             entries.append(data)
-            remaining_bytes -= len(data)
+            if (remaining_bytes := remaining_bytes - len(data)) <= 0:
+                break
         return entries
 
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:

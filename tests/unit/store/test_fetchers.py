@@ -57,7 +57,7 @@ async def open_store(data_dir, *workers):
         return set(psutil.Process().children()) - other_children
 
     def pull_blobs(digests, group=GROUP):
-        sources = dict.fromkeys(digests, [worker.address for worker in workers])
+        sources = dict.fromkeys(digests, tuple(worker.address for worker in workers))
         return asyncio.create_task(replica.pull_blobs(group, sources))
 
     async with open_storage(data_dir) as storage:
