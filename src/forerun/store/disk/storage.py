@@ -15,6 +15,7 @@ from forerun.blobs.protocol import MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry,
 from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_parent_group
+from forerun.store.disk.batcher import WriteBatcher
 from forerun.store.disk.damage import DamageLog
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
@@ -48,6 +49,7 @@ class BlobStorage:
         self._reader = BlobReader(self._layout, self._index, self.damage)
         self._writer = BlobWriter(self._layout, self._index)
         self._writes = WriteQueue()
+        self._batcher = WriteBatcher(self._write_batch)
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
@@ -123,7 +125,7 @@ class BlobStorage:
         return missing if len(candidates) == len(missing) else await self.find_missing_digests(group, missing)
 
     async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
-        await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
+        await self._batcher.write_blobs(group, blobs)
 
     async def write_records(self, group: str, records: memoryview, extents: list[Extent]) -> None:
         """Write padded records whose digests were checked, from memory that starts at a page boundary."""
@@ -214,6 +216,9 @@ class BlobStorage:
             return await run_reads(lambda: self._read_indexed(function), timeout_s)
         except OSError as error:
             raise DiskError(f"cannot read blobs: {error}") from error
+
+    async def _write_batch(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+        await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
 
     async def _run_write(self, group: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:
         if not self._is_indexed():
