@@ -1,4 +1,4 @@
-"""Shows that the tests in tests/faults can fail: python -m experiments.mutations.run_fault_tests [NAME ...]."""
+"""Shows that the fault tests can fail: python -m experiments.mutations.run_fault_tests [NAME ...]."""
 
 import os
 import re
@@ -12,6 +12,7 @@ from tempfile import TemporaryDirectory
 from experiments.mutations.catalog import MUTATIONS, Edit
 from experiments.mutations.run import REPOSITORY
 
+TEST_PATHS = ("tests/faults", "tests/cluster/test_store_disks.py")
 WHOLE_CLUSTER_TEST = "test_jobs_resume_after_the_whole_cluster_is_killed"
 
 # Name -> (the bug, a pytest -k expression).
@@ -25,7 +26,7 @@ CASES = {
             "await self._pool.run_on_all(store_blobs)",
             "{self._replica.name: await self._replica.store_blobs(group, blobs)}",
         ),
-        "test_jobs_outlast_full_disks_on_a_majority",
+        "test_majority_for_the_records_is_not_enough",
     ),
     "append-without-fence": (
         Edit("src/forerun/store/commands.py", "self.check_writer(current)", "pass"),
@@ -54,7 +55,7 @@ def describe_failure(name: str) -> str | None:
         if text.count(edit.original) != 1:
             raise ValueError(f"the original text of {name} does not occur exactly once in {edit.path}")
         (root / edit.path).write_text(text.replace(edit.original, edit.replacement))
-        command = [sys.executable, "-m", "pytest", "tests/faults", "-k", expression, f"--basetemp={root / 'tmp'}"]
+        command = [sys.executable, "-m", "pytest", *TEST_PATHS, "-k", expression, f"--basetemp={root / 'tmp'}"]
         environment = os.environ | {"PYTHONPATH": str(root / "src")}
         process = subprocess.run(command, cwd=root, env=environment, stdout=subprocess.PIPE, text=True)
     if process.returncode != 1:

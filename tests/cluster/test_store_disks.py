@@ -8,10 +8,10 @@ from contextlib import closing
 import pytest
 
 from forerun.blobs.client import BlobClient
-from forerun.errors import BlobUnavailableError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Role
 from tests.blob_files import corrupt_blobs, find_blob_path, make_reads_fail, make_reads_hang
-from tests.cluster.store_harness import run_async, run_stores, serve_worker_blobs, wait_until
+from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
 
 
 async def finish_job(cluster):
@@ -108,3 +108,17 @@ async def test_store_that_cannot_write_blobs_is_not_ready_until_it_can(tmp_path)
         groups_path.unlink()
         await cluster.wait_until_ready()
         await wait_until(lambda: job.manifest_digest in cluster.list_blobs("store-0"))
+
+
+@run_async
+async def test_majority_for_the_records_is_not_enough_without_one_for_the_blobs(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        paths = [cluster.get_data_dir(name) / "blobs/groups" for name in ("store-1", "store-2")]
+        for path in paths:
+            path.rmdir()
+            path.touch()
+        with pytest.raises(ClusterUnavailableError, match="no majority"):
+            await cluster.connect(Role.CLIENT, outage_timeout_s=3).submit_job("job", compile_job("job"), True, 0)
+        assert await cluster.client.list_jobs() == []
+        paths[0].unlink()
+        assert [await cluster.submit_job("job")] == await cluster.client.list_jobs()

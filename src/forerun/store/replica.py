@@ -124,6 +124,8 @@ class Replica:
 
     async def pull_blobs(self, group: str, sources: Sources) -> list[bytes]:
         """Add blobs to group from this disk, workers or other stores. Return the digests that none of them supplied."""
+        if not sources:
+            return []
         missing: list[bytes] = []
 
         async def pull_batch(digests: list[bytes]) -> None:

@@ -15,6 +15,8 @@ class Notifier:
 
     async def wait_until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         """Return whether condition holds, as soon as it does or after timeout_s."""
+        if condition():
+            return True
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not condition():
