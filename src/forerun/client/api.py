@@ -38,6 +38,7 @@ if TYPE_CHECKING:
     from forerun.client.reuse.submission import Planner
     from forerun.job.builder import Job
     from forerun.job.compiler import CompiledJob
+    from forerun.job.pinning import FileListener
 
 StrPath = str | os.PathLike[str]
 
@@ -53,13 +54,14 @@ class PreparedJob:
     compile_s: float  # Counts toward submit_s.
 
 
-def prepare_job(job: "Job | StrPath", scheduler_count: int) -> PreparedJob:
+def prepare_job(job: "Job | StrPath", scheduler_count: int, listener: "FileListener | None" = None) -> PreparedJob:
     from forerun.job.compiler import compile_job_file  # Only a submission pays for importing the compiler.
 
     started_at = time.monotonic()
-    compiled = (
-        compile_job_file(job, scheduler_count) if isinstance(job, str | os.PathLike) else job.compile(scheduler_count)
-    )
+    if isinstance(job, str | os.PathLike):
+        compiled = compile_job_file(job, scheduler_count, listener)
+    else:
+        compiled = job.compile(scheduler_count, listener)
     return PreparedJob(compiled, time.monotonic() - started_at)
 
 
@@ -155,7 +157,7 @@ class Client:
         with ExitStack() as stack:
             is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
             plan_job = stack.enter_context(self._start_planning(reuse)) if is_new else None
-            prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
+            prepared, upload_key = (job, b"") if isinstance(job, PreparedJob) else self._prepare_and_upload(job, job_id)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
                 from forerun.client.requirements import JobRequirements
@@ -165,7 +167,7 @@ class Client:
                 compiled, preview = plan_job(compiled)
                 if on_preview:
                     on_preview(preview)
-        record = self._loop.run(self._sink.submit_job(job_id, compiled, speculation, started_at, priority))
+        record = self._loop.run(self._sink.submit_job(job_id, compiled, speculation, started_at, priority, upload_key))
         prefix = f"the submission changed nothing: job {job_id!r} already exists"
         if record.speculation != speculation:
             warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)
@@ -180,6 +182,12 @@ class Client:
         with self._start_planning(reuse) as plan_job:
             prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
             return plan_job(prepared.compiled)[1]
+
+    def _prepare_and_upload(self, job: "Job | StrPath", job_id: str) -> tuple[PreparedJob, bytes]:
+        """Compile job, uploading each large file as soon as it is hashed. Also return JobRecord.upload_key."""
+        uploader = self._sink.blobs.create_uploader(job_id)
+        prepared = prepare_job(job, self._scheduler_count, lambda *file: self._loop.start(uploader.upload_file(*file)))
+        return prepared, uploader.upload_key
 
     def _start_planning(self, reuse: str | Sequence[str]) -> AbstractContextManager["Planner"]:
         from forerun.client.reuse.submission import start_planning

@@ -3,7 +3,7 @@
 import asyncio
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 import uvloop
@@ -22,13 +22,15 @@ class LoopThread:
     def is_stopped(self) -> bool:
         return self._loop.is_closed()
 
-    def run(self, awaitable: Awaitable[T]) -> T:
-        """Wait for awaitable on the loop. An exception in the calling thread, such as KeyboardInterrupt, cancels it."""
-
+    def start(self, awaitable: Awaitable[T]) -> Future[T]:
         async def wait_for_result() -> T:
             return await awaitable
 
-        future = asyncio.run_coroutine_threadsafe(wait_for_result(), self._loop)
+        return asyncio.run_coroutine_threadsafe(wait_for_result(), self._loop)
+
+    def run(self, awaitable: Awaitable[T]) -> T:
+        """Wait for awaitable on the loop. An exception in the calling thread, such as KeyboardInterrupt, cancels it."""
+        future = self.start(awaitable)
         try:
             return future.result()
         finally:

@@ -19,6 +19,7 @@ from forerun.job.compiler import CompiledJob, compile_blocks
 from forerun.job.file_names import assign_file_names
 from forerun.job.paths import INPUTS_DIRECTORY, find_path_violation, normalize_output
 from forerun.job.patterns import PathPattern
+from forerun.job.pinning import FileListener
 from forerun.job.reader import is_compressed, split_blocks
 from forerun.job.schema import FileSource, Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
 from forerun.job.template import Placeholder, parse_template
@@ -238,9 +239,9 @@ class Job(TaskGroup):
         with open_atomically(path) as file:
             file.write(gzip.compress(lines, 1, mtime=0) if is_compressed(path) else lines)
 
-    def compile(self, scheduler_count: int = 1) -> CompiledJob:
+    def compile(self, scheduler_count: int = 1, listener: FileListener | None = None) -> CompiledJob:
         """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""
-        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count)
+        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listener)
 
 
 class _Script(Struct):

@@ -3,7 +3,7 @@
 import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from functools import cache
 from pathlib import Path
 
@@ -22,8 +22,8 @@ from forerun.job.spec import CommandSpec, DeclaredFile, ExternalFile
 from forerun.job.splicing import SpecSplicer
 from forerun.job.table import TaskTable
 
-# Takes the digest and the path of a large file for the stores, as soon as it is hashed. Called from several threads.
-FileListener = Callable[[bytes, Path], None]
+# Starts the upload of a large file, given its digest, path and size. Called from several threads.
+FileListener = Callable[[bytes, Path, int], Future[None]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
 
@@ -121,9 +121,8 @@ class FilePinner:
                     if not source.in_place:
                         stored_paths[path] = None
 
-        def notify_listener(path: str, content: FileContent) -> None:
-            if listener and path in stored_paths:
-                listener(content.digest, Path(path))
+        def notify_listener(path: str, content: FileContent) -> Future[None] | None:
+            return listener(content.digest, Path(path), content.size) if listener and path in stored_paths else None
 
         try:
             self._contents = hash_files(sizes, executor, notify_listener)

@@ -5,7 +5,7 @@ import os
 import stat
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import CancelledError, Executor
+from concurrent.futures import CancelledError, Executor, Future, wait
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -16,6 +16,7 @@ from forerun.job.schema import quote_value
 
 HASH_BLOCK_BYTES = 1 << 20
 _MIN_THREADED_HASH_BYTES = 256 << 10  # With smaller files, threads lose more time to the GIL than they gain.
+_CANCELLATION_POLL_INTERVAL_S = 0.1
 
 
 class SourceEntry(NamedTuple):
@@ -58,13 +59,19 @@ def list_source(base_directory: Path, path: str, resolve_directory: Callable[[st
 
 
 def hash_files(
-    sizes: Mapping[str, int], executor: Executor, on_large_file: Callable[[str, FileContent], None]
+    sizes: Mapping[str, int], executor: Executor, on_large_file: Callable[[str, FileContent], Future[None] | None]
 ) -> dict[str, FileContent]:
-    """Hash the files at the keys of sizes, or raise UnreadableFileError. The threads call on_large_file."""
+    """Hash the files at the keys of sizes, or raise UnreadableFileError.
+
+    A thread waits for the future that on_large_file returns, so an upload finds its file in the page cache.
+    """
     cancelled = threading.Event()
 
     def hash_large_file(path: str) -> FileContent:
-        on_large_file(path, content := hash_file(path, cancelled))
+        if future := on_large_file(path, content := hash_file(path, cancelled)):
+            while not (cancelled.is_set() or future.done()):
+                wait([future], _CANCELLATION_POLL_INTERVAL_S)
+            future.cancel()
         return content
 
     contents = {}

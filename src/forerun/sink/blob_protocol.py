@@ -39,6 +39,13 @@ class PrepareUpload(Struct, tag=True):
     digests: DigestBatch
 
 
+class CopyBlobs(Struct, tag=True):
+    """Like PrepareUpload, but the store also pulls from the other stores."""
+
+    group: Group
+    digests: DigestBatch
+
+
 class PublishBlobs(Struct, tag=True):
     """The store pulls blobs from the workers with these addresses. Answered by the digests that it could not get."""
 
@@ -59,12 +66,12 @@ class FindMissingBlobs(Struct, tag=True):
     digests: DigestBatch
 
 
-def get_submission_group(job_id: str, manifest_digest: bytes) -> str:
-    return sha256(manifest_digest + job_id.encode()).hexdigest()[:32]
+def get_submission_group(job_id: str, group_key: bytes) -> str:
+    return sha256(group_key + job_id.encode()).hexdigest()[:32]
 
 
 def get_result_group(job: JobRecord) -> str:
-    return f"{get_submission_group(job.id, job.manifest_digest)}-{job.key}"
+    return f"{get_submission_group(job.id, job.group_key)}-{job.key}"
 
 
 def get_parent_group(group: str) -> str:

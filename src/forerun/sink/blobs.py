@@ -24,6 +24,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.tasks import run_for_each, split_batches
+from forerun.sink.uploads import EarlyUploader
 
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
 
@@ -70,15 +71,18 @@ class SinkBlobs:
 
         await run_for_each(download_batch, _split_streams(list(paths)), _STREAM_COUNT)
 
+    def create_uploader(self, job_id: str) -> EarlyUploader:
+        return EarlyUploader(self._pool, self._blob_client, job_id)
+
     async def stage_submission(
         self,
         job_id: str,
-        manifest_digest: bytes,
+        group_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
         reused_digests: Sequence[bytes] = (),
     ) -> BlobSet:
         """reused_digests are blobs of other jobs that this one refers to as well."""
-        group = get_submission_group(job_id, manifest_digest)
+        group = get_submission_group(job_id, group_key)
 
         async def adopt_batch(digests: list[bytes]) -> None:
             request = PrepareUpload(group, digests)
@@ -151,13 +155,20 @@ class SinkBlobs:
     async def _upload_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
+        preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
 
         async def upload_batch(link: StoreLink, digests: list[bytes]) -> None:
             missing = await link.call(PrepareUpload(group, digests), list[bytes])
             await self._blob_client.upload_blobs(link.address, group, {digest: blobs[digest] for digest in missing})
 
         async def upload_to_store(link: StoreLink) -> None:
-            await upload_batch(link, [])
+            try:
+                await upload_batch(link, [])
+                while link not in preferred_links and not all(each.is_suspected for each in preferred_links):
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+            finally:
+                if link in preferred_links:
+                    preferred_links.remove(link)
             await upload_limit.acquire()
             try:
                 await run_for_each(partial(upload_batch, link), _split_streams(list(blobs)), _STREAM_COUNT)

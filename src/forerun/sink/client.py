@@ -56,17 +56,26 @@ class SinkClient:
         await asyncio.sleep(0)  # Lets the cancelled tasks end.
 
     async def submit_job(
-        self, job_id: str, compiled: "CompiledJob", speculation: bool, started_at: float, priority: int = 0
+        self,
+        job_id: str,
+        compiled: "CompiledJob",
+        speculation: bool,
+        started_at: float,
+        priority: int = 0,
+        upload_key: bytes = b"",
     ) -> JobRecord:
         """Return once a majority has recorded the job. started_at is the time.time() at which submit_s begins."""
 
         def build_request(staged: BlobSet, deletion_revision: int) -> protocol.SubmitJob:
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
-            return protocol.SubmitJob(replace(draft, priority=priority), staged, deletion_revision)
+            return protocol.SubmitJob(
+                replace(draft, priority=priority, upload_key=upload_key), staged, deletion_revision
+            )
 
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs}
         reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
-        job = await self._create_job(job_id, compiled.manifest_digest, blobs, build_request, reused_digests)
+        group_key = upload_key or compiled.manifest_digest
+        job = await self._create_job(job_id, group_key, blobs, build_request, reused_digests)
         if not compiled.has_content(job.content_digest):
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
@@ -76,7 +85,7 @@ class SinkClient:
     ) -> JobRecord:
         """Create a job with existing logs, unless its id is taken. blobs must hold every blob that it refers to."""
         job = image.assignment.job
-        return await self._create_job(job.id, job.manifest_digest, blobs, partial(protocol.RestoreJob, image, segments))
+        return await self._create_job(job.id, job.group_key, blobs, partial(protocol.RestoreJob, image, segments))
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
@@ -271,7 +280,7 @@ class SinkClient:
     async def _create_job(
         self,
         job_id: str,
-        manifest_digest: bytes,
+        group_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
         build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
         reused_digests: Sequence[bytes] = (),
@@ -284,7 +293,7 @@ class SinkClient:
             reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
             if isinstance(reply, JobRecord):
                 return reply
-            staged = staged or await self.blobs.stage_submission(job_id, manifest_digest, blobs, reused_digests)
+            staged = staged or await self.blobs.stage_submission(job_id, group_key, blobs, reused_digests)
             try:
                 job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
             except MissingUploadError:

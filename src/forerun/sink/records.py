@@ -114,6 +114,12 @@ class JobRecord(Struct, frozen=True):
     submit_s: float
     submitted_at: float
     priority: int = 0  # A job with a higher priority gets free slots first.
+    upload_key: bytes = b""  # Random, if files were uploaded before the manifest's digest was known.
+
+    @property
+    def group_key(self) -> bytes:
+        """With id, this determines the job's groups of blobs."""
+        return self.upload_key or self.manifest_digest
 
 
 class Ownership(Struct, frozen=True):

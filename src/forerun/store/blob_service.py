@@ -13,6 +13,7 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import (
     BlobSet,
+    CopyBlobs,
     FindMissingBlobs,
     PrepareUpload,
     PublishBlobs,
@@ -83,7 +84,7 @@ class BlobService:
         """Like replicate_blobs, for a job that has no key yet."""
         if blobs.published:  # Only a scheduler knows whether a worker's bytes are verified.
             raise InvalidInputError("a submission cannot have published blobs")
-        return await self._replicate_blobs(get_submission_group(job.id, job.manifest_digest), blobs)
+        return await self._replicate_blobs(get_submission_group(job.id, job.group_key), blobs)
 
     async def replicate_blobs(self, job: JobRecord, blobs: BlobSet) -> Acknowledgements:
         """Send blobs to every store, and return as soon as a majority has acknowledged them."""
@@ -96,6 +97,7 @@ class BlobService:
         PieceServer(storage).register_handlers(server)
         register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
         register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
+        register(CopyBlobs, lambda each: replica.pull_blobs(each.group, dict.fromkeys(each.digests, ())), writers)
         register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})
         register(StoreBlobs, lambda request: replica.store_blobs(request.group, request.blobs), {Role.STORE})
         register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})

@@ -55,7 +55,7 @@ class Collector:
         garbage = result_groups & self._tombstone_times.keys()
         childless = groups - result_groups - set(map(get_parent_group, result_groups - garbage))
         if expired := set(filter(self._has_expired, childless)):
-            expired -= {get_submission_group(job.id, job.manifest_digest) for job in await self._catalog.list_jobs()}
+            expired -= {get_submission_group(job.id, job.group_key) for job in await self._catalog.list_jobs()}
         return garbage | expired
 
     def _has_expired(self, group: str) -> bool:

@@ -1,0 +1,66 @@
+"""Uploads a submission's large files while the client still hashes others. See journal/external-files.md."""
+
+import asyncio
+import itertools
+import logging
+import os
+from pathlib import Path
+
+from forerun.blobs.client import BlobClient
+from forerun.errors import ForerunError
+from forerun.sink.blob_protocol import CopyBlobs, PrepareUpload, get_submission_group
+from forerun.sink.pool import StoreLink, StorePool
+from forerun.sink.protocol import PrepareSubmission
+from forerun.sink.records import JobRecord
+from forerun.sink.tasks import run_until_all
+
+logger = logging.getLogger(__name__)
+
+# A store passes on only complete blobs, so a larger file goes from the client to every store of the majority at once.
+MAX_FORWARDED_FILE_BYTES = 256 << 20
+
+
+class EarlyUploader:
+    """Only saves time: the submission itself finds what has arrived, sends the rest and reports errors."""
+
+    def __init__(self, pool: StorePool, client: BlobClient, job_id: str) -> None:
+        self.upload_key = b""  # Until the first upload.
+        self._pool = pool
+        self._client = client
+        self._job_id = job_id
+        self._is_new_job: bool | None = None
+        self._lock = asyncio.Lock()
+        self._file_numbers = itertools.count()
+        self._failed_stores: set[str] = set()
+
+    async def upload_file(self, digest: bytes, path: Path, size: int) -> None:
+        """Send the file to one store, from which the rest of a majority copies it. The stores take turns."""
+        async with self._lock:
+            if self._is_new_job is None:
+                self._is_new_job = await self._check_job_id()
+                self.upload_key = os.urandom(16)
+        links = [link for link in self._pool.rank_links() if link.name not in self._failed_stores]
+        if len(links := links[: self._pool.majority]) < self._pool.majority or not self._is_new_job:
+            return
+        if size <= MAX_FORWARDED_FILE_BYTES:
+            await self._supply_store(links.pop(next(self._file_numbers) % len(links)), digest, path, False)
+            await run_until_all(*(self._supply_store(link, digest, path, True) for link in links))
+        else:
+            await run_until_all(*(self._supply_store(link, digest, path, False) for link in links))
+
+    async def _check_job_id(self) -> bool:
+        """A repeated submission uploads nothing."""
+        try:
+            return isinstance(await self._pool.call_any(PrepareSubmission(self._job_id), JobRecord | int), int)
+        except ForerunError:
+            return False
+
+    async def _supply_store(self, link: StoreLink, digest: bytes, path: Path, is_on_another_store: bool) -> None:
+        group = get_submission_group(self._job_id, self.upload_key)
+        request = (CopyBlobs if is_on_another_store else PrepareUpload)(group, [digest])
+        try:
+            if await link.call(request, list[bytes]):
+                await self._client.upload_blobs(link.address, group, {digest: path})
+        except (ForerunError, OSError) as error:
+            logger.info("cannot upload %s to store %s: %s", path, link.name, error)
+            self._failed_stores.add(link.name)
