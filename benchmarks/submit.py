@@ -3,6 +3,7 @@
 python benchmarks/submit.py file                   # the main job, from its job file
 python benchmarks/submit.py synthetic              # the same graph, built with the Python API
 python benchmarks/submit.py command                # the same graph of templated commands
+python benchmarks/submit.py external               # commands that all name one external file
 python benchmarks/submit.py file --compile-only    # without a cluster
 """
 
@@ -20,6 +21,7 @@ from forerun.client.api import prepare_job
 from forerun.workloads.generate import BATCH_SIZE, REFERENCE_COUNT, Workload
 
 TASKS_PER_SAMPLE = 50
+EXTERNAL_FILE = Path(__file__)
 
 AddTask = Callable[[TaskGroup, str, list[Task]], Task]
 
@@ -30,6 +32,11 @@ def add_synthetic(group: TaskGroup, name: str, inputs: list[Task]) -> Task:
 
 def add_command(group: TaskGroup, name: str, inputs: list[Task]) -> Task:
     return group.add_command(name, "cat /dev/null {parts} | sha256sum > digest", parts=inputs, outputs="digest")
+
+
+def add_external_command(group: TaskGroup, name: str, inputs: list[Task]) -> Task:
+    command = "cat {reference} {parts} | sha256sum > digest"
+    return group.add_command(name, command, reference=EXTERNAL_FILE, parts=inputs, outputs=["digest"])
 
 
 def add_chain(add: AddTask, group: TaskGroup, name: str, length: int, task: Task) -> Task:
@@ -90,7 +97,7 @@ def time_submission(create_job: Callable[[], Job | Path], arguments: argparse.Na
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("source", choices=["file", "synthetic", "command"])
+    parser.add_argument("source", choices=["file", "synthetic", "command", "external"])
     parser.add_argument("--samples", type=int, default=40_000)
     parser.add_argument("--schedulers", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=3)
@@ -105,6 +112,7 @@ def main() -> None:
             "file": lambda: path,
             "synthetic": lambda: build_nightly(add_synthetic, arguments.samples),
             "command": lambda: build_nightly(add_command, arguments.samples),
+            "external": lambda: build_nightly(add_external_command, arguments.samples),
         }[arguments.source]
         times_s = [time_submission(create_job, arguments) for _ in range(arguments.repeats)]
     print(f"range {min(times_s):.2f} to {max(times_s):.2f} s; median total_s={statistics.median(times_s):.2f}")

@@ -16,8 +16,9 @@ if TYPE_CHECKING:
     from forerun.client.verify import Verification, verify_ledger
     from forerun.client.waiting import WaitTimeoutError
     from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
-    from forerun.job.builder import File, Job, Task, TaskGroup, TaskPath
+    from forerun.job.builder import Job, TaskGroup
     from forerun.job.sample_sheet import Lane, Sample, read_sample_sheet
+    from forerun.job.values import File, Task, TaskPath
 
 __all__ = [
     "Client",
@@ -62,8 +63,9 @@ _NAMES_BY_MODULE = {
     "forerun.client.verify": ["Verification", "verify_ledger"],
     "forerun.client.waiting": ["WaitTimeoutError"],
     "forerun.errors": ["ClusterUnavailableError", "ForerunError", "InvalidInputError"],
-    "forerun.job.builder": ["File", "Job", "Task", "TaskGroup", "TaskPath"],
+    "forerun.job.builder": ["Job", "TaskGroup"],
     "forerun.job.sample_sheet": ["Lane", "Sample", "read_sample_sheet"],
+    "forerun.job.values": ["File", "Task", "TaskPath"],
 }
 
 if not TYPE_CHECKING:

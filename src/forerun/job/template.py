@@ -28,6 +28,8 @@ class Placeholder:
     def quote_words(self, words: list[str]) -> str:
         """Return text that bash reads as exactly these words, or inside quotes as the words joined by spaces."""
         if self.quote == "":
+            if len(words) == 1 and _match_plain_word(words[0]):
+                return words[0]
             return " ".join(words if all(map(_match_plain_word, words)) else map(shlex.quote, words))
         text = " ".join(words)
         quoted = shlex.quote(text)
