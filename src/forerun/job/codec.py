@@ -1,7 +1,7 @@
 """The stored formats of a compiled job's blobs.
 
 A graph is stored in its smallest form, because submission sends it to every store: row lengths instead of offsets,
-the narrowest integer type for each column, compressed specs, and no consumer arrays. decode_graph derives the rest.
+the narrowest integer type for each column, compression, and no consumer arrays. decode_graph derives the rest.
 """
 
 import zlib
@@ -22,6 +22,7 @@ class Column(Struct, array_like=True):
 
     item_size: int
     data: memoryview
+    is_compressed: bool = False  # data is zlib-compressed, and holds each value's difference from the one before.
 
 
 class StoredGraph(Struct):
@@ -51,19 +52,33 @@ class StoredNames(Struct):
     groups: Column  # For each task, 0 if it has no group; otherwise 1 plus an index into group_names.
 
 
-# The specs of version 2 have no OutputRule, no empty directory and no ExternalDirectory.
+# Version 2 has no compressed column. Its specs have no OutputRule, no empty directory and no ExternalDirectory.
 GRAPH_FORMAT = StoredFormat("partition-graph", 3, StoredGraph, oldest_version=2)
-NAMES_FORMAT = StoredFormat("partition-names", 2, StoredNames)
+NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
+
+_SAMPLE_SIZE = 4096
+_MIN_COMPRESSION_RATIO = 3  # Below this, zlib takes longer than the upload that it saves.
 
 
 def pack_column(values: Array) -> Column:
-    """Store nonnegative integers in the narrowest type that holds them."""
+    """Store nonnegative integers in the narrowest type that holds them, compressed if they follow a pattern."""
     item_size = np.min_scalar_type(values.max(initial=0)).itemsize
-    return Column(item_size, values.astype(f"<u{item_size}").view(np.uint8).data)
+    values = values.astype(f"<u{item_size}")
+    sample = values[len(values) // 2 :][:_SAMPLE_SIZE]
+    if len(sample) == _SAMPLE_SIZE and len(_compress_differences(sample)) * _MIN_COMPRESSION_RATIO <= sample.nbytes:
+        return Column(item_size, memoryview(_compress_differences(values)), True)
+    return Column(item_size, values.view(np.uint8).data)
+
+
+def _compress_differences(values: Array) -> bytes:
+    return zlib.compress(np.ediff1d(values, to_begin=values[:1]).data, zlib.Z_BEST_SPEED)
 
 
 def unpack_column(column: Column, dtype: type[np.integer[Any]] = np.int32) -> Array:
-    return np.frombuffer(column.data, f"<u{column.item_size}").astype(dtype)
+    stored_type = f"<u{column.item_size}"
+    if column.is_compressed:
+        return np.frombuffer(zlib.decompress(column.data), stored_type).cumsum(dtype=stored_type).astype(dtype)
+    return np.frombuffer(column.data, stored_type).astype(dtype)
 
 
 def compress_rows(rows: RaggedArray) -> bytes:

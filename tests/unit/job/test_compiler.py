@@ -14,7 +14,7 @@ from msgspec import msgpack
 from forerun.errors import InvalidInputError
 from forerun.job import compiler, parser, parser_pool, reader
 from forerun.job.arrays import RaggedArray
-from forerun.job.codec import decode_graph, decode_manifest, decode_names
+from forerun.job.codec import decode_graph, decode_manifest, decode_names, pack_column, unpack_column
 from forerun.job.compiler import compile_job_file, compile_tasks
 from forerun.job.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.job.spec import CommandSpec, JobSettings, SyntheticSpec
@@ -171,3 +171,12 @@ def test_take_rows_matches_slicing(length_range):
 def test_unknown_blob_version_is_refused(name, decode):
     with pytest.raises(InvalidInputError, match="version 99"):
         decode(msgpack.encode((name, 99, {})))
+
+
+@pytest.mark.parametrize("limit", [256, 65_536, 2**31])
+def test_only_a_column_with_a_pattern_is_compressed(limit):
+    generator = np.random.default_rng(1)
+    periodic, uniform = np.tile([limit - 1, 0, 7], 5000), generator.integers(limit, size=15_000)
+    assert [pack_column(values).is_compressed for values in (periodic, uniform)] == [True, False]
+    for values in (periodic, uniform):
+        assert np.array_equal(unpack_column(pack_column(values)), values)
