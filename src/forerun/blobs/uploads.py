@@ -1,13 +1,15 @@
 """Receives uploads of blobs over RPC."""
 
 import asyncio
+import hashlib
 import os
 from collections.abc import Callable, Collection
 from contextlib import AbstractAsyncContextManager
 from pathlib import Path
 
-from forerun.blobs.files import BlobTarget, check_digest, hash_file, run_disk_io
-from forerun.blobs.protocol import FinishUpload, WriteBlobs, WriteChunk
+from forerun.blobs.files import BlobTarget, check_digest, run_disk_io
+from forerun.blobs.protocol import CHUNK_BYTES, FinishUpload, WriteBlobs, WriteChunk
+from forerun.blocking import raise_if_cancelled
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -15,6 +17,7 @@ from forerun.net.tls import Role
 GroupOpener = Callable[[str], AbstractAsyncContextManager[BlobTarget]]
 
 UPLOAD_IDLE_TIMEOUT_S = 120.0
+_MAX_REORDERED_CHUNKS = 64  # Further ones are hashed at the end.
 
 
 def register_upload_handlers(
@@ -26,54 +29,82 @@ def register_upload_handlers(
     server.register(FinishUpload, handlers.finish_upload, roles)
 
 
+class _Upload:
+    """A file that is hashed while its chunks arrive, in any order. Its methods block, and their callers hold lock."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.lock = asyncio.Lock()
+        self.timer: asyncio.TimerHandle | None = None
+        self._hasher = hashlib.sha256()
+        self._hashed_bytes = 0
+        self._unhashed_sizes: dict[int, int] = {}  # By offset.
+
+    def write_chunk(self, offset: int, data: bytes) -> None:
+        with open(os.open(self.path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+            if min(offset, file.seek(0, os.SEEK_END)) < self._hashed_bytes:  # Hashed bytes change, or are gone.
+                self._hasher, self._hashed_bytes = hashlib.sha256(), 0
+            file.seek(offset)
+            file.write(data)
+            file.flush()
+            if offset == self._hashed_bytes:
+                self._hash_data(data)
+            elif len(self._unhashed_sizes) < _MAX_REORDERED_CHUNKS:
+                self._unhashed_sizes[offset] = len(data)
+            while size := self._unhashed_sizes.pop(self._hashed_bytes, 0):
+                self._hash_data(os.pread(file.fileno(), size, self._hashed_bytes))
+
+    def compute_digest(self) -> bytes:
+        with open(self.path, "rb") as file:
+            while data := os.pread(file.fileno(), CHUNK_BYTES, self._hashed_bytes):
+                raise_if_cancelled()
+                self._hash_data(data)
+        return self._hasher.digest()
+
+    def _hash_data(self, data: bytes) -> None:
+        self._hasher.update(data)
+        self._hashed_bytes += len(data)
+
+
 class _UploadHandlers:
     def __init__(self, temporary_directory: Path, open_group: GroupOpener) -> None:
         self._temporary_directory = temporary_directory
         self._open_group = open_group
-        self._upload_timers: dict[bytes, asyncio.TimerHandle] = {}
+        self._uploads: dict[bytes, _Upload] = {}
 
     async def write_blobs(self, request: WriteBlobs) -> None:
         async with self._open_group(request.group) as target:
             await target.write_blobs(request.blobs)
 
     async def write_chunk(self, request: WriteChunk) -> None:
-        self._cancel_upload_timer(request.upload_id)
-        self._upload_timers[request.upload_id] = asyncio.get_running_loop().call_later(
-            UPLOAD_IDLE_TIMEOUT_S, self._discard_upload, request.upload_id
-        )
-        path = self._get_upload_path(request.upload_id)
-        try:
-            await run_disk_io(_write_at_offset, path, request.offset, request.data)
-        except Exception:
-            path.unlink(missing_ok=True)  # Frees a full disk at once.
-            raise
+        upload = self._uploads[request.upload_id] = self._take_upload(request.upload_id)
+        loop = asyncio.get_running_loop()
+        upload.timer = loop.call_later(UPLOAD_IDLE_TIMEOUT_S, self._discard_upload, request.upload_id)
+        async with upload.lock:
+            try:
+                await run_disk_io(upload.write_chunk, request.offset, request.data)
+            except Exception:
+                upload.path.unlink(missing_ok=True)  # Frees a full disk at once.
+                raise
 
     async def finish_upload(self, request: FinishUpload) -> None:
-        self._cancel_upload_timer(request.upload_id)
-        path = self._get_upload_path(request.upload_id)
+        upload = self._take_upload(request.upload_id)
         try:
-            digest, _ = await run_disk_io(hash_file, path)
-            check_digest(request.digest, digest)
+            async with upload.lock:
+                check_digest(request.digest, await run_disk_io(upload.compute_digest))
             async with self._open_group(request.group) as target:
-                await target.install_file(digest, path)
+                await target.install_file(request.digest, upload.path)
         except FileNotFoundError:
             raise BlobUnavailableError(f"the upload of blob {request.digest.hex()} has expired") from None
         finally:
-            self._discard_upload(request.upload_id)
+            upload.path.unlink(missing_ok=True)
 
-    def _get_upload_path(self, upload_id: bytes) -> Path:
-        return self._temporary_directory / f"upload-{upload_id.hex()}"
-
-    def _cancel_upload_timer(self, upload_id: bytes) -> None:
-        if timer := self._upload_timers.pop(upload_id, None):
-            timer.cancel()
+    def _take_upload(self, upload_id: bytes) -> _Upload:
+        """Remove the upload from the table, or create an empty one."""
+        upload = self._uploads.pop(upload_id, None)
+        if upload and upload.timer:
+            upload.timer.cancel()
+        return upload or _Upload(self._temporary_directory / f"upload-{os.urandom(16).hex()}")
 
     def _discard_upload(self, upload_id: bytes) -> None:
-        self._cancel_upload_timer(upload_id)
-        self._get_upload_path(upload_id).unlink(missing_ok=True)
-
-
-def _write_at_offset(path: Path, offset: int, data: bytes) -> None:
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-        file.seek(offset)
-        file.write(data)
+        self._take_upload(upload_id).path.unlink(missing_ok=True)
