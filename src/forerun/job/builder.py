@@ -26,9 +26,7 @@ _encode_line = json.Encoder().encode
 
 OutputArgument: TypeAlias = str | Mapping[str, str | bool]
 # The entries of a task's outputs, and the literal paths and the patterns among them.
-_Outputs: TypeAlias = tuple[
-    tuple[str | OutputEntry, ...], tuple[str, ...], tuple[str, ...]
-]
+_Outputs: TypeAlias = tuple[tuple[str | OutputEntry, ...], tuple[str, ...], tuple[str, ...]]
 
 
 class _JobState:
