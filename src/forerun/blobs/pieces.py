@@ -24,8 +24,9 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
 MAX_CANDIDATE_COUNT = 16
-INTRODUCED_PEER_COUNT = 4
-MAX_DIRECT_DOWNLOADERS = 2  # Of one source and blob. Further downloaders are told to prefer their peers.
+INTRODUCED_PEER_COUNT = 3
+MAX_INTRODUCTIONS = 5  # Of one downloader. Otherwise the first ones, which feed the others, are busy with uploads.
+MAX_DIRECT_DOWNLOADERS = 4  # Of one source and blob. Further downloaders are told to prefer their peers.
 
 _DIRECT_EXPIRY_S = 1.0
 _POLL_TIMEOUT_S = 5.0
@@ -101,15 +102,16 @@ class PartialBlob:
 class _Swarm:
     """What a server knows about the downloads of one blob."""
 
-    peers: OrderedDict[str, None] = field(default_factory=OrderedDict)
+    peers: OrderedDict[str, int] = field(default_factory=OrderedDict)  # How often each was introduced.
     direct_until: dict[str, float] = field(default_factory=dict)
     sent_counts: Counter[int] = field(default_factory=Counter)
     hashing: asyncio.Task[list[bytes] | None] | None = None
 
     def introduce_peer(self, address: str) -> list[str]:
-        self.peers.pop(address, None)
-        others = random.sample(list(self.peers), min(len(self.peers), INTRODUCED_PEER_COUNT))
-        self.peers[address] = None
+        eligible = [peer for peer, count in self.peers.items() if count < MAX_INTRODUCTIONS and peer != address]
+        others = random.sample(eligible, min(len(eligible), INTRODUCED_PEER_COUNT))
+        if address not in self.peers:
+            self.peers.update({peer: self.peers[peer] + 1 for peer in others} | {address: 0})
         if len(self.peers) > _MAX_TRACKED_PEERS:
             self.peers.popitem(last=False)
         return others
