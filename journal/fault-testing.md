@@ -73,8 +73,8 @@ history for each of the checker's 20 kinds of violation.
 | Release without its own audit | The same alarm; P3 and P5 |
 | Pass every audit | P1, a corrupt attempt committed; P2, wrong digests and files |
 | Audit on the same worker | An internal error of the scheduler; P5 |
-| Acknowledge on one store | P4, an answer without a majority |
-| Commit without the transaction's conditions | P3, commits replaced and repeated |
+| Acknowledge on one store | A job is acknowledged although two stores cannot write blobs. The test that cuts the stores' own ports had stopped catching this, because the records now need those ports too. |
+| Commit without the transaction's conditions | A timeout; when etcd evaluated the conditions, P3 with commits replaced and repeated |
 | Skip a store's catch-up | A timeout after every disk had been replaced |
 
 ## Runs on separate machines

@@ -59,6 +59,11 @@ Schedulers batch their commits, so a slower append makes batches larger and does
 - **The position needs a checksum of its own.** The first version had none, and reading it again showed that a flipped revision would
   reach the disk, win the next cold start, and stall the other stores' reads.
 - **A damaged leader fails every join**, because learners receive its database. A store whose join fails asks the leader to hand over.
+- **A disk that is rolled back during a full stop looks like a store that was behind.** Only its peers know better, and they knew it in memory.
+  Each frame now holds the revisions that the store saw the others flush. A command would have needed a further one to record its own flush.
+- **Stopping a member is safe, but not always useful.** With one of three stores paused, a member whose probes timed out for 15 s stopped in order to
+  rejoin through the third, whose quorum was that very vote. Both then waited for the paused store. We found this by reading the code after one
+  unexplained 60 s stall with a paused store. It may not have been the cause: 30 runs of that test without the fix passed, at load averages up to 220.
 - **Reads do not use etcd.** They ask a majority of stores for their revisions, which also removed the workaround for etcd 3.4's blocked reads.
 - **The scrub interval followed the last scrub's duration** at first. Under a load average of about 100, one slow scrub delayed the next
   by 34 s, and a paused process would have delayed it for hours. It now follows the file's size.
@@ -86,11 +91,19 @@ A mirror that dropped deleted jobs was rejected: one backup of a new, empty clus
 
 The records had to come out of etcd through its API. `--force-new-cluster` on a copy of one directory is simple, and immune to an old
 disk elsewhere, but it drops entries after the commit index on disk. In the committed fixture, whose stores were killed just after they
-acknowledged a submission, all three directories read this way lacked that job. So the old members also run together once, on copies,
-and each store keeps its newer reading. If they reach no quorum, or their addresses have changed, only the first reading remains,
-and the store logs a warning.
+acknowledged a submission, all three directories read this way lacked that job.
 
-Readings are ranked by their greatest revision, which the old database does not protect. One flipped bit in it made an incomplete reading
+| Option | Result |
+| --- | --- |
+| Also run the old members together once, on copies | The first version. It needs their old addresses and a quorum. A db27b0b cluster that was killed after a `submit`, copied and given new ports came up `ready` without that job. An old disk and a lagging one could also have elected each other and cut off the only current log. |
+| Wait until the old addresses are back | Not built. db27b0b itself could start on new ones, and a copy's old addresses may belong to its running original. |
+| Append one record to the copy's log that commits all of it | Chosen. The same cluster opened whole in 8.5 s on new ports and 8.0 s in place, at a load average above 100. The joint run and its two phases are gone. No original is written. |
+
+A whole log can end in entries that were never committed, so the longest is not the newest: a deposed leader's may be longer. Logs are ranked by
+their last term, as Raft does. That alone would bring back the old disk with a raised term, so a log that is shorter than another's committed part
+is ignored. The committed part comes from a first run on the unchanged copy, which also leaves it to etcd to tell a torn log from a corrupt one.
+
+Within a term, readings are ranked by their greatest revision, which the old database does not protect. One flipped bit in it made an incomplete reading
 the newest, and lost the fixture's last job. A reading is now refused if a revision exceeds etcd's own or the length of its Raft log.
 
-A directory with 104,000 log entries, far above the old 4 MiB limit, was upgraded and ready in 17 s.
+A directory with 104,000 log entries, far above the old 4 MiB limit, was upgraded and ready in 17 s with the first version.

@@ -80,11 +80,13 @@ class Model:
     """A fault is a crash of one store or of all, a spurious stop or a rival proposal. Disks fail at no extra cost.
 
     With exclusion, the operator has excluded every store that is down, and no disk fails. stale_promise is a
-    generation that an old disk may have promised in interrupted starts before the initial state.
+    generation that an old disk may have promised in interrupted starts before the initial state. At most max_delayed
+    stores at a time have made a decision that their report does not show yet; the others report theirs at once.
     """
 
-    def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0):
+    def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0, max_delayed=math.inf):
         self.names = [str(index) for index in range(store_count)]
+        self.max_delayed = max_delayed
         self.fault_count = fault_count
         self.excluded = self.names if exclusion else []
         self.max_faulty_count = 0 if exclusion else store_count // 2
@@ -132,13 +134,18 @@ class Model:
             proposers = [i for i, each in enumerate(state.stores) if each.is_proposing]
             for order in itertools.permutations(proposers):
                 if not isinstance(decision := self._decide(reports, index, order), Wait):
-                    yield "decide", state.replace_store(index, decision=decision, step="begin")
+                    yield "decide", self._record_decision(state, reports, index, decision)
         elif self._should_stop(state, reports, index, 0):
             yield "stop", stop_member(state, index)
         elif state.has_quorum(generation := store.report.generation):
             head = create_head(generation, state.get_log(generation))
             if store.head != head or store.is_faulty:
                 yield "flush", self._flush_copy(state, index, head)
+
+    def _record_decision(self, state, reports, index, decision):
+        may_delay = sum(store.step == "begin" for store in state.stores) < self.max_delayed
+        state = state.replace_store(index, decision=decision, step="begin")
+        return state if may_delay else self._take_step(state, reports, index)
 
     def _should_stop(self, state, reports, index, stalled_s):
         report = state.stores[index].report
@@ -255,7 +262,7 @@ class Model:
             if store.report.phase == "stopped" and not store.decision:
                 decision = self._decide(reports, index)
                 if isinstance(decision, Propose):
-                    yield "rival", state.replace_store(index, decision=decision, step="begin")
+                    yield "rival", self._record_decision(state, reports, index, decision)
 
 
 def list_distinct_indices(state):

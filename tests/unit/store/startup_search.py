@@ -1,11 +1,12 @@
 """Visits every state of startup_model.py breadth-first, and checks that each can reach one in which all stores serve.
 
-python -m tests.unit.store.startup_search STORE_COUNT FAULT_COUNT WRITE_COUNT [--exclusion] [--processes COUNT]
+python -m tests.unit.store.startup_search STORE_COUNT FAULT_COUNT WRITE_COUNT [OPTIONS]
 """
 
 import argparse
 import gc
 import logging
+import math
 import multiprocessing
 from array import array
 from functools import partial
@@ -156,6 +157,7 @@ def main():
         parser.add_argument(name, type=int)
     parser.add_argument("--exclusion", action="store_true")
     parser.add_argument("--stale-promise", type=int, default=0)
+    parser.add_argument("--max-delayed", type=int, default=math.inf)
     parser.add_argument("--processes", type=int, default=1)
     arguments = vars(parser.parse_args())
     process_count = arguments.pop("processes")
