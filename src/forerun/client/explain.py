@@ -84,9 +84,11 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     async for batch in index.read_records(list(statuses)):
         _apply_commit_records(batch, statuses)
     failures = index.get_failures(job.run)
-    for each in statuses.keys() & failures.keys():
-        if statuses[each].state != "committed":
-            statuses[each] = TaskStatus(statuses[each].id, "failed", failures[each].attempt, failures[each].worker)
+    for each, status in statuses.items():
+        if each in failures and status.state != "committed":
+            statuses[each] = TaskStatus(status.id, "failed", failures[each].attempt, failures[each].worker)
+        elif status.state == "uncommitted" and job.state == "failed":
+            status.state = "blocked"
 
     status = statuses[task]
     history = list(live[task].history) if task in live else []
@@ -97,7 +99,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
         report = await monitor.create_report(job, summaries)
         if task in failures:
             history.append(failures[task].message)
-        elif task not in live and (job.state == "failed" or not failures.keys().isdisjoint(inputs)):
+        elif task not in live and not failures.keys().isdisjoint(inputs):
             status.state = "blocked"
         if status.state != "uncommitted":
             reasons.append(_STATE_REASONS[status.state])
