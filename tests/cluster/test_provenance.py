@@ -173,8 +173,10 @@ def test_logs_of_committed_and_failed_tasks(client, job_id, tmp_path):
     )
 
 
-def test_report_summarizes_the_ledger_by_step(client, job_id):
-    steps = {step.step: step for step in client.get_report(job_id).steps}
+def test_report_summarizes_the_ledger_by_step(client, job_id, monkeypatch):
+    monkeypatch.setattr("forerun.client.steps.MAX_IMPLICIT_TASK_COUNT", 5)
+    assert client.get_report(job_id).steps is None
+    steps = {step.step: step for step in client.get_report(job_id, steps=True).steps}
     results = client.iterate_results(job_id, published_only=False)
     peaks = {result.id: result.record.peak_memory_mb for result in results if result.id.endswith("/align")}
     assert steps["align"].task_count == steps["report"].task_count == 3
@@ -216,3 +218,37 @@ def test_follower_learns_of_each_group_once_all_of_its_files_are_exported(client
         assert follower.wait() == 0
     assert list(client.iterate_released_groups(job_id)) == ["bob", "carol"]
     assert "its groups include 'carol'" in run_forerun("status", job_id, "--group", "Carol", expected_status=2).stderr
+
+
+def test_groups_of_a_running_job_with_several_partitions_and_an_omitted_sample(client, tmp_path):
+    def create_synthetic(task_id, *inputs, **fields):
+        return {"id": task_id, "inputs": inputs, "synthetic": {}, "group": task_id.rpartition("/")[0] or None, **fields}
+
+    samples = [f"s{index:04}" for index in range(2100)]
+    tasks = [
+        create_task("bob/call", "echo truncated >&2; exit 3"),
+        create_synthetic("carol/call", "bob/call"),
+        create_synthetic("slow", audit_delay_ms=600_000),
+        *(create_synthetic(f"{sample}/call") for sample in samples),
+        create_synthetic("cohort", *(f"{sample}/call" for sample in ["bob", *samples]), max_failed_inputs=1),
+        *(create_synthetic(f"{sample}/report", "cohort") for sample in samples),
+    ]
+    job_id = client.submit(write_job_file(tmp_path / "job.jsonl", tasks))
+    assert client.wait_for_group(job_id, "carol", timeout_s=180).state == "failed"
+    for sample in (samples[0], samples[-1]):
+        assert client.wait_for_group(job_id, sample, timeout_s=180).released
+        client.export_group(job_id, sample, ledger=f"{sample}/ledger", output_directory=sample)
+        verification = verify_ledger(f"{sample}/ledger", sample)
+        assert (verification.passed, verification.record_count, verification.omitting_count) == (True, 3, 1)
+        assert "bob" not in Path(sample, "ledger").read_text()
+    assert client.get_report(job_id).state == "running"
+
+    client.cancel(job_id)
+    client.retry(job_id)
+    assert client.wait_for_group(job_id, "bob", timeout_s=180).state == "failed"
+    assert client.get_logs(job_id, "bob/call").stderr == "truncated\n"
+    assert client.get_report(job_id).omitted_inputs == {"cohort": ["bob/call"]}
+    with pytest.raises(ZeroDivisionError):
+        client.export_results(job_id, ledger="ledger", follow=True, on_group_released=lambda group: 1 / 0)
+    client.export_results(job_id, ledger="ledger")  # The interrupted export has released its lock.
+    assert verify_ledger("ledger", partial=True).passed

@@ -70,7 +70,11 @@ def format_report(report: Report) -> Iterator[str]:
     if report.input_mismatch_count:
         yield f"  ALARM: {report.input_mismatch_count:,} attempts failed the check of input digests and were redone"
     yield from (f"  {reason}" for reason in report.wait_reasons)
-    yield from _format_steps(report.steps or [])
+    yield from (
+        ["  `forerun status --steps` shows time and memory by step."]
+        if report.steps is None
+        else _format_steps(report.steps)
+    )
     if report.failed_count:
         yield f"  failures: {report.failed_count:,} failed, {report.blocked_count:,} blocked by a failed ancestor"
     yield from _format_omissions(report.omitted_inputs)

@@ -43,12 +43,12 @@ class StepSummary(Struct, frozen=True):
 
     step: str
     task_count: int
-    cpus: int  # As declared, like memory_mb.
+    largest_task: str  # The id of the task with the highest peak_memory_mb.
+    cpus: int  # The highest declared value, like memory_mb.
     memory_mb: int | None
     duration_s: Distribution
     cpu_s: Distribution
     peak_memory_mb: Distribution
-    largest_task: str  # The id of the task with the highest peak_memory_mb.
 
 
 class Report(Struct, kw_only=True):

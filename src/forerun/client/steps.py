@@ -16,7 +16,7 @@ from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord, PartitionSummary
 
 MAX_STEP_COUNT = 100
-MAX_IMPLICIT_TASK_COUNT = 50_000  # Reading more commit records would delay `status`, so it must be requested.
+MAX_IMPLICIT_TASK_COUNT = 20_000  # Reading more commit records would delay `status`, so it must be requested.
 
 _NUMBER = re.compile(r"\d+")
 _SEPARATORS = "/._- "
@@ -25,8 +25,6 @@ _SEPARATORS = "/._- "
 class StepKey(NamedTuple):
     name: str
     level: int
-    cpus: int
-    memory_mb: int
 
 
 async def summarize_steps(
@@ -40,24 +38,23 @@ async def summarize_steps(
         return None
     catalog = await JobCatalog.load(sink, job)
     measurements = await _read_measurements(sink, catalog, partitions)
-    merged: defaultdict[tuple[str, int, int], array[float]] = defaultdict(lambda: array("d"))
+    merged: defaultdict[str, array[float]] = defaultdict(lambda: array("d"))
     for key, name in sorted(name_steps(measurements).items(), key=lambda item: (item[0].level, item[1])):
-        merged[name, key.cpus, key.memory_mb] += measurements.pop(key)
+        merged[name] += measurements.pop(key)
     steps = []
-    for (name, cpus, memory_mb), values in merged.items():
-        tasks, durations, cpu_times, peaks = np.frombuffer(values).reshape(-1, 4).T
+    for name, values in merged.items():
+        tasks, cpus, memory_mb, durations, cpu_times, peaks = np.frombuffer(values).reshape(-1, 6).T
         largest_task = await catalog.get_task_id(int(tasks[peaks.argmax()]))
-        duration_s, cpu_s, peak_memory_mb = map(_compute_distribution, (durations, cpu_times, peaks))
-        steps.append(
-            StepSummary(name, len(tasks), cpus, memory_mb or None, duration_s, cpu_s, peak_memory_mb, largest_task)
-        )
+        usage = [_compute_distribution(column) for column in (durations, cpu_times, peaks)]
+        declared = int(cpus.max()), int(memory_mb.max()) or None
+        steps.append(StepSummary(name, len(tasks), largest_task, *declared, *usage))
     return steps
 
 
 async def _read_measurements(
     sink: SinkClient, catalog: JobCatalog, partitions: list[int]
 ) -> "dict[StepKey, array[float]]":
-    """Return the task index, duration_s, cpu_s and peak_memory_mb of each command, concatenated."""
+    """Return the task index, cpus, memory_mb, duration_s, cpu_s and peak_memory_mb of each command, concatenated."""
     measurements: defaultdict[StepKey, array[float]] = defaultdict(lambda: array("d"))
     for partition, digests in (await sink.read_logs(catalog.job, dict.fromkeys(partitions, 0))).items():
         names, graph = await catalog.load_names(partition), await catalog.read_graph(partition)
@@ -65,10 +62,9 @@ async def _read_measurements(
         async for batch in iterate_batches(sink, digests):
             for task, record in batch.commands.items():
                 node = task - graph.first_task
-                key = StepKey(
-                    remove_group(names.ids[node], names.groups[node]), levels[node], cpus[node], memory_mb[node]
-                )
-                measurements[key].extend((task, record.duration_s, record.cpu_s, record.peak_memory_mb))
+                key = StepKey(remove_group(names.ids[node], names.groups[node]), levels[node])
+                usage = record.duration_s, record.cpu_s, record.peak_memory_mb
+                measurements[key].extend((task, cpus[node], memory_mb[node], *usage))
     return measurements
 
 

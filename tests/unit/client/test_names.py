@@ -14,7 +14,7 @@ def test_step_is_the_id_without_the_group(task_id):
 
 
 def list_steps(levels_by_name):
-    return set(name_steps([StepKey(name, level, 1, 0) for name, level in levels_by_name.items()]).values())
+    return set(name_steps([StepKey(name, level) for name, level in levels_by_name.items()]).values())
 
 
 def test_scattered_tasks_are_one_step_and_numbered_stages_are_not():

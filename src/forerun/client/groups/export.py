@@ -23,7 +23,9 @@ async def write_group(
     ledger: Path | BinaryIO | None,
     output_directory: Path | None,
 ) -> None:
-    """A ledger path is replaced atomically after the files are durable."""
+    """A ledger path is replaced atomically after the files are durable. It may lie in output_directory."""
+    if output_directory:
+        create_output_directory(output_directory)
     with ExitStack() as stack:
         writer = stack.enter_context(replace_ledger(ledger)) if isinstance(ledger, Path) else ledger
         if output_directory:
