@@ -64,7 +64,7 @@ def format_report(report: Report) -> Iterator[str]:
     if report.reused_count:
         yield f"  reused: {report.reused_count:,} results of earlier jobs"
     if report.transferred_bytes:
-        yield f"  transferred: {report.transferred_bytes / 1e6:,.1f} MB to workers"
+        yield f"  transferred: {report.transferred_bytes:,} bytes to workers"
     if report.largest_rollback.invalidated_count:
         yield f"  largest rollback: {format_rollback(report.largest_rollback)}"
     if report.input_mismatch_count:

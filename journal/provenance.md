@@ -1,0 +1,92 @@
+# Provenance in the ledger, and the export of one sample
+
+Figures come from a shared 32-core VM at load averages of 20 to 110. Unless stated otherwise, the job is
+`nightly --time-scale 0`: 2,000,417 synthetic tasks in 8 partitions, with 40,000 groups.
+
+## Where provenance is stored
+
+A script and its external files are already in the compiled job, so the client joins them to the commit records when it
+exports. The log gains only what a worker observed. Copying the definition into each commit record would have put it on the
+schedulers' hot path, and stored it twice.
+
+Lines of synthetic tasks are still built column by column. Three alternating exports to `/dev/null` took 8.4, 9.4 and 10.8 s
+before, and 10.5, 8.3 and 8.3 s after, so any change is below the noise. A command's line needs Python bytecode: 23 µs of CPU
+and 920 bytes, for the 200,065 commands of `lab` with fabricated commit batches at a load average of 100. The profile is flat.
+
+## Making `verify` cover the new fields
+
+The output digest says nothing about the script that produced it.
+
+| Option | Outcome |
+| --- | --- |
+| Fold the definition into `input_digest` | Rejected: the released formula would change, and schedulers would have to read specs. |
+| Chain each line's digest to those of its inputs | Rejected: one report of the main job descends from 5,000 samples, and `explain` would have to hash all their tasks. Without a signature it stops no forger either. |
+| Hash the line's raw bytes | Rejected: a ledger that has passed through a JSON tool would no longer verify. |
+| Decode the line, encode it again, and hash that | Chosen. For an untouched export it equals the hash of the raw bytes. |
+
+Synthetic lines get no digest unless they are reused or omit an input. It would add a fifth to their size.
+
+## How much ancestry one sample gets
+
+A line with a pseudonym for every ancestor proves the most, but a report of the main job descends from about 70,000 tasks of
+its panel, and every sample would carry them. A hash of a task's id is no pseudonym either: 40,000 sample names can be tried in
+no time. So the ancestry ends at another group, whose task appears as its output digest. That sample's ledger has 55 lines and
+411 kB, nearly all of it the digests of two joins.
+
+The first idea was to hide other groups' lines and to show ungrouped tasks whole. Common pipeline shapes leak in four ways:
+
+- A cohort step names every sample in its inputs and script, and can name its output files by barcode.
+- Demultiplexing has no sample among its ancestors, and still names all of them.
+- A tumour's own script names the normal.
+- A user forgets `group` on one task.
+
+The graph decides the first. The others need the text to be searched for group names. Substrings fail in both directions (`S1`
+in `S10`, `NA 12878` quoted as `NA\ 12878`), so names match as sequences of words, and the longest match wins. A false match
+only withholds a script. An identifier that is no group name cannot be recognized, so file lists of shared tasks and scripts of
+cohort steps are always withheld. The cost is that a harmless cohort script is visible only through its digest.
+
+Withholding every own script that reads another group was rejected: a reference index in a group of its own would hide every
+aligner's command. Those names are masked instead.
+
+## Finding one sample among 2M records
+
+The sink has no index by task, and adding one would cost every commit. A sample and its joins lie in few partitions, so the client
+scans only those, stops at the last task that it needs, and keeps each task's log position and digest.
+
+| First request for a group | Time |
+| --- | --- |
+| Decoding 2M ids and groups into arrays | 0.7 s |
+| Scanning 96 batches of two partitions | 0.4-0.7 s |
+| Splitting 40,000 group names into words | 0.3 s |
+
+Keeping that last table took each further export from 0.34-0.40 s to 0.18-0.21 s. As commands, `status --group` takes 1.6-1.8 s
+and `results --group` 2.3-2.5 s (`benchmarks/export.py`). `explain` went from 1.4 s to 1.8 s in one comparison, since it now builds
+a ledger line. Commit batches also hold logs and small files, so the first scan of a job with 2M talkative commands will be
+several times slower. That was not measured.
+
+## Telling a follower that a sample is complete
+
+A flag on a group's last line fails, because partitions interleave differently in each export and a line must never change.
+The group's size on each line works, but adds 5% to the ledger and leaves the counting to each reader. The follower now counts,
+only when asked to, and reports a group after its files are durable.
+
+## The summary by step
+
+Jobs have no step field. Stripping numbers from ids merges `call/chr1` and `call/chr2`, but also `pass1` and `pass2`, whose
+memory may differ. The level in the graph separates the two cases. One row for each declared `memory_mb` was the first design,
+and would give 40,000 rows to a job that computes it from each input's size.
+
+Schedulers could keep the totals, but they load no names, and the totals would enlarge every commit's transaction. The client
+computes them, at 2.5 µs for each command plus reading the log. `status` must stay fast, so a large job's summary is computed
+only on request.
+
+## RO-Crate
+
+The metadata is a flat JSON graph, so it is written directly; the `rocrate` package would add `requests` and `jinja2` to every
+worker. The tests read the crate with that package and check it with roc-validator. The validator fetches the JSON-LD context by
+URL, so the test fills its cache from the copy in `rocrate`, runs it offline, and fails on any use of the network.
+
+It refused three drafts. A `SoftwareApplication` needs a URL and a version, which a script lacks. A `SoftwareSourceCode` must be a
+`File`, so scripts became files of the crate. Those had to be in `hasPart`. All 93 required checks that run now pass; three
+others, for web resources and detached crates, are skipped. Its recommendations include an agent, a publisher, a license and tool
+URLs, which forerun does not know and does not invent.
