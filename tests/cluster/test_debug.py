@@ -7,8 +7,9 @@ import subprocess
 import pytest
 
 from forerun import Client, InvalidInputError, Job
+from forerun.worker.downloads import MIN_SWARM_BYTES
 from tests.cluster.support import TIMEOUT_S, start_forerun
-from tests.images import create_base_layer, create_image
+from tests.images import create_base_layer, create_image, create_tar
 
 
 def run_job(client, job):
@@ -51,7 +52,8 @@ def test_inputs_that_no_worker_has_are_computed_locally(start_cluster):
 
 
 def test_shell_has_the_image_and_files_of_a_committed_task_without_its_omitted_input(client, tmp_path):
-    (tmp_path / "image.tar").write_bytes(create_image([create_base_layer()], "oci"))
+    layers = [create_base_layer(), create_tar({"large": os.urandom(MIN_SWARM_BYTES)})]
+    (tmp_path / "image.tar").write_bytes(create_image(layers, "oci"))
     (tmp_path / "data").write_text("stored\n")
     job = Job()
     inputs = [job.add_command(name, f"{name} > out", outputs="out") for name in ("true", "false")]

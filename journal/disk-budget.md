@@ -1,0 +1,29 @@
+# The worker's disk budget
+
+At db27b0b a stored external file stayed until its job ended, so 200 tasks with 1 MB each filled four disks of 40 MiB and
+the job hung. Everything else was deleted at once, which leaves nothing for a later job to reuse.
+
+## What is evicted
+
+A single LRU order was rejected without a run: a reference that one sample in fifty needs would be displaced by released
+outputs, which are rarely read again. So released blobs go before the external files of running jobs.
+
+The default cannot be a fixed size, because several workers and a store may share a filesystem. Keeping a fixed share of the
+filesystem free fails too: on a disk that others have filled beyond that share, the reference would be evicted after every
+execution. The budget is therefore a share of what the cache holds plus what is free, read again every second.
+
+The worker does not refuse a pinned output that exceeds the budget. That could stop a job that fits the disk, and only the
+scheduler knows which outputs can go.
+
+## Fetching ahead without filling the disk
+
+`tests/faults/test_small_disks.py`: four workers, each on a tmpfs of 40 MiB, with the default budget.
+
+| Rule | 200 files of 1 MB | 12 files of 25 MB |
+| --- | --- | --- |
+| An execution whose inputs lack room fetches only once it has its slot | Finishes | Fails with 2 of 13 tasks committed: the slots fetch at the same time |
+| It waits, with no slot and no blob, until there is room or it is the only one (chosen) | Finishes | Finishes |
+
+The first rule passed a test with `--disk-mb 40` on a large disk, and only the real small filesystem showed the fault. The
+second is also simpler, because transfer time never falls inside a slot. Its cost is that a worker whose budget is used
+runs one fetching execution at a time.
