@@ -46,6 +46,8 @@ def main() -> None:
     parser.add_argument("--slots", type=int)
     parser.add_argument("--repeats", type=int, default=3, help="resubmissions, each with another sample changed")
     arguments = parser.parse_args()
+    if arguments.name not in ("nightly", "storm"):
+        parser.error(f"name={arguments.name!r} has no synthetic samples to change; choose nightly or storm")
     with tempfile.TemporaryDirectory() as directory:
         original, changed, ledger = (Path(directory, name) for name in ("original", "changed", "ledger"))
         Workload.from_arguments(arguments).write_job_file(original)
