@@ -1,7 +1,6 @@
 """The TaskRunner for commands, which gives each execution a scratch directory."""
 
 import asyncio
-import itertools
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -10,7 +9,8 @@ from forerun.blocking import run_blocking
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet
 from forerun.worker.cache import BlobCache
-from forerun.worker.command.directory import ExecutionDirectory, remove_tree
+from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.directory_pool import DirectoryPool
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.command.shared_files import SharedFiles
 from forerun.worker.command.stored_trees import StoredTreeCache
@@ -18,8 +18,6 @@ from forerun.worker.mounts.host_programs import HostPrograms
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.runner import ProducedOutput
 
-# Directories are deleted in batches, because each switch to a thread costs CPU time.
-_REMOVAL_DELAY_S = 0.05
 _SHARED_FILES_INTERVAL_S = 0.5
 _UNPACKED_SIZE_FACTOR = 4  # The compressed layers, and their content.
 
@@ -31,16 +29,13 @@ class CommandTaskRunner:
         self._shared_files = SharedFiles(cache.directory, root)
         self._runner = CommandRunner(self._shared_files, host_programs, private_paths)
         self.stored_trees = StoredTreeCache(self._shared_files)
-        self._root = root
+        self._directories = DirectoryPool(root)
         self._cache = cache
-        self._execution_numbers = itertools.count()
-        self._finished_directories: list[Path] = []
-        self._removals: set[asyncio.Task[None]] = set()
         self._shared_files_task: asyncio.Task[None] | None = None
 
     @asynccontextmanager
     async def run_task(self, request: ExecutionRequest) -> AsyncIterator[ProducedOutput]:
-        directory = ExecutionDirectory(self._root / str(next(self._execution_numbers)))
+        directory = self._directories.take_directory()
         try:
             if (image := request.settings.image) and not self._shared_files.has_directory(image.digest):
                 async with self._cache.reserve_space(image.size * _UNPACKED_SIZE_FACTOR):
@@ -57,30 +52,17 @@ class CommandTaskRunner:
         finally:
             if self._shared_files.has_directories and self._shared_files_task is None:
                 self._shared_files_task = asyncio.create_task(self._expire_shared_files())
-        if not self._finished_directories:
-            self._removals.add(removal := asyncio.create_task(self._remove_finished_directories()))
-            removal.add_done_callback(self._removals.discard)
-        self._finished_directories.append(directory.root)
+        self._directories.return_directory(directory)
 
     async def close(self) -> None:
         if self._shared_files_task is not None:
             self._shared_files_task.cancel()
             await asyncio.wait([self._shared_files_task])
-        await asyncio.gather(self._runner.close(), *self._removals)
+        await asyncio.gather(self._runner.close(), self._directories.close())
         await run_blocking(self._shared_files.remove_idle_directories, True)
-
-    async def _remove_finished_directories(self) -> None:
-        await asyncio.sleep(_REMOVAL_DELAY_S)
-        directories, self._finished_directories = self._finished_directories, []
-        await run_blocking(_remove_trees, directories)
 
     async def _expire_shared_files(self) -> None:
         while self._shared_files.has_directories:
             await asyncio.sleep(_SHARED_FILES_INTERVAL_S)
             await run_blocking(self._shared_files.remove_idle_directories, False)
         self._shared_files_task = None
-
-
-def _remove_trees(paths: list[Path]) -> None:
-    for path in paths:
-        remove_tree(path)

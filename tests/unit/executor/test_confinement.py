@@ -9,7 +9,7 @@ from shlex import quote
 import pytest
 
 from forerun.net.messages import ErrorKind
-from forerun.worker.command import sandbox
+from forerun.worker.command import directory_pool, sandbox
 from forerun.worker.command.launcher.seccomp import CALLS_BY_NUMBER
 
 
@@ -27,6 +27,14 @@ def test_path_environment_and_identity_are_equal_on_two_workers(worker, peer, mo
 def test_working_directory_starts_empty(worker, confined):
     worker.run_command('touch out leftover "$TMPDIR/leftover"', confined=confined)
     assert worker.read_stdout('ls -A; ls -A "$TMPDIR"; cat', confined=confined) == "out\n"
+
+
+def test_reused_scratch_directory_shows_nothing_of_the_previous_command(harness, worker, monkeypatch):
+    monkeypatch.setattr(directory_pool, "_IDLE_TIMEOUT_S", 600)
+    describe = "stat -c '%i %z' /dev/shm; stat -c %a /tmp /var/tmp; ls -A . /tmp /var/tmp"
+    description = worker.read_stdout(f"{describe}; touch leftover /tmp/leftover; chmod 700 /var/tmp")
+    harness.wait_until(lambda: worker.executor._command_runner._directories._cleared)
+    assert worker.read_stdout(describe) == description
 
 
 def test_only_an_unconfined_command_reaches_the_network(worker, confined):

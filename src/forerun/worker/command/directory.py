@@ -1,12 +1,15 @@
 """The layout of one execution's scratch directory."""
 
+import os
 import shutil
+import stat
 import subprocess
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
-from forerun.worker.command.files import create_directory
+from forerun.worker.command.files import FileVersion, create_directory, get_version, read_version
 
 
 @dataclass(frozen=True)
@@ -14,6 +17,7 @@ class ExecutionDirectory:
     """Paths below root. A confined command sees the same layout below a fixed root."""
 
     root: Path
+    _unused_versions: dict[str, FileVersion | None] = field(default_factory=dict)  # Of the temporary directories.
 
     @cached_property
     def work(self) -> Path:
@@ -39,8 +43,31 @@ class ExecutionDirectory:
 
     def create_directories(self) -> None:
         self.root.mkdir(parents=True, exist_ok=True)
-        for path in (str(self.work), *self.map_temporary_directories().values()):
-            create_directory(path)
+        create_directory(str(self.work))
+        for path in self.map_temporary_directories().values():
+            with suppress(FileExistsError):
+                create_directory(path)
+                self._unused_versions[path] = read_version(path)
+
+    def clear_for_reuse(self) -> bool:
+        """Delete all but the temporary directories that no command has touched, and return whether that succeeded."""
+        with suppress(OSError):
+            kept_count = 0
+            for entry in list(os.scandir(self.root)):
+                if not entry.is_dir(follow_symlinks=False):
+                    os.unlink(entry)
+                elif self._is_unused(entry):
+                    kept_count += 1
+                else:
+                    remove_tree(Path(entry))
+            return len(os.listdir(self.root)) == kept_count
+        return False
+
+    def _is_unused(self, entry: os.DirEntry[str]) -> bool:
+        if entry.path not in self._unused_versions or self._unused_versions[entry.path] != get_version(entry.stat()):
+            return False
+        # A change within one clock tick of the creation may leave the version equal.
+        return stat.S_IMODE(entry.stat().st_mode) == 0o755 and not os.listdir(entry)
 
     def get_output_path(self, digest: bytes) -> Path:
         """Return where a collected blob waits to be moved to the cache."""
