@@ -139,7 +139,7 @@ Median wall time of `Executor.run`, with both versions running at once at a load
 | A worker's first command, one run | 42 ms | 101 ms |
 
 The supervisor is requested before staging and waits for its command, so starting it one execution earlier needs no
-change to the protocol. That is not done yet. The launcher exits after 3 s without a command.
+change to the protocol. The launcher exits after 3 s without a command.
 
 The first version had a fault that a process per execution cannot have: where mounts are private, as in most
 containers, the launcher's mount table goes stale, and a job would have seen the empty directory under a new mount.
@@ -155,3 +155,28 @@ Debian's FastQC exited 0 without its HTML report, because `/etc/fastqc` was not 
 list can be complete. Mounting `/etc` and masking what is not world-readable fails open: `passwd` replaces
 `/etc/shadow` by a rename, which detaches the mask, and a root worker's command can then read it. The launcher copies
 the world-readable entries to a tmpfs instead (about 1,200 entries and 3 MB here), and rescans at most every 2 s.
+
+## Preparing a supervisor before its slot is free
+
+A supervisor now completes its sandbox and waits for one byte, so a slot covers only the script and the two messages.
+`experiments/sandboxes/compare.py` compares that with a bubblewrap that waits on `--block-fd`. One run on one shared core at a
+load average of 83, so only the ratios mean much:
+
+| Design | From the start to the result, ms | Per execution back to back, ms |
+| --- | --- | --- |
+| Bare bash | 2.3 | 2.6 |
+| bubblewrap started in advance | 6.2 | 20.5 |
+| A prepared supervisor of the launcher (chosen) | 5.8 | 17.6 |
+
+They are close. The launcher stays because staging and interception need it.
+
+CPU samples from `perf record`, in ms per execution with one mounted input, at load averages of 65-200. Each is one run.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `open_tree` and `chroot` instead of `pivot_root`, which visits every thread of the host | 3.2 in that call | 0.1 |
+| Reuse a scratch directory and its untouched temporary directories | 7.6 in the worker | 5.1 |
+
+A sandbox without mounted inputs keeps `pivot_root`, so that its commands can create user namespaces. The launcher and the
+supervisor still take 8.8: page faults after the fork 2.2, Python 2.0, new namespaces 1.2. A supervisor that served many
+commands would avoid most of that, but would keep its capabilities while they run. It was not built.

@@ -62,6 +62,13 @@ which is one run. Most of a single mount's time is the check of each file before
 The worker infers the directory from the pinned paths, so stored jobs need no new field. It uses one mount only if the
 directory holds exactly the pinned entries, and discards the execution if an entry appears meanwhile.
 
+## Shared directories
+
+A large stored directory is copied once per worker into a tree, which each execution mounts. That alone left 262 ms per execution
+for 5,000 files, because the executor still expanded the manifest and pinned and checked every blob. It now skips that while
+the tree exists, and such a task costs what an empty one does (18.5 against 20.7 ms; `benchmarks/launch.py`, one run at a
+load average of 83, and the earlier figure at 200). An in-place directory needs one `lstat` per entry before and after, 65 ms in all.
+
 ## Links in outputs
 
 The host must not follow a link that a command made, since `ln -s /etc/shadow out` means another file there. Collection
