@@ -288,18 +288,31 @@ class BlobClient:
         self, client: RpcClient, request: Struct, reply_type: Any = None, timeout_s: float = _BUSY_TIMEOUT_S
     ) -> Any:
         """Wait for the reply to request as long as the server answers probes."""
-        call = asyncio.create_task(client.call(request, reply_type, timeout_s))
-        probes = asyncio.create_task(self._probe_until_silent(client))
-        try:
-            await asyncio.wait([call, probes], return_when=asyncio.FIRST_COMPLETED)
-            return (call if call.done() else probes).result()
-        finally:
-            await _cancel_tasks([call, probes])
+        loop = asyncio.get_running_loop()
+        probes: list[asyncio.Task[PeerUnreachableError]] = []  # Most calls end before the first probe is due.
+        timeout = asyncio.timeout(None)
 
-    async def _probe_until_silent(self, client: RpcClient) -> None:
-        while True:
-            await asyncio.sleep(self._stall_timeout_s * 0.25)
-            await client.call(ProbeServer(), None, self._stall_timeout_s * 0.75)
+        async def probe_until_silent() -> PeerUnreachableError:
+            try:
+                while True:
+                    await client.call(ProbeServer(), None, self._stall_timeout_s * 0.75)
+                    await asyncio.sleep(self._stall_timeout_s * 0.25)
+            except PeerUnreachableError as error:
+                timeout.reschedule(loop.time())
+                return error
+
+        timer = loop.call_later(
+            self._stall_timeout_s * 0.25, lambda: probes.append(loop.create_task(probe_until_silent()))
+        )
+        try:
+            async with timeout:
+                return await client.call(request, reply_type, timeout_s)
+        except TimeoutError:
+            raise probes[0].result() from None
+        finally:
+            timer.cancel()
+            if probes:
+                await _cancel_tasks(probes)
 
 
 async def _pipeline_calls(calls: Iterator[Coroutine[Any, Any, T]]) -> AsyncGenerator[T, None]:
