@@ -15,9 +15,10 @@ Packages date their files in whole seconds, and a file written on the host has a
 and the programs are hashed, smallest first, up to 64 MiB. Equality was tested on two copies of a small tree, not on two
 separately installed machines. An error in that direction only prevents reuse.
 
-`find` and `sort` list the files, so the worker's GIL stays free. A scan takes 0.88 s with warm caches, and up to 6 s at a load
-average of 100. It starts when the first command arrives, and only that command's result waits. The workers of a host share a
-scan through a file; checking that it still applies takes 30 ms.
+`find` and `sort` list the files, so the worker's GIL stays free. A scan takes 0.88 s with warm caches.
+It starts when the first command arrives, and only that command's result waits. The workers of a host share a
+scan through a file; checking that it still applies takes 30 ms. At first no scan was ever shared, because that check followed
+`/etc/mtab` into `/proc/self`. Workers queued for the lock, and a cluster's first command took 6 s.
 
 inotify on every directory would use this machine's whole limit with 66 workers. Only `/etc`, the `bin` directories and
 those in which package managers install are watched. Elsewhere a change is found by the next scan, after 60 s or 100 times

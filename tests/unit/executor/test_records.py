@@ -83,3 +83,11 @@ def test_change_during_the_command_leaves_its_tools_unknown(harness, worker, hos
     with harness.pause_command(worker, "touch out") as task:
         (host_root / "usr/bin/tool").write_text("v2")
     assert task.result().command.tools == b""
+
+
+def test_workers_share_a_scan_although_the_target_of_a_link_differs(worker, peer, host_root, tmp_path, monkeypatch):
+    (host_root / "etc/mtab").symlink_to(tmp_path / "mounts")
+    fingerprint = record_fingerprint(worker)
+    (tmp_path / "mounts").touch()
+    monkeypatch.setattr(host_scan.HostScanner, "_list_files", lambda _: [])
+    assert record_fingerprint(peer) == fingerprint

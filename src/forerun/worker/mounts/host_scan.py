@@ -103,7 +103,7 @@ class HostScanner:
         hasher = sha256(Path("/proc/sys/kernel/random/boot_id").read_bytes() + ascii(self._private_paths).encode())
         for path in paths:
             with suppress(OSError):
-                status = os.stat(path)
+                status = os.lstat(path)  # The target of /etc/mtab differs in every process.
                 hasher.update(b"%d %d %d\n" % (status.st_dev, status.st_ino, status.st_ctime_ns))
         return hasher.digest()
 
