@@ -8,9 +8,7 @@ from msgspec import msgpack
 
 from forerun.cluster.options import ClusterSize
 from forerun.errors import InvalidInputError
-from forerun.job.codec import decode_graph
 from forerun.job.compiler import CompiledJob
-from forerun.job.graph import COMMAND_FLAG
 from forerun.job.spec import JobSettings
 
 
@@ -23,13 +21,8 @@ class JobRequirements:
 
     @classmethod
     def compute(cls, job: CompiledJob) -> Self:
-        has_commands, cpus, memory_mb = False, 1, 0
-        for digest in job.manifest.graph_digests:
-            graph = decode_graph(job.blobs[digest])
-            has_commands |= bool((graph.flags & COMMAND_FLAG).any())
-            cpus, memory_mb = max(cpus, int(graph.cpus.max())), max(memory_mb, int(graph.memory_mb.max()))
-        mounts = msgpack.decode(job.manifest.settings, type=JobSettings).mounts if has_commands else []
-        return cls(has_commands, cpus, memory_mb, mounts)
+        mounts = msgpack.decode(job.manifest.settings, type=JobSettings).mounts if job.has_commands else []
+        return cls(job.has_commands, job.max_cpus, job.max_memory_mb, mounts)
 
     def check_local_cluster(self, size: ClusterSize) -> None:
         """Raise InvalidInputError unless the workers of a cluster of this size on this machine can run every task."""

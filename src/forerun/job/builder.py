@@ -16,8 +16,8 @@ from forerun.job.paths import normalize_output
 from forerun.job.pinning import FileListener
 from forerun.job.reader import is_compressed, split_blocks
 from forerun.job.schema import Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
-from forerun.job.script import RenderingState, Script
-from forerun.job.template import parse_template
+from forerun.job.script import RenderingState, Script, render_plain_command
+from forerun.job.template import Template, parse_template
 from forerun.job.values import File, Task, Value, create_source
 from forerun.outputs import SYNTHETIC_FILE_NAME
 
@@ -78,35 +78,37 @@ class TaskGroup:
         unless command has a placeholder of that name.
         """
         task_id = self._prefix + id
-        tools: dict[str, Any] = {}
-        if image is not None or mounts is not None or environment is not None:
-            tools = {"image": image, "mounts": mounts, "environment": environment}
-        script = Script(
-            self._state.rendering,
-            dict.fromkeys(_list_ids(inputs)) if inputs else {},
-            {name: create_source(file) for name, file in files.items()} if files else {},
-        )
+        input_ids = dict.fromkeys(_list_ids(inputs)) if inputs else {}
+        sources = {name: create_source(file) for name, file in files.items()} if files else {}
+        tools: dict[str, Any] | None = None
         try:
-            if tools:
-                values |= {name: tools.pop(name) for name in tools.keys() & parse_template(command).names}
-            command = script.render_command(command, values, cpus, bool(max_failed_inputs))
+            template = parse_template(command)
+            if image is not None or mounts is not None or environment is not None:
+                tools = _separate_tools(values, template, image=image, mounts=mounts, environment=environment)
+            if "cpus" in template.names:
+                values["cpus"] = cpus
+            script = None if max_failed_inputs else render_plain_command(template, values, input_ids)
+            if script is None:
+                renderer = Script(self._state.rendering, input_ids, sources)
+                script = renderer.render_command(template, values, bool(max_failed_inputs))
             output_entries, paths, patterns = _convert_outputs(outputs)
         except ValueError as error:
             raise InvalidInputError(f"task {task_id!r}: {error}") from None
         line = TaskLine(
             task_id,
-            tuple(script.inputs),
+            tuple(input_ids),
             self._group if group is None else group,
             publish,
-            command=command,
-            outputs=output_entries,
-            files={**script.files} if script.files else None,
-            cpus=cpus,
-            memory_mb=memory_mb,
-            timeout_s=timeout_s,
-            audit_delay_ms=audit_delay_ms,
-            corrupt_attempts=corrupt_attempts,
-            max_failed_inputs=max_failed_inputs,
+            None,  # synthetic. Keywords would be slower.
+            script,
+            output_entries,
+            {**sources} if sources else None,
+            cpus,
+            memory_mb,
+            timeout_s,
+            audit_delay_ms,
+            corrupt_attempts,
+            max_failed_inputs,
         )
         if tools:
             _set_tools(line, **tools)
@@ -142,13 +144,14 @@ class TaskGroup:
         return Task(line.id, (SYNTHETIC_FILE_NAME,))
 
     def _add_line(self, line: TaskLine) -> None:
-        if line.id in self._state.ids:
+        state = self._state
+        if line.id in state.ids:
             raise InvalidInputError(f"task {line.id!r}: duplicate id")
         try:
-            self._state.lines += _encode_line(line) + b"\n"
+            state.lines += _encode_line(line) + b"\n"
         except (TypeError, UnicodeEncodeError) as error:
             raise InvalidInputError(f"task {line.id!r}: {error}") from None
-        self._state.ids.add(line.id)
+        state.ids.add(line.id)
 
 
 class Job(TaskGroup):
@@ -192,6 +195,12 @@ class Job(TaskGroup):
     def compile(self, scheduler_count: int = 1, listener: FileListener | None = None) -> CompiledJob:
         """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""
         return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listener)
+
+
+def _separate_tools(values: dict[str, Value], template: Template, **keywords: Any) -> dict[str, Any]:
+    """Move the keywords that name a placeholder to values, and return the others."""
+    values |= {name: keywords.pop(name) for name in sorted(keywords.keys() & template.names)}
+    return keywords
 
 
 def _set_tools(

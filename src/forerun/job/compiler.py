@@ -46,6 +46,9 @@ class CompiledJob:
     manifest_digest: bytes
     blobs: dict[bytes, bytes]  # By SHA-256; includes the manifest.
     files: dict[bytes, Path]  # External files by SHA-256, except those that are read in place.
+    has_commands: bool
+    max_cpus: int
+    max_memory_mb: int
     # Computes the content digest of job-manifest 1, which covers a directory's files once for each task.
     compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
 
@@ -161,7 +164,8 @@ def _compile_table(
     manifest_digest, manifest_blob = _address_blob(MANIFEST_FORMAT.encode(manifest))
     blobs = {**graphs, **names, **directory_blobs, manifest_digest: manifest_blob}
     compute_expanded_digest = partial(compute_digest, pinner.iterate_expanded_specs) if directory_blobs else None
-    return CompiledJob(manifest, manifest_digest, blobs, files, compute_expanded_digest)
+    requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
+    return CompiledJob(manifest, manifest_digest, blobs, files, *requirements, compute_expanded_digest)
 
 
 def _encode_settings(header: ParsedHeader, table: TaskTable, image: ExternalFile | None) -> bytes:

@@ -15,7 +15,7 @@ from forerun.job.file_names import assign_file_names
 from forerun.job.optional_words import READ_INPUTS, get_array_name, render_array, render_reference
 from forerun.job.paths import INPUTS_DIRECTORY
 from forerun.job.schema import FileSource, quote_value
-from forerun.job.template import Placeholder, parse_template
+from forerun.job.template import Placeholder, Template, match_plain_word
 from forerun.job.values import File, Task, TaskPath, Value, create_source, describe_pattern_use
 
 
@@ -38,6 +38,30 @@ class RenderingState:
         return assign_file_names(paths, {name: source.path for name, source in files}, self._resolve_directory)
 
 
+def render_plain_command(template: Template, values: dict[str, Value], inputs: dict[str, None]) -> str | None:
+    """The fast path of Script.render_command, for words and one-output tasks that need no quotes. Otherwise None."""
+    if template.plain_format is None or len(values) != len(template.names):
+        return None
+    texts: dict[str, str | int] = {}
+    for name, value in values.items():
+        if type(value) is int or (type(value) is str and match_plain_word(value)):
+            texts[name] = value
+            continue
+        words = []
+        for task in value if type(value) is list and name not in template.quoted_names else (value,):
+            if type(task) is not Task or task.patterns or len(task.outputs) != 1:
+                return None
+            inputs[task.id] = None
+            words.append(f"{INPUTS_DIRECTORY}/{task.id}/{task.outputs[0]}")
+        if not match_plain_word("".join(words)):
+            return None
+        texts[name] = " ".join(words)
+    try:
+        return template.plain_format % texts
+    except KeyError:
+        return None
+
+
 class Script(Struct, gc=False):
     """Collects the inputs and external files of one command while its values are expanded."""
 
@@ -46,10 +70,7 @@ class Script(Struct, gc=False):
     files: dict[str, FileSource]
     file_words: list[tuple[str, int, FileSource]] = []  # Keyword, index among its words, and file.
 
-    def render_command(self, text: str, values: dict[str, Value], cpus: int, may_omit_inputs: bool) -> str:
-        template = parse_template(text)
-        if "cpus" in template.names:
-            values["cpus"] = cpus
+    def render_command(self, template: Template, values: dict[str, Value], may_omit_inputs: bool) -> str:
         if values.keys() != template.names:
             name = min(template.names ^ values.keys())
             if name in values:

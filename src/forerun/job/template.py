@@ -13,7 +13,7 @@ _PLACEHOLDER = re.compile(r"\{(\{\w+(?::\w+)?\})\}|(?<!\$)\{([A-Za-z_]\w*)(?::([
 _TOKEN = re.compile(
     r"""\\.|\$\{\w+\}|\$\(\(|\$[('{\[$]|\(\(|<<<|<<|(?<![^\s;&|(])\#|\bcase\b|['"`()}\n\0]""", re.DOTALL
 )
-_match_plain_word = re.compile(r"[A-Za-z0-9_@%+=:,./-]+").fullmatch  # What shlex.quote returns unchanged.
+match_plain_word = re.compile(r"[A-Za-z0-9_@%+=:,./-]+").fullmatch  # What shlex.quote returns unchanged.
 _MARKER = "\0"  # Stands for a placeholder while a script is scanned.
 _UNKNOWN = "?"
 
@@ -28,9 +28,7 @@ class Placeholder:
     def quote_words(self, words: list[str]) -> str:
         """Return text that bash reads as exactly these words, or inside quotes as the words joined by spaces."""
         if self.quote == "":
-            if len(words) == 1 and _match_plain_word(words[0]):
-                return words[0]
-            return " ".join(words if all(map(_match_plain_word, words)) else map(shlex.quote, words))
+            return " ".join(words if all(map(match_plain_word, words)) else map(shlex.quote, words))
         text = " ".join(words)
         quoted = shlex.quote(text)
         if quoted == text:
@@ -48,6 +46,9 @@ class Template:
     prefix: str
     placeholders: tuple[Placeholder, ...]
     names: frozenset[str]
+    # For the % operator, if no placeholder has a format. Right for plain words, several only outside quoted_names.
+    plain_format: str | None
+    quoted_names: frozenset[str]
 
 
 @lru_cache(maxsize=1024)
@@ -77,7 +78,16 @@ def parse_template(text: str) -> Template:
         Placeholder(name, format_name, quote, suffix)
         for (name, format_name), quote, suffix in zip(fields, quotes, literals[1:], strict=True)
     )
-    return Template(literals[0], placeholders, frozenset(name for name, _ in fields))
+    plain_format = literals[0].replace("%", "%%") + "".join(
+        f"%({each.name})s{each.suffix.replace('%', '%%')}" for each in placeholders
+    )
+    return Template(
+        literals[0],
+        placeholders,
+        frozenset(name for name, _ in fields),
+        None if any(each.format for each in placeholders) else plain_format,
+        frozenset(each.name for each in placeholders if each.quote != ""),
+    )
 
 
 def _find_enclosing_quotes(script: str) -> list[str | None]:

@@ -2,12 +2,13 @@
 
 import json
 import subprocess
-from itertools import permutations
+from itertools import permutations, product
 from pathlib import Path
 
 import pytest
 
 from forerun import File, InvalidInputError, Job
+from forerun.job import builder
 from forerun.job.compiler import compile_job_file
 from forerun.job.spec import OutputRule
 from tests.unit.job.support import decode_tasks
@@ -249,3 +250,20 @@ def test_pattern_and_optional_outputs():
         split["parts/*.vcf"]
     with pytest.raises(InvalidInputError, match=r"task\.directory"):
         job.add_command("other", "cat {parts}", parts=split)
+
+
+def test_fast_path_writes_the_same_job_file(tmp_path, monkeypatch):
+    def write_job(path):
+        job = Job()
+        first, second, spaced = (job.add_command(name, "true", outputs="o") for name in ("a", "b", "c d"))
+        pair = job.add_command("pair", "true", outputs=["x", "y"])
+        values = [*TEXTS, 7, True, "5%s", first, spaced, pair, [], [second, first], [second, spaced], [first, "x"]]
+        templates = ["date +%s {v}>{w} {cpus} {{v}} %(v)s", """echo "$a{v}" '{w}' {v}""", "cat {v:raw} {w}"]
+        for index, (template, left, right) in enumerate(product(templates, values, values)):
+            job.add_command(f"t{index}", template, w=left, v=right, inputs=[pair])
+        job.write(path)
+        return path.read_bytes()
+
+    actual = write_job(tmp_path / "fast.jsonl")
+    monkeypatch.setattr(builder, "render_plain_command", lambda *_: None)
+    assert actual == write_job(tmp_path / "general.jsonl")
