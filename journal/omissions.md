@@ -25,8 +25,12 @@ each omitted position, so a result without sample 2 can never be taken for one w
 
 A failure is marked omissible when it is logged, and the mark travels with `Blocked`. Two domains are not enough by
 themselves: a batch system's signals, a dead NFS server and a missing bubblewrap each hit many domains at once. Only exit
-statuses, timeouts, memory limits and persistent audit mismatches qualify, and the first three only if no execution of
+statuses, memory limits and persistent audit mismatches qualify, and the first two only if no execution of
 the task ever succeeded.
+
+The kind of an error cannot carry this: it decides retries, and a timeout or a missing bubblewrap is retried like an exit
+status. At first both therefore omitted a sample. A worker now marks such an error as inconclusive, and an omission needs
+conclusive errors from two domains. A timeout is inconclusive because one slow file server delays every domain.
 
 A task can be blocked by two failures of which one is omissible. Whichever arrives first decides, and a failover can
 change the order. Blocking the consumer on the other kind would break the rule that no failover unblocks a task. The

@@ -79,6 +79,24 @@ def test_bad_sample_is_omitted_then_fixed_and_joined_by_a_late_one(client, tmp_p
     assert executed == {"b/align", "b/call", "c/align", "c/call", "cohort"}
 
 
+def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
+    (tmp_path / "no-bash.tar").write_bytes(create_image([create_tar({"file": b""})]))
+    samples = [
+        {"id": "timeout", "command": "sleep 60", "timeout_s": 0.1},
+        {"id": "killed", "command": "kill -KILL $$"},
+        {"id": "bus", "command": "kill -BUS $$"},
+        {"id": "nfs", "command": "echo 'cat: reads: Stale file handle' >&2; exit 1"},
+        {"id": "image", "command": "true", "image": "no-bash.tar"},
+        {"id": "exit", "command": "timeout 0.1 sleep 60"},
+    ]
+    cohorts = [
+        {"id": f"cohort-{each['id']}", "command": "true", "inputs": [each["id"]], "max_failed_inputs": 1}
+        for each in samples
+    ]
+    job = write_job_file(tmp_path / "job.jsonl", samples + cohorts)
+    assert run_job(client, job, expected_state="failed")[1] == {"cohort-exit"}
+
+
 def test_retry_does_not_run_an_omitted_input(client, tmp_path):
     job = Job("night", confined=False)
     job.add_command("sample", "test -e {gate}; echo 1 > n", gate=str(tmp_path / "gate"), outputs="n")

@@ -168,7 +168,7 @@ class FailureHandler:
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
-        is_repeated = history.record_error(attempt.id, site, kind)
+        is_repeated = history.record_error(attempt.id, site, kind, failure.is_inconclusive or is_speculative)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")

@@ -23,7 +23,7 @@ ATTEMPT_LIMITS = {
 }
 # These count against a worker whose task succeeds elsewhere. The others depend on its load or on its batch system.
 BLAMABLE_ERRORS = (ErrorKind.PERMANENT, ErrorKind.TASK_FAILED, ErrorKind.BAD_IN_PLACE_FILE)
-# These show a fault of the task or its data, so max_failed_inputs applies. Machines can cause the others.
+# Unless they are inconclusive, these show a fault of the task or its data, so max_failed_inputs applies.
 OMISSIBLE_ERRORS = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY)
 DISPUTED_LIMIT_FACTOR = 4  # Applies once some execution of the task has succeeded.
 MAX_SYNTHETIC_MISMATCHES = 64
@@ -61,6 +61,7 @@ class TaskHistory:
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
         self._errors_attempt_id = 0
         self._has_succeeded = False
+        self._accusing_domains: set[str] = set()  # Those with an error that shows a fault of the task or its data.
         self._unconfirmed_doubling_count = 0
 
     @property
@@ -73,7 +74,7 @@ class TaskHistory:
 
     def is_omissible(self, kind: ErrorKind) -> bool:
         """Return whether the task itself is at fault, now that it has exhausted the retries of kind."""
-        return kind in OMISSIBLE_ERRORS and not self._has_succeeded
+        return kind in OMISSIBLE_ERRORS and len(self._accusing_domains) > 1 and not self._has_succeeded
 
     def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
         """Record a failure or a reissue. The task's next executions avoid sites."""
@@ -93,12 +94,14 @@ class TaskHistory:
         confirmed = {each.site: domain_counts[each.signature] > 1 for each in self.observations}
         return tuple(site for site in self._failed_sites if not confirmed.get(site))[-MAX_HISTORY_LENGTH:]
 
-    def record_error(self, attempt_id: int, site: Site, kind: ErrorKind) -> bool:
+    def record_error(self, attempt_id: int, site: Site, kind: ErrorKind, is_inconclusive: bool) -> bool:
         """Returns whether the attempt already had an error in site's domain."""
         if attempt_id != self._errors_attempt_id:
             self._errors_attempt_id, self._errors = attempt_id, {}
         if kind in BLAMABLE_ERRORS:
             self.blamable_sites[site] = None
+        if kind in OMISSIBLE_ERRORS and not is_inconclusive:
+            self._accusing_domains.add(site.domain)
         is_repeated = site.domain in self._errors
         if is_repeated and kind is ErrorKind.OUT_OF_MEMORY:
             # No second domain may ever confirm it: the other execution can have had more memory in an earlier epoch.

@@ -63,7 +63,14 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         unavailable = ((index, self.inputs[index]) for index in error.input_indices)
         sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
         return Failure(
-            self.id, self.entry.attempt_id, error.kind, str(error), sources, error.unreachable_sources, error.command
+            self.id,
+            self.entry.attempt_id,
+            error.kind,
+            str(error),
+            sources,
+            error.unreachable_sources,
+            error.command,
+            error.is_inconclusive,
         )
 
     def compute_inline_result(self) -> Result:

@@ -12,7 +12,7 @@ class ExecutionError(Exception):
     """An execution ended without an output.
 
     input_indices lists the inputs that no source could supply. unreachable_sources lists the addresses, of workers
-    and of stores, that refused the connection or did not answer.
+    and of stores, that refused the connection or did not answer. is_inconclusive is as in Failure.
     """
 
     def __init__(
@@ -21,11 +21,14 @@ class ExecutionError(Exception):
         message: str,
         input_indices: list[int] | None = None,
         unreachable_sources: list[str] | None = None,
+        *,
+        is_inconclusive: bool = False,
     ) -> None:
         super().__init__(message)
         self.kind = kind
         self.input_indices = input_indices or []
         self.unreachable_sources = unreachable_sources or []
+        self.is_inconclusive = is_inconclusive
         self.command: CommandRecord | None = None
 
 

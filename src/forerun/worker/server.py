@@ -135,7 +135,9 @@ class WorkerServer:
             self._slots.fail_execution(execution, error)
         except Exception as error:
             logger.exception("the executor failed on task %s", request.spec.id)
-            self._slots.fail_execution(execution, ExecutionError(ErrorKind.TASK_FAILED, f"internal error: {error!r}"))
+            self._slots.fail_execution(
+                execution, ExecutionError(ErrorKind.TASK_FAILED, f"internal error: {error!r}", is_inconclusive=True)
+            )
         else:
             self._slots.complete_execution(execution, result.output, result.input_digest, result.command)
         self._run_step()

@@ -15,6 +15,7 @@ MAX_QUOTED_COMMAND_LENGTH = 4096
 
 _FULL_DISK_BYTES = 1 << 20
 FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
+_STORAGE_FAULT_MESSAGES = tuple(map(os.strerror, (errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.EUCLEAN)))
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
@@ -31,7 +32,9 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
         case "no-sandbox":
             return build_unavailable_error(result.detail)
         case "not-started":
-            return ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}")
+            return ExecutionError(
+                ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}", is_inconclusive=True
+            )
         case "lost" | "cancelled":
             cause = f"failed: {result.detail}" if result.detail else "was killed, and not by the worker"
             return ExecutionError(ErrorKind.TERMINATED, f"the command's supervisor {cause}")
@@ -40,7 +43,7 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
             return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
         case "timeout":
             reason = f"the command exceeded timeout_s={launch.timeout_s:g}; still running: {result.detail}"
-            return ExecutionError(ErrorKind.TASK_FAILED, reason)
+            return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
         case "idle":
             return ExecutionError(
                 ErrorKind.TASK_FAILED,
@@ -55,7 +58,9 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     if fatal_signal is signal.SIGKILL:
         return ExecutionError(
-            ErrorKind.OUT_OF_MEMORY, "probably out of memory: the command got a SIGKILL that the worker did not send"
+            ErrorKind.OUT_OF_MEMORY,
+            "probably out of memory: the command got a SIGKILL that the worker did not send",
+            is_inconclusive=True,
         )
     if fatal_signal in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         return ExecutionError(
@@ -78,7 +83,11 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
     elif fatal_signal is not None:
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
     hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_text]
-    return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]))
+    # SIGBUS is the I/O error of a mapped file, and SIGILL means that the processor lacks an instruction.
+    is_inconclusive = fatal_signal in (signal.SIGBUS, signal.SIGILL) or any(
+        message in result.stderr_text for message in _STORAGE_FAULT_MESSAGES
+    )
+    return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]), is_inconclusive=is_inconclusive)
 
 
 def format_failure(reason: str, command: str, result: ProcessResult | None) -> str:

@@ -98,7 +98,9 @@ def _unpack_image(archive_path: Path, directory: Path) -> None:
         image = Image(str(root), _find_shell(str(root)), environment)
     except (ValueError, DecodeError, ForerunError) as error:
         kind = ErrorKind.OUT_OF_SPACE if any(map(str(error).count, FULL_DISK_MESSAGES)) else ErrorKind.TASK_FAILED
-        raise ExecutionError(kind, f"cannot use the image with SHA-256 {archive_path.name}: {error}") from error
+        raise ExecutionError(
+            kind, f"cannot use the image with SHA-256 {archive_path.name}: {error}", is_inconclusive=True
+        ) from error
     remove_tree(archive)
     (directory / "image.json").write_bytes(json.encode(image))
 

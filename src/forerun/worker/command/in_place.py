@@ -60,7 +60,7 @@ class InPlaceVerifier:
         for name, file in (await self.verify_files(files)).items():
             if file != earlier_files[name]:
                 reason = f"in-place file {file.path!r} was modified while the task ran"
-                raise ExecutionError(ErrorKind.TASK_FAILED, reason)
+                raise ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
 
     def is_verified(self, file: InPlaceFile) -> bool:
         if is_verified := file in self._verified:

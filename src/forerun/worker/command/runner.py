@@ -48,10 +48,14 @@ class CommandRunner:
         except LauncherError as error:
             if request.settings.confined:
                 raise build_unavailable_error(str(error)) from error
-            raise ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {error}") from error
+            raise ExecutionError(
+                ErrorKind.TASK_FAILED, f"cannot start the command: {error}", is_inconclusive=True
+            ) from error
         except ExecutionError as error:
             result = results[-1] if results else None
-            failure = ExecutionError(error.kind, format_failure(str(error), spec.command, result))
+            failure = ExecutionError(
+                error.kind, format_failure(str(error), spec.command, result), is_inconclusive=error.is_inconclusive
+            )
             failure.command = await self._create_record(result, tools) if result else None
             raise failure from error
         return files, await self._create_record(results[-1], tools)

@@ -117,7 +117,9 @@ class Sandbox:
         """Return the mounts that show path read-only and mask the private paths below it."""
         # A lookup inside the directory triggers its automount, which a running sandbox would not receive.
         if not (os.path.exists(f"{path}/.") or path.exists()):
-            raise ExecutionError(ErrorKind.TASK_FAILED, f"cannot mount {str(path)!r}: not found on this worker")
+            raise ExecutionError(
+                ErrorKind.TASK_FAILED, f"cannot mount {str(path)!r}: not found on this worker", is_inconclusive=True
+            )
         source = path.resolve()
         self._check_is_public(str(path), str(source))
         # The sandbox's /etc has the host's symbolic links, which need their targets.
@@ -165,4 +167,6 @@ def is_reserved_mount(path: Path) -> bool:
 
 def build_unavailable_error(reason: str) -> ExecutionError:
     """Return the refusal of a confined command. It uses a retry, because another worker may have confinement."""
-    return ExecutionError(ErrorKind.TASK_FAILED, f"confinement is unavailable: {reason}\n{CONFINEMENT_REMEDY}")
+    return ExecutionError(
+        ErrorKind.TASK_FAILED, f"confinement is unavailable: {reason}\n{CONFINEMENT_REMEDY}", is_inconclusive=True
+    )
