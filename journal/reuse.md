@@ -19,6 +19,14 @@ lists it as invisible. It copies the candidates into the submission, so the earl
 In the scheduler a reused result is an attempt that is audited from the start. Rollback, release order, failover and the
 edges between partitions needed no new state, and early cut-off works on unaudited outputs.
 
+## Mounts
+
+A mount's fingerprint samples large files and leaves out timestamps, so that equal copies agree. Masking a region of a 3 GB
+reference keeps its size and misses the samples, and the first version reused the stale results. Hashing a terabyte at
+each submission is too slow, and comparing a ctime with the commit time would depend on clocks. Each result instead records
+an 8-byte *stamp* of its worker's copy: the directories, and the times of the sampled files. Some worker must still have
+that stamp. The price is a needless run after a sampled file was merely touched.
+
 ## Dead ends
 
 A committed result whose bytes are gone can only be recomputed to the same digest. A command that prints the date passes

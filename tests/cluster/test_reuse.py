@@ -167,6 +167,24 @@ def test_changed_mount_prevents_reuse(client, tmp_path):
     assert [each.read_text() for each in client.iterate_results(run_job(client, job, first)[0])] == ["ACGA"]
 
 
+def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_path):
+    (mount := tmp_path / "reference").mkdir()
+    (mount / "index").touch()
+    job = Job("night", mounts=[mount])
+    job.add_command("read", "od -An -j 100000 -N 1 -c {path}/genome > base", path=str(mount), outputs="base")
+    with (mount / "genome").open("wb") as genome:
+        genome.truncate(3 << 30)  # Sparse, and large enough to be sampled.
+        first, _ = run_job(client, job)
+        (mount / "index").touch()
+        assert client.preview_reuse(job, first).run_count == 0
+        os.pwrite(genome.fileno(), b"N", 100_000)
+
+    second, _ = run_job(client, job, first)
+    assert [each.read_text().strip() for each in client.iterate_results(second)] == ["N"]
+    (mount / "empty").mkdir()
+    assert [each.reason for each in client.preview_reuse(job, second).reasons] == ["mounts"]
+
+
 def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, shared_cluster, tmp_path):
     def write_job(output_bytes):
         tasks = [{"id": f"leaf{index}", "synthetic": {}} for index in range(5000)]

@@ -8,6 +8,7 @@ from msgspec import Struct, msgpack, structs
 SANDBOX_VERSION = 1
 # Stands for the host's programs among the paths whose fingerprints a worker is asked for. Mounts are absolute paths.
 HOST_PROGRAMS = "host programs"
+STAMP_PREFIX = "stamp of "  # Before a mount among those paths, it asks for MountState.stamp.
 
 
 class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):

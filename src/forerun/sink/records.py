@@ -48,6 +48,7 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     stderr: bytes
     tools: bytes  # The image's digest, or the fingerprint of the host's programs. Empty if that changed meanwhile.
     sandbox_version: int
+    mount_stamps: tuple[bytes, ...] = ()  # MountState.stamp of each of the task's mounts, in the order of their paths.
 
 
 class TaskFailure(Struct, frozen=True):

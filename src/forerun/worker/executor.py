@@ -115,7 +115,9 @@ class Executor:
                 output = await self._pin_output(request, produced)
         if time.monotonic() - max(started_at, request.slot.acquired_at) >= MIN_SYNCED_DURATION_S:
             self._pins.schedule_sync(produced.blob_paths)
-        return ExecutionResult(output, combine_input_digests(plan.output_digests), produced.command)
+        if (record := produced.command) and mount_states:
+            record = replace(record, mount_stamps=tuple(mount_states[path].stamp for path in sorted(mount_states)))
+        return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
     async def replicate(self, request: ExecutionRequest) -> None:
         """Only fetch and pin request.inputs, or raise ExecutionError."""

@@ -16,9 +16,10 @@ from forerun.job.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
 from forerun.sink.records import CommandRecord, CommitBatch
 
-RECORD = CommandRecord(0, 0, 0, b"", b"", b"programs", SANDBOX_VERSION)
+RECORD = CommandRecord(0, 0, 0, b"", b"", b"programs", SANDBOX_VERSION, (b"stamp",))
 MOUNTS = {"/reference": b"reference", "/panel": b"panel"}
-TOOLS = ClusterTools(MOUNTS, frozenset([b"programs"]))
+STAMPS = dict.fromkeys(MOUNTS, frozenset([b"stamp"]))
+TOOLS = ClusterTools(MOUNTS, frozenset([b"programs"]), STAMPS)
 HEADER = {"mounts": ["/reference"], "environment": {"MODE": "strict"}}
 CALL = {"id": "call", "inputs": ["a", "b"], "command": "call --depth 10", "outputs": ["x"], "files": {"r": "reads"}}
 
@@ -43,7 +44,9 @@ def find_reasons(tmp_path):
         batch = CommitBatch(
             1, 0, tasks, tasks, digests, digests, workers, workers, outputs, [], {"worker": "host"}, MOUNTS
         )
-        batch = replace(batch, commands={task: record for task in tasks if earlier.is_command[task]})
+        for task in filter(earlier.is_command.__getitem__, tasks):
+            stamps = record.mount_stamps * len(earlier.get_settings(task).mounts)
+            batch.commands[task] = replace(record, mount_stamps=stamps)
         columns = LogColumns("earlier")
         columns.add_batch(replace(batch, **batch_fields))
         job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}))
@@ -81,11 +84,15 @@ def test_change_of_a_task_runs_only_that_task(find_reasons, call, reason):
         ({"header": {"mounts": []}}, "mounts"),
         ({"both_headers": {"confined": False}}, "unconfined"),
         ({"both_headers": {"confined": False}, "header": {"confined": True}}, "unconfined"),
-        ({"tools": ClusterTools({"/reference": b"new"}, TOOLS.host_fingerprints)}, "mounts"),
-        ({"tools": ClusterTools({}, TOOLS.host_fingerprints), "mount_fingerprints": {}}, "mounts"),
-        ({"tools": ClusterTools(MOUNTS, frozenset([b"new"]))}, "host_programs"),
-        ({"tools": ClusterTools(MOUNTS, frozenset([b"programs", b"new"]))}, "host_programs"),
-        ({"tools": ClusterTools(MOUNTS, frozenset([b""])), "record": replace(RECORD, tools=b"")}, "host_programs"),
+        ({"tools": ClusterTools({"/reference": b"new"}, TOOLS.host_fingerprints, STAMPS)}, "mounts"),
+        ({"record": replace(RECORD, mount_stamps=(b"old",))}, "mounts"),
+        ({"tools": ClusterTools({}, TOOLS.host_fingerprints, STAMPS), "mount_fingerprints": {}}, "mounts"),
+        ({"tools": ClusterTools(MOUNTS, frozenset([b"new"]), STAMPS)}, "host_programs"),
+        ({"tools": ClusterTools(MOUNTS, frozenset([b"programs", b"new"]), STAMPS)}, "host_programs"),
+        (
+            {"tools": ClusterTools(MOUNTS, frozenset([b""]), STAMPS), "record": replace(RECORD, tools=b"")},
+            "host_programs",
+        ),
         ({"record": replace(RECORD, sandbox_version=SANDBOX_VERSION - 1)}, "sandbox"),
     ],
 )
@@ -94,7 +101,8 @@ def test_change_of_the_surroundings_runs_every_command(find_reasons, changes, re
 
 
 def test_changed_mount_runs_only_the_tasks_that_have_it(find_reasons):
-    tools = ClusterTools(MOUNTS | {"/panel": b"new"}, TOOLS.host_fingerprints)
+    tools = ClusterTools(MOUNTS | {"/panel": b"new"}, TOOLS.host_fingerprints, STAMPS)
+    assert find_reasons(both={"mounts": ["/panel"]}) == {}
     assert find_reasons(both={"mounts": ["/panel"]}, tools=tools) == {"mounts": {"call"}}
 
 

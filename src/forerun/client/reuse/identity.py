@@ -1,6 +1,7 @@
 """Compares everything that a task could see in an earlier job and can see now, apart from the content of its inputs."""
 
 from dataclasses import dataclass, field
+from itertools import zip_longest
 
 import numpy as np
 from msgspec.structs import asdict
@@ -38,6 +39,7 @@ class ClusterTools:
 
     mount_fingerprints: dict[str, bytes] = field(default_factory=dict)
     host_fingerprints: frozenset[bytes] = frozenset()  # One for each distinct set of programs.
+    mount_stamps: dict[str, frozenset[bytes]] = field(default_factory=dict)  # One for each distinct copy.
 
 
 @dataclass(frozen=True)
@@ -109,7 +111,9 @@ def _compare_tools(job: JobGraph, tasks: Array, source: SourceJob, rows: Array, 
     def compare_result(settings: JobSettings, record: CommandRecord | None, mounts: dict[str, bytes]) -> Reason:
         if record is None or record.sandbox_version != SANDBOX_VERSION:
             return Reason.SANDBOX
-        for path in settings.mounts:
+        for path, stamp in zip_longest(sorted(set(settings.mounts)), record.mount_stamps):
+            if stamp not in tools.mount_stamps.get(path, ()):
+                return Reason.MOUNTS
             if not mounts.get(path) or mounts[path] != tools.mount_fingerprints.get(path):
                 return Reason.MOUNTS
         has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs

@@ -18,7 +18,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.errors import ClusterUnavailableError
 from forerun.job.codec import decode_manifest
 from forerun.job.compiler import CompiledJob
-from forerun.job.spec import HOST_PROGRAMS
+from forerun.job.spec import HOST_PROGRAMS, STAMP_PREFIX
 from forerun.machine import get_core_count
 from forerun.net.fingerprints import GetFingerprints, WorkerFingerprints
 from forerun.net.status import GetStatus, SchedulerStatus
@@ -87,7 +87,7 @@ async def _query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[Sou
     for _ in range(MAX_QUERY_COUNT):
         statuses = await monitor.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
         if best := max(statuses, key=lambda status: status.worker_count, default=None):
-            request = GetFingerprints([*mounts, HOST_PROGRAMS])
+            request = GetFingerprints([*mounts, *(STAMP_PREFIX + path for path in mounts), HOST_PROGRAMS])
             if workers := await monitor.schedulers[best.name].call(request, list[WorkerFingerprints], None):
                 return summarize_tools(workers, mounts)
         await asyncio.sleep(QUERY_INTERVAL_S)
@@ -105,4 +105,9 @@ def summarize_tools(workers: list[WorkerFingerprints], mounts: list[str]) -> Clu
         for fingerprint, domain_count in Counter(each for _, each in reports if each).most_common(1):
             if domain_count > 1:
                 fingerprints[path] = fingerprint
-    return ClusterTools(fingerprints, frozenset(worker.fingerprints.get(HOST_PROGRAMS, b"") for worker in workers))
+
+    def collect_answers(path: str) -> frozenset[bytes]:
+        return frozenset(worker.fingerprints.get(path, b"") for worker in workers)
+
+    stamps = {path: collect_answers(STAMP_PREFIX + path) for path in mounts}
+    return ClusterTools(fingerprints, collect_answers(HOST_PROGRAMS), stamps)

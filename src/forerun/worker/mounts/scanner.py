@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
+from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -36,6 +37,7 @@ _MAX_SCAN_TIME_SHARE = 0.01
 # After this many changes in a row that kept the fingerprint, something is touching files and not swapping them.
 _MAX_REWRITE_COUNT = 3
 _REWRITE_EXPIRY_S = 86_400.0
+_STAMP_BYTES = 8
 
 _DIGESTS_FORMAT = StoredFormat("mount-digests", 1, dict[bytes, bytes])
 
@@ -46,6 +48,8 @@ class MountState(NamedTuple):
     fingerprint: bytes  # Empty if the mount is missing or unreadable.
     generation: int = 0  # Grows when files are written, also if their content is restored before the next scan.
     error: str = ""
+    # Covers what the fingerprint cannot, since it differs between equal copies: directories, and sampled files' times.
+    stamp: bytes = b""
 
 
 class MountScanner:
@@ -121,15 +125,15 @@ class MountScanner:
             if previous_watch_set.is_complete:
                 logger.warning("no inotify watches are left for mount %s, so it is scanned after executions", root)
         scan_s = time.monotonic() - started_at
-        fingerprint = self._state.fingerprint
+        fingerprint, stamp = self._state.fingerprint, self._state.stamp
         is_rehash, self._needs_rehash = self._needs_rehash, False
         if is_rehash or stat_digest != self._stat_digest:
             has_image = not filesystems.isdisjoint(IMAGE_FILESYSTEMS)
-            fingerprint, is_reusable = self._hash_content(walk, has_image, is_rehash)
+            fingerprint, stamp, is_reusable = self._hash_content(walk, has_image, is_rehash)
             self._stat_digest = stat_digest if is_reusable else b""
             scan_s = time.monotonic() - started_at if has_image else scan_s
         self._next_scan_at = time.monotonic() + max(_MIN_SCAN_INTERVAL_S, scan_s / _MAX_SCAN_TIME_SHARE)
-        self._update_state(fingerprint, write_digest)
+        self._update_state(fingerprint, stamp, write_digest)
 
     def _hash_stat_data(self, walk: _Walk, is_local: bool) -> tuple[bytes, bytes]:
         """Add the watches, and return the digests of all stat data without and with ctimes."""
@@ -137,6 +141,8 @@ class MountScanner:
 
         def visit_path(path: bytes, is_directory: bool) -> None:
             self.progress_count += 1
+            if is_directory:
+                ctime_hasher.update(path + b"\0")
             if is_local:
                 self._watcher.add_watch(self._watch_set, path, is_directory)
 
@@ -146,10 +152,16 @@ class MountScanner:
             ctime_hasher.update(ctimes)
         return write_hasher.digest(), write_hasher.digest() + ctime_hasher.digest()
 
-    def _hash_content(self, walk: _Walk, has_image: bool, is_rehash: bool) -> tuple[bytes, bool]:
-        """Return the fingerprint, and whether equal stat data will imply equal content."""
-        budget = HashBudget()
-        for group in walk(self._record_progress):
+    def _hash_content(self, walk: _Walk, has_image: bool, is_rehash: bool) -> tuple[bytes, bytes, bool]:
+        """Return the fingerprint, the stamp, and whether equal stat data will imply equal content."""
+        budget, stamp_hasher = HashBudget(), sha256()
+
+        def visit_path(path: bytes, is_directory: bool) -> None:
+            self.progress_count += 1
+            if is_directory:
+                stamp_hasher.update(path + b"\0")
+
+        for group in walk(visit_path):
             for path, status in group.files:
                 budget.add_file(path, status)
         budget.allocate()
@@ -159,6 +171,8 @@ class MountScanner:
         is_reusable = not has_image
         for group in walk(self._record_progress):
             block_counts = [budget.get_block_count(path, status) for path, status in group.files]
+            for _, status in compress(group.files, block_counts):
+                stamp_hasher.update(b"%d %d\0" % (status.st_mtime_ns, status.st_ctime_ns))
             key = sha256(b"".join(_encode_stat_data(group)) + repr(block_counts).encode()).digest()
             now = time.time()
             for path, _ in group.files if is_rehash else ():
@@ -171,7 +185,7 @@ class MountScanner:
                 digests[key] = digest
         if is_rehash or digests != saved_digests:
             self._save_digests(digests)
-        return hasher.digest(), is_reusable
+        return hasher.digest(), stamp_hasher.digest()[:_STAMP_BYTES], is_reusable
 
     def _hash_group(self, group: FileGroup, block_counts: list[int]) -> bytes:
         hasher = sha256()
@@ -179,7 +193,7 @@ class MountScanner:
             hasher.update(path + b"\0" + hash_entry(group.root + path, status, block_count, self._record_progress))
         return hasher.digest()
 
-    def _update_state(self, fingerprint: bytes, write_digest: bytes) -> None:
+    def _update_state(self, fingerprint: bytes, stamp: bytes, write_digest: bytes) -> None:
         generation = self._state.generation
         if fingerprint != self._state.fingerprint:
             logger.info("mount %s has fingerprint %s", self._path, fingerprint.hex())
@@ -191,7 +205,7 @@ class MountScanner:
             self._rewritten_at = time.monotonic()
             generation += self._rewrite_count <= _MAX_REWRITE_COUNT
         self._write_digest = write_digest
-        self._state = MountState(fingerprint, generation)
+        self._state = MountState(fingerprint, generation, stamp=stamp)
 
     def _load_digests(self) -> dict[bytes, bytes]:
         """Return the saved digest of each group of files, by the digest of its stat data."""

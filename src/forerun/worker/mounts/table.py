@@ -9,7 +9,7 @@ from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
-from forerun.job.spec import HOST_PROGRAMS
+from forerun.job.spec import HOST_PROGRAMS, STAMP_PREFIX
 from forerun.net.messages import ErrorKind
 from forerun.worker.mounts.host_programs import HostPrograms
 from forerun.worker.mounts.scanner import MountScanner, MountState
@@ -145,6 +145,8 @@ class MountTable:
         for path in paths:
             if path == HOST_PROGRAMS:
                 fingerprints[path] = await self.host_programs.read_fingerprint()
+            elif path.startswith(STAMP_PREFIX):
+                fingerprints[path] = (await self._get_monitor(path.removeprefix(STAMP_PREFIX)).read_state()).stamp
             else:
                 fingerprints[path] = await self._get_monitor(path).answer_query()
         for path, monitor in list(self._monitors.items()):
