@@ -135,6 +135,24 @@ def test_group_export_proves_its_ancestry_and_reveals_no_other_sample(client, jo
     assert verify_records(records.values()) == {"altered record", "wrong input digest"}
 
 
+def test_group_export_masks_other_samples_in_the_header_and_below_a_pair(client, tmp_path):
+    (mount := tmp_path / "run/bob").mkdir(parents=True)
+    (mount / "reads").touch()
+    tasks = [
+        create_task("bob/align", "touch out"),
+        create_task("carol/call", "touch out", "bob/align"),
+        create_task("carol/filter", "touch out # normal=bob", "carol/call"),
+    ]
+    job = write_job_file(tmp_path / "job.jsonl", tasks, mounts=[str(mount)], environment={"BOB_KEY": SECRET})
+    client.export_group(client.wait(client.submit(job)).job_id, "carol", ro_crate="crate")
+
+    assert "bob" not in "".join(path.read_text() for path in Path("crate").rglob("*") if path.is_file()).lower()
+    assert [list(record["tools"]["mounts"]) for record in read_ledger(Path("crate/ledger.jsonl"))] == [
+        ["<other>/0"]
+    ] * 2
+    assert verify_ledger("crate/ledger.jsonl", "crate/results").passed
+
+
 def test_validator_accepts_the_crate_and_refuses_a_damaged_one(client, job_id):
     def validate_crate():
         command = [sys.executable, Path(__file__).with_name("validate_crate.py"), "crate"]

@@ -8,7 +8,7 @@ from hashlib import sha256
 import numpy as np
 from msgspec.structs import replace
 
-from forerun.client.groups.names import NameTable, OtherNames
+from forerun.client.groups.names import MASK, NameTable, OtherNames
 from forerun.client.index import JobIndex
 from forerun.client.ledger import DIGEST_INPUT_PREFIX, LedgerEntry, Scope, compute_record_digest
 from forerun.job.paths import INPUTS_DIRECTORY
@@ -36,24 +36,26 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
 
     scope = Scope(group, len(inputs))
     entries, published_files = [], {}
-    mixed: set[int] = set()  # Tasks that descend from another group.
+    hidden_ancestors: dict[int, set[int]] = {}
     for task in TopologicalSorter({task: inputs[task] for task in sorted(records)}).static_order():
         if task not in records:
             continue
         entry, files = records[task]
         omitted = set(index.omitted_inputs.get(task, ()))
         hidden = [each for each in inputs[task] if each not in inputs]
-        if hidden or not mixed.isdisjoint(inputs[task]):
-            mixed.add(task)
+        ancestors = hidden_ancestors[task] = set(hidden).union(
+            *(hidden_ancestors.get(each, ()) for each in inputs[task])
+        )
         aliases = {
             names.ids[each]: DIGEST_INPUT_PREFIX + (OMITTED_DIGEST if each in omitted else index.get_digest(each)).hex()
             for each in hidden
         }
         shown = _hide_inputs(entry, aliases)
+        _mask_tools(shown, other_names)
         if entry.group != group:
-            _redact_shared_task(shown, other_names, task in mixed)
-        elif aliases:
-            _mask_command(shown, aliases, OtherNames(group, NameTable(filter(None, names.groups[hidden]))))
+            _redact_shared_task(shown, other_names, bool(ancestors))
+        elif ancestors:
+            _mask_command(shown, aliases, OtherNames(group, NameTable(filter(None, names.groups[list(ancestors)]))))
         if entry.group == group and entry.published:
             published_files[entry.id] = files
         entries.append(_seal_entry(shown, entry, scope))
@@ -89,14 +91,21 @@ def _hide_inputs(entry: LedgerEntry, aliases: dict[str, str]) -> LedgerEntry:
 def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: bool) -> None:
     """Remove what a task without a group may reveal. Its files are not exported, so digest stands for their listing."""
     entry.files = entry.executables = entry.directories = None
-    if entry.command is None or entry.tools is None:
+    if entry.command is None:
         return
     texts = [entry.command, *(f"{name} {file.path}" for name, file in (entry.external_files or {}).items())]
     if is_mixed or any(map(other_names.occur_in, texts)):
         entry.command = entry.external_files = None
+
+
+def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
+    """The header's mounts and variables appear on every line, and may belong to any group."""
+    if entry.tools is None:
+        return
+    mounts = enumerate(entry.tools.mounts.items())
     entry.tools = replace(
         entry.tools,
-        mounts={path: value for path, value in entry.tools.mounts.items() if not other_names.occur_in(path)},
+        mounts={f"{MASK}/{index}" if other_names.occur_in(path) else path: value for index, (path, value) in mounts},
         environment=[name for name in entry.tools.environment if not other_names.occur_in(name)],
     )
 
