@@ -37,7 +37,7 @@ class CommandTaskRunner:
     async def run_task(self, request: ExecutionRequest) -> AsyncIterator[ProducedOutput]:
         directory = self._directories.take_directory()
         try:
-            if (image := request.settings.image) and not self._shared_files.has_directory(image.digest):
+            if (image := request.settings.image) and not self._shared_files.has_unpacked_blob(image.digest):
                 async with self._cache.reserve_space(image.size * _UNPACKED_SIZE_FACTOR):
                     pass  # Once the image is unpacked, the cache's budget follows the free space.
             files, record = await self._runner.run_command(request, directory)

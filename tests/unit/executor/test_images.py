@@ -47,6 +47,19 @@ def test_image_is_unpacked_once_and_is_read_only(harness):
     assert worker.list_files().count("marker") == 1
 
 
+def test_damaged_image_is_unpacked_again_after_a_failed_audit(harness, tmp_path):
+    worker = harness.start_worker(tmp_path / "damaged", disk_mb=None)
+    image = store_image(harness, {"marker": b"1"})
+    worker.read_stdout("cat /marker", image=image)
+    (marker,) = (tmp_path / "damaged").rglob("marker")
+    marker.write_text("2")
+
+    harness.call(worker.executor.recheck_inputs, JOB_KEY, 0, [])
+
+    assert worker.read_stdout("cat /marker", image=image) == "1"
+    harness.wait_until(lambda: not marker.exists())
+
+
 def test_unpacked_image_is_deleted_with_its_archive(harness, worker):
     assert worker.read_stdout("cat /marker", image=store_image(harness, {"marker": b"1"})) == "1"
     harness.call(worker.executor.release_job, JOB_KEY)

@@ -1,6 +1,5 @@
 """Unpacks OCI and Docker archives with libarchive's bsdtar. See journal/images.md. All functions block."""
 
-import math
 import os
 import stat
 import subprocess
@@ -77,9 +76,10 @@ class _Configuration(Struct):
 
 @contextmanager
 def hold_image(shared_files: SharedFiles, digest: bytes) -> Iterator[Image]:
-    """Yield the image whose archive the caller holds in the cache. It stays unpacked for as long as that is cached."""
+    """Yield the image whose archive the caller holds in the cache. It is kept until that is evicted or suspected."""
     unpack = partial(_unpack_image, shared_files.blobs.get_path(digest))
-    with shared_files.hold_directory(digest, digest, unpack, idle_timeout_s=math.inf) as directory:
+    key = shared_files.get_blob_version(digest)
+    with shared_files.hold_directory(key, digest, unpack, is_unpacked_blob=True) as directory:
         yield json.decode((directory / "image.json").read_bytes(), type=Image)
 
 

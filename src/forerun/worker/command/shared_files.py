@@ -28,7 +28,7 @@ _CANCELLATION_POLL_INTERVAL_S = 0.05
 class _Entry:
     directory: Path
     origin: bytes
-    idle_timeout_s: float
+    is_unpacked_blob: bool
     lock: threading.Lock = field(default_factory=threading.Lock)  # Held while the directory is built.
     is_built: bool = False
     user_count: int = 0
@@ -51,8 +51,8 @@ class SharedFiles:
     def has_directories(self) -> bool:
         return bool(self._entries)
 
-    def has_directory(self, key: Hashable) -> bool:
-        return key in self._entries
+    def has_unpacked_blob(self, digest: bytes) -> bool:
+        return self.get_blob_version(digest) in self._entries
 
     @contextmanager
     def hold_blob(self, file: StagedFile) -> Iterator[str]:
@@ -74,13 +74,16 @@ class SharedFiles:
 
     @contextmanager
     def hold_directory(
-        self, key: Hashable, origin: bytes, build: Callable[[Path], None], idle_timeout_s: float = IDLE_TIMEOUT_S
+        self, key: Hashable, origin: bytes, build: Callable[[Path], None], is_unpacked_blob: bool = False
     ) -> Iterator[Path]:
-        """Yield the directory of key, which build fills once. It is kept while the cache has the blob origin."""
+        """Yield the directory of key, which build fills once. It is kept while the cache has the blob origin.
+
+        If is_unpacked_blob, key is origin's version, and the directory expires with that instead of when it is idle.
+        """
         with self._lock:
             if (entry := self._entries.get(key)) is None:
                 directory = self._root / f"shared-{next(self._entry_numbers)}"
-                entry = self._entries[key] = _Entry(directory, origin, idle_timeout_s)
+                entry = self._entries[key] = _Entry(directory, origin, is_unpacked_blob)
             entry.user_count += 1
         try:
             _build_entry(entry, build)
@@ -108,12 +111,14 @@ class SharedFiles:
     def remove_idle_directories(self, is_forced: bool) -> None:
         """Delete the unused directories that have expired or lost their origin, or all if is_forced. Blocks."""
 
-        def is_expired(entry: _Entry) -> bool:
-            is_old = time.monotonic() - entry.released_at >= entry.idle_timeout_s
+        def is_expired(key: Hashable, entry: _Entry) -> bool:
+            is_old = time.monotonic() - entry.released_at >= IDLE_TIMEOUT_S
+            if entry.is_unpacked_blob:
+                is_old = key != self.get_blob_version(entry.origin)
             return is_forced or is_old or not self.blobs.contains_blobs([entry.origin])
 
         with self._lock:
-            keys = [key for key, entry in self._entries.items() if not entry.user_count and is_expired(entry)]
+            keys = [key for key, entry in self._entries.items() if not entry.user_count and is_expired(key, entry)]
             directories = [self._entries.pop(key).directory for key in keys]
         for directory in directories:
             remove_tree(directory)
