@@ -49,10 +49,14 @@ def check_record(record, expected_records, submit_start):
     if expected is None:
         yield "P1", f"{task_id} is committed, but it or an ancestor cannot pass an audit"
         return
-    input_digests = b"".join(bytes.fromhex(expected_records[name]["digest"]) for name in expected["inputs"])
+    omitted = expected["omitted_inputs"]
+    input_digests = b"".join(
+        bytes(32) if name in omitted else bytes.fromhex(expected_records[name]["digest"]) for name in expected["inputs"]
+    )
     expected_fields = {
         "digest": expected["digest"],
         "inputs": expected["inputs"],
+        "omitted_inputs": omitted or None,
         "input_digest": compute_digest(input_digests),
         "files": expected["files"] if expected["is_command"] else None,
         "published": expected["published"] or None,
@@ -62,7 +66,7 @@ def check_record(record, expected_records, submit_start):
             yield "P2", f"{task_id} has {field}={record.get(field)}, expected {value}"
     if record["worker"] == record["auditor"] or record["worker_domain"] == record["auditor_domain"]:
         yield "invariant 9", f"{task_id} was audited by its own worker or failure domain"
-    if record["attempt"] <= expected["corrupt_attempts"]:
+    if record["attempt"] <= expected["corrupt_attempts"] and "reused_from" not in record:
         yield "P1", f"{task_id} committed its corrupt attempt {record['attempt']}"
     if record["committed_at"] < submit_start + expected["delay_s"]:
         yield "P1", f"{task_id} committed before an audit delay in its ancestry had passed"
@@ -80,7 +84,7 @@ def check_reads(reads, expected_records, submit_start):
         for record in map(records.get, read.lines):
             if record["id"] in seen_ids:
                 yield "P3", f"{record['id']} appears twice in the read at {read.start}"
-            if not seen_ids.issuperset(record["inputs"]):
+            if not seen_ids.issuperset(set(record["inputs"]).difference(record.get("omitted_inputs", ()))):
                 yield "P1", f"{record['id']} appears without or before an input in the read at {read.start}"
             seen_ids.add(record["id"])
     for earlier, later in itertools.permutations(reads, 2):
@@ -146,7 +150,10 @@ def check_final_state(events, expected):
 
 
 def check_job(events, expected):
-    submit_start = min(event["start"] for event in events if event["kind"] == "submit")
+    submissions = [event for event in events if event["kind"] == "submit"]
+    submit_start = min(event["start"] for event in submissions)
+    if any(argument.startswith("--reuse") for argument in submissions[0]["arguments"]):
+        submit_start = 0  # A reused ancestor has no audit delay.
     reads = [parse_read(event) for event in events if event["kind"] in ("results", "export")]
     yield from check_reads(reads, expected["records"], submit_start)
     for export in (event for event in events if event["kind"] == "export"):
@@ -201,6 +208,7 @@ def count_coverage(history):
     for event in history:
         counts[event["kind"] + (f" exit {event['exit_status']}" if "exit_status" in event else "")] += 1
         counts["damaged store files"] += len(event.get("paths", ()))
+        counts["commits with omissions"] += event.get("name") == "final" and '"omitted_inputs"' in event["ledger"]
         if event["kind"] == "fault":
             counts.update(f"{name.split('-')[0]} {action}" for name, action in event["actions"].items())
             counts.update({"all nodes killed": event["is_total"], "majority down": not event["has_majority"]})

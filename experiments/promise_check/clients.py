@@ -15,11 +15,13 @@ def hash_exported_files(output_directory):
 
 
 class JobClient:
-    def __init__(self, cluster, job_id, seed, deadline):
+    def __init__(self, cluster, job_id, seed, deadline, earlier_ids=()):
+        """The job is an edited copy of the jobs earlier_ids, and reuses them."""
         self.cluster = cluster
         self.job_id = job_id
         self.rng = random.Random(f"{seed}/{job_id}")
         self.deadline = deadline
+        self.earlier_ids = earlier_ids
         self.directory = cluster.root / "jobs" / job_id
         self.has_ended = threading.Event()
 
@@ -55,22 +57,25 @@ class JobClient:
 
     def run_job(self):
         rng = self.rng
-        parameters = write_job(rng, self.directory, has_shared_filesystem=not self.cluster.connection_file)
+        first_id = (*self.earlier_ids, self.job_id)[0]
+        gate_directory = self.directory.parent / first_id / "gate"
+        parameters = write_job(first_id, rng, self.directory, gate_directory, not self.cluster.connection_file)
         self.cluster.record_event("job", job_id=self.job_id, **parameters)
         submit = ["submit", self.directory / "job.jsonl", "--job-id", self.job_id]
         submit += ["--speculation", rng.choice(["on", "on", "on", "off"])]
+        submit += ["--priority", rng.choice([0, 0, 1]), *(f"--reuse={each}" for each in self.earlier_ids[-2:])]
         if rng.random() < 0.3:
             self.cluster.run_client(*submit, job_id=self.job_id, kill_after_s=rng.uniform(0.5, 1.5))
         self.repeat_until_answered(*submit)
         with ThreadPoolExecutor() as pool:
             follower = pool.submit(self.follow_with_crashes, random.Random(rng.random()))
             try:
-                self.drive_job(submit, parameters["failure_mode"])
+                self.drive_job(submit, parameters["failure_mode"], gate_directory)
             finally:
                 self.has_ended.set()
             follower.result()
 
-    def drive_job(self, submit, failure_mode):
+    def drive_job(self, submit, failure_mode, gate_directory):
         rng = self.rng
         if rng.random() < 0.3:
             time.sleep(rng.uniform(0, 8))
@@ -91,7 +96,7 @@ class JobClient:
         if failure_mode:
             options = []
             if failure_mode == "gated":
-                (self.directory / "gate" / "open").touch()
+                (gate_directory / "open").touch()
                 options = ["--accept-changed-mounts"]
             self.repeat_until_answered("retry", self.job_id, *options)
             self.read_until_ended(self.deadline)
@@ -104,8 +109,11 @@ class JobClient:
 
 def run_jobs(cluster, client_index, seed, submit_deadline, completion_deadline):
     """Run one job after another until submit_deadline, and return their clients."""
-    clients = []
+    clients, earlier_ids = [], []
     while time.time() < submit_deadline:
-        clients.append(JobClient(cluster, f"job-{seed}-{client_index}-{len(clients)}", seed, completion_deadline))
+        clients.append(
+            JobClient(cluster, f"job-{seed}-{client_index}-{len(clients)}", seed, completion_deadline, earlier_ids)
+        )
         clients[-1].run_job()
+        earlier_ids = [*earlier_ids, clients[-1].job_id] if clients[-1].rng.random() < 0.6 else []
     return clients

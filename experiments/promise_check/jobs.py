@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import random
 import shlex
 
 HASH_INPUTS = """h=$({ printf %s "$FORERUN_TASK_ID"; cat pinned.bin
@@ -15,9 +16,11 @@ def compute_digest(data):
 
 
 class JobGenerator:
-    def __init__(self, rng, directory):
+    def __init__(self, rng, edit_rng, gate_directory):
         self.rng = rng
-        self.gate_directory = directory / "gate"
+        self.edit_rng = edit_rng  # Jobs with equal rng differ only in what this draws.
+        self.edited_share = edit_rng.choice([0, 0.002, 0.05])
+        self.gate_directory = gate_directory
         self.pinned_bytes = rng.randbytes(rng.choice([10, 200_000]))
         self.durations_ms = [0, 2.5, 20, 120]
         self.tasks = []
@@ -31,13 +34,15 @@ class JobGenerator:
     def add_task(self, task_id, inputs, output_files, **fields):
         if self.rng.random() < 0.12:
             fields["publish"] = self.rng.random() < 0.8
-        if self.uncommittable_ids.intersection(inputs):
+        if self.uncommittable_ids.intersection(inputs) and "max_failed_inputs" not in fields:
             self.uncommittable_ids.add(task_id)
         self.tasks.append({"id": task_id, "inputs": inputs, **fields})
         self.files_by_task[task_id] = output_files
 
     def add_synthetic(self, task_id, inputs, size, **fields):
-        output = hashlib.shake_256(task_id.encode() + b"\0" + self.read_inputs(inputs)).digest(size)
+        size += self.edit_rng.random() < self.edited_share
+        present_inputs = [name for name in inputs if name not in self.uncommittable_ids]
+        output = hashlib.shake_256(task_id.encode() + b"\0" + self.read_inputs(present_inputs)).digest(size)
         synthetic = {"sleep_ms": self.rng.choice(self.durations_ms), "output_bytes": size}
         self.add_task(task_id, inputs, {"output": output}, synthetic=synthetic, **fields)
 
@@ -48,6 +53,7 @@ class JobGenerator:
         line = b"same\n" if reaction == "h=same" else digest.encode() + b"\n"
         script = f"sleep {self.rng.choice(self.durations_ms) / 1000}\n{HASH_INPUTS}{reaction}\n"
         script += f"mkdir d; echo $h > sum.txt; head -c {size} < <(yes $h) > d/data"
+        script += " # The output stays the same." * (self.edit_rng.random() < 3 * self.edited_share)
         output_files = {"sum.txt": line, "d/data": (line * (size // len(line) + 1))[:size]}
         fields |= {"command": script, "outputs": ["d", "sum.txt"], "files": {"pinned.bin": "pinned.bin"}}
         self.add_task(task_id, inputs, output_files, **fields)
@@ -65,6 +71,8 @@ class JobGenerator:
             self.failing_ids.add("failing")
             self.uncommittable_ids.add("failing")
         self.add_synthetic("blocked", ["failing", inputs[0]], 32)
+        if failure_mode != "gated":
+            self.add_synthetic("cohort", ["blocked", inputs[1], "failing"], 5000, max_failed_inputs=2)
 
     def add_graph(self, kind):
         rng = self.rng
@@ -110,6 +118,7 @@ class JobGenerator:
                 "files": files,
                 "is_command": "command" in task,
                 "inputs": task["inputs"],
+                "omitted_inputs": [name for name in task["inputs"] if name in self.uncommittable_ids],
                 "published": task.get("publish", task["id"] not in consumed_ids),
                 "corrupt_attempts": task.get("corrupt_attempts", 0),
                 "delay_s": max(delays_s),
@@ -117,12 +126,13 @@ class JobGenerator:
         return {name: record for name, record in records.items() if name not in self.uncommittable_ids}
 
 
-def write_job(rng, directory, has_shared_filesystem):
+def write_job(graph_seed, edit_rng, directory, gate_directory, has_shared_filesystem):
     """Write job.jsonl, its external file and expected.json into directory, and return the job's parameters."""
-    generator = JobGenerator(rng, directory)
-    generator.gate_directory.mkdir(parents=True)
+    generator = JobGenerator(rng := random.Random(graph_seed), edit_rng, gate_directory)
+    directory.mkdir(parents=True)
+    gate_directory.mkdir(exist_ok=True)
     kind = rng.choice(["small", "deep", "large", "medium", "command", "command", "long", "long", "wide"])
-    failure_mode = rng.choice([None] * 5 + ["exits", "disagrees"] + ["gated"] * has_shared_filesystem)
+    failure_mode = rng.choice([None] * 4 + ["exits", "exits", "disagrees"] + ["gated"] * has_shared_filesystem)
     failure_rate = rng.choice([0, 0.01, 0.1, 0.3])
     generator.add_graph(kind)
     if failure_mode:
