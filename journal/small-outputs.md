@@ -31,3 +31,6 @@ packs are rewritten. A crash loses the last 0.5 s of outputs, so only tasks of a
 With 9 ms tasks the cost is higher, because each execution wakes the process and some fetch an input. `nightly --samples
 1600 --workers 24 --slots 1 --output-bytes 16384` took 79.6 s in one run, against 75-77 s for the model, with 0.94 ms of
 worker CPU for each execution and a transfer for one in five. At that cost, 600 workers would need more than 32 cores.
+
+A fetch of one 16 KiB blob costs its two workers 430-457 µs. Starting the liveness probes from a timer, instead of two
+asyncio tasks for each request, made that 386-413 µs.

@@ -65,7 +65,7 @@ async def measure_transfers(root, source, client, address, mib):
         with report_speed("sha256sum", mib):
             subprocess.run(["sha256sum", source.get_path(digest)], check=True, stdout=subprocess.DEVNULL)
         with report_speed("fetch", mib):
-            await client.fetch_blobs([digest], [address], target)
+            await client.copy_blobs([digest], [address], target)
         source.delete_blob(digest)
         with report_speed("upload", mib):
             await client.upload_blobs(address, "0" * 32, {digest: target.get_path(digest)})
@@ -74,9 +74,9 @@ async def measure_transfers(root, source, client, address, mib):
     small_mib = SMALL_BLOB_COUNT * SMALL_BLOB_BYTES >> 20
     with report_speed("small, one a call", small_mib):
         for digest in digests:
-            await client.fetch_blobs([digest], [address], target)
+            await client.copy_blobs([digest], [address], target)
     with report_speed("small, batch", small_mib):
-        await client.fetch_blobs(digests, [address], BlobDirectory(root / "batch"))
+        await client.copy_blobs(digests, [address], BlobDirectory(root / "batch"))
     print(f"client peak RSS {get_peak_rss_mb()} MB")
 
 

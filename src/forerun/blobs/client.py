@@ -14,7 +14,6 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 
-from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import BlobTarget, PartialFile, check_free_space, read_descriptor_if_small, run_disk_io
 from forerun.blobs.protocol import (
     CHUNK_BYTES,
@@ -78,12 +77,6 @@ class BlobClient:
         self._demoted_until: dict[str, float] = {}
         self._small_file_lock = asyncio.Lock()
         self._stream_limit = asyncio.Semaphore(_MAX_CONCURRENT_STREAMS)
-
-    async def fetch_blobs(
-        self, digests: Iterable[bytes], sources: Sequence[str], directory: BlobDirectory, verify_existing: bool = False
-    ) -> None:
-        """Like copy_blobs, for the blobs that directory lacks."""
-        await self.copy_blobs(await directory.find_missing_digests(list(digests), verify_existing), sources, directory)
 
     async def copy_blobs(
         self, digests: Iterable[bytes], sources: Sequence[str], target: BlobTarget, wait_for_slow_disks: bool = True

@@ -73,11 +73,7 @@ class BlobDirectory:
 
     async def verify_blob(self, digest: bytes) -> bool:
         """Return whether the blob exists and is intact."""
-        return not await self.find_missing_digests([digest], verify=True)
-
-    async def find_missing_digests(self, digests: list[bytes], verify: bool) -> list[bytes]:
-        """Return the digests that have no file or, with verify, a corrupt one."""
-        return await run_disk_io(self._find_missing_digests, digests, verify)
+        return await run_disk_io(self._is_intact, digest)
 
     async def install_file(self, digest: bytes, path: Path) -> None:
         """Rename a file into the directory. The caller has computed digest from its content."""
@@ -96,10 +92,6 @@ class BlobDirectory:
     def _install_files(self, paths: Mapping[bytes, Path]) -> None:
         for digest, path in paths.items():
             os.replace(path, self.get_path(digest))
-
-    def _find_missing_digests(self, digests: list[bytes], verify: bool) -> list[bytes]:
-        is_present = self._is_intact if verify else self.contains
-        return [digest for digest in digests if not is_present(digest)]
 
     def _is_intact(self, digest: bytes) -> bool:
         actual_digest = self._read_file(digest, lambda path: hash_file(path)[0])

@@ -70,7 +70,7 @@ async def test_blobs_of_every_size_survive_upload_and_fetch(network, tmp_path):
     await client.upload_blobs(address, GROUP, blobs)
     assert await client.read_blobs(blobs, [address]) == blobs
     target = BlobDirectory(tmp_path / "target")
-    await client.fetch_blobs(blobs, [address], target)
+    await client.copy_blobs(blobs, [address], target)
     assert {digest: target.get_path(digest).read_bytes() for digest in target.list_digests()} == blobs
 
     _, second_address = start_server(network, tmp_path / "second")
@@ -94,7 +94,7 @@ async def test_each_source_supplies_the_blobs_that_it_has(network, tmp_path):
 
 
 @with_both_sizes
-@pytest.mark.parametrize("method", ["fetch_blobs", "read_blobs", "download_blobs"])
+@pytest.mark.parametrize("method", ["copy_blobs", "read_blobs", "download_blobs"])
 async def test_corrupt_copy_is_refused_and_deleted_at_its_source(network, tmp_path, size, method):
     digest, data = create_blob(size)
     source, address = start_server(network, tmp_path / "source")
@@ -102,7 +102,7 @@ async def test_corrupt_copy_is_refused_and_deleted_at_its_source(network, tmp_pa
     corrupt_blob(source, digest)
     target = BlobDirectory(tmp_path / "target")
     arguments = {
-        "fetch_blobs": ([digest], [address], target),
+        "copy_blobs": ([digest], [address], target),
         "read_blobs": ([digest], [address]),
         "download_blobs": ({digest: [target.root / "download"]}, [address]),
     }
@@ -152,7 +152,7 @@ async def test_cancelled_fetch_leaves_no_file(network, tmp_path):
     digest, data = create_blob(LARGE_BYTES)
     address = start_mock_server(network, {ReadChunk: read_chunk})
     target = BlobDirectory(tmp_path / "target")
-    fetch = asyncio.create_task(create_client(network).fetch_blobs([digest], [address], target))
+    fetch = asyncio.create_task(create_client(network).copy_blobs([digest], [address], target))
     await last_chunk_requested.wait()
     assert len(list_files(target.root)) == 1
     fetch.cancel()
@@ -191,7 +191,7 @@ async def test_full_disk_is_distinct_from_a_missing_blob(network, tmp_path, monk
     target = BlobDirectory(tmp_path / "target")
     monkeypatch.setattr(PartialFile, "append_chunk", append_part_of_chunk)
     with pytest.raises(DiskFullError):
-        await create_client(network).fetch_blobs([digest], [address], target)
+        await create_client(network).copy_blobs([digest], [address], target)
     assert list_files(target.root) == []
     with pytest.raises(DiskFullError):
         await create_client(network).upload_blobs(address, GROUP, dict([create_blob(50)]))
@@ -203,7 +203,7 @@ async def test_fetch_replaces_a_corrupt_local_copy(network, tmp_path):
     target = BlobDirectory(tmp_path / "target")
     await asyncio.gather(source.write_blob(data), target.write_blob(data))
     corrupt_blob(target, digest)
-    await create_client(network).fetch_blobs([digest], [address], target, verify_existing=True)
+    await create_client(network).copy_blobs([digest], [address], target)
     assert target.get_path(digest).read_bytes() == data
 
 
@@ -271,5 +271,5 @@ async def test_blob_that_cannot_fit_is_not_streamed(network, tmp_path):
     requests = []
     address = start_mock_server(network, {ReadBlobs: lambda request: [1 << 60], ReadChunk: requests.append})
     with pytest.raises(DiskFullError):
-        await create_client(network).fetch_blobs([bytes(32)], [address], BlobDirectory(tmp_path))
+        await create_client(network).copy_blobs([bytes(32)], [address], BlobDirectory(tmp_path))
     assert requests == []
