@@ -13,6 +13,7 @@ from hashlib import sha256
 from pathlib import Path
 
 import uvloop
+from msgspec.structs import replace
 
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import NodeConfig, load_cluster_config
@@ -23,6 +24,7 @@ from forerun.outputs import FileSet, Output
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionRequest
 
+FILE_COUNT = 5000  # Of the external directory.
 SCRIPTS = {
     "empty": "echo 1 > out",
     "input": "read -r line < inputs/source/out; echo $line > out",
@@ -52,13 +54,13 @@ def create_directory(root: Path, count: int, is_in_place: bool) -> ExternalDirec
     return ExternalDirectory("data", sha256(manifest).digest(), len(manifest))
 
 
-async def measure_case(root: Path, case: str, file_count: int, duration_s: float) -> str:
+async def measure_case(root: Path, case: str, duration_s: float) -> str:
     create_cluster_files(root / "cluster", ["127.0.0.1"] * 3, ["127.0.0.1"])
-    config = load_cluster_config(root / "cluster", Role.WORKER)
+    config = replace(load_cluster_config(root / "cluster", Role.WORKER), stores=[])
     node = NodeConfig(name="worker", role=Role.WORKER, address="127.0.0.1:0", data_dir=root / "worker")
     await (executor := Executor(config, node)).start()  # Creates the cache.
     await executor.close()
-    directories = [create_directory(root, file_count, case == "in_place")] if case in ("stored", "in_place") else []
+    directories = [create_directory(root, FILE_COUNT, case == "in_place")] if case in ("stored", "in_place") else []
     await (executor := Executor(config, node)).start()
     source = await executor.run(create_request("source", "seq 150000 > out", [], []))
     durations: list[float] = []
@@ -85,14 +87,13 @@ def measure_bash(directory: Path, count: int = 500) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="+", choices=SCRIPTS)
-    parser.add_argument("--file-count", type=int, default=5000, help="The size of the external directory.")
     parser.add_argument("--duration-s", type=float, default=3)
     arguments = parser.parse_args()
     os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
     with tempfile.TemporaryDirectory(prefix="forerun-launch-") as scratch:
         print(f"bash_ms={measure_bash(Path(scratch)):.2f}")
         for case in arguments.cases:
-            print(uvloop.run(measure_case(Path(scratch, case), case, arguments.file_count, arguments.duration_s)))
+            print(uvloop.run(measure_case(Path(scratch, case), case, arguments.duration_s)))
 
 
 if __name__ == "__main__":
