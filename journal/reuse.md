@@ -24,7 +24,7 @@ edges between partitions needed no new state, and early cut-off works on unaudit
 A mount's fingerprint samples large files and leaves out timestamps, so that equal copies agree. Masking a region of a 3 GB
 reference keeps its size and misses the samples, and the first version reused the stale results. Hashing a terabyte at
 each submission is too slow, and comparing a ctime with the commit time would depend on clocks. Each result instead records
-an 8-byte *stamp* of its worker's copy: the directories, and the times of the sampled files. Some worker must still have
+an 8-byte *stamp* of its worker's copy: the directories, and the times of sampled files and git references. Some worker must still have
 that stamp. The price is a needless run after a sampled file was merely touched.
 
 ## Dead ends

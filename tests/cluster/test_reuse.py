@@ -86,6 +86,7 @@ def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
         {"id": "killed", "command": "kill -KILL $$"},
         {"id": "bus", "command": "kill -BUS $$"},
         {"id": "nfs", "command": "echo 'cat: reads: Stale file handle' >&2; exit 1"},
+        {"id": "tool", "command": "missing-tool"},
         {"id": "image", "command": "true", "image": "no-bash.tar"},
         {"id": "exit", "command": "timeout 0.1 sleep 60"},
     ]
@@ -170,6 +171,7 @@ def test_changed_mount_prevents_reuse(client, tmp_path):
 def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_path):
     (mount := tmp_path / "reference").mkdir()
     (mount / "index").touch()
+    (mount / ".git/refs/tags").mkdir(parents=True)
     job = Job("night", mounts=[mount])
     job.add_command("read", "od -An -j 100000 -N 1 -c {path}/genome > base", path=str(mount), outputs="base")
     with (mount / "genome").open("wb") as genome:
@@ -183,6 +185,10 @@ def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_
     assert [each.read_text().strip() for each in client.iterate_results(second)] == ["N"]
     (mount / "empty").mkdir()
     assert [each.reason for each in client.preview_reuse(job, second).reasons] == ["mounts"]
+    (mount / "empty").rmdir()
+    assert client.preview_reuse(job, second).run_count == 0
+    (mount / ".git/refs/tags/v2").touch()
+    assert client.preview_reuse(job, second).run_count == 1
 
 
 def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, shared_cluster, tmp_path):

@@ -38,6 +38,8 @@ _MAX_SCAN_TIME_SHARE = 0.01
 _MAX_REWRITE_COUNT = 3
 _REWRITE_EXPIRY_S = 86_400.0
 _STAMP_BYTES = 8
+# A commit or a tag changes one of these, and so what `git describe` prints.
+_GIT_ENTRIES = (b"HEAD", b"logs/HEAD", b"packed-refs", b"refs/heads", b"refs/tags")
 
 _DIGESTS_FORMAT = StoredFormat("mount-digests", 1, dict[bytes, bytes])
 
@@ -48,7 +50,7 @@ class MountState(NamedTuple):
     fingerprint: bytes  # Empty if the mount is missing or unreadable.
     generation: int = 0  # Grows when files are written, also if their content is restored before the next scan.
     error: str = ""
-    # Covers what the fingerprint cannot, since it differs between equal copies: directories, and sampled files' times.
+    # Covers what may differ between equal copies: directories, and the times of sampled files and of git's references.
     stamp: bytes = b""
 
 
@@ -70,6 +72,7 @@ class MountScanner:
         self._rewrite_count = 0
         self._rewritten_at = 0.0
         self._needs_rehash = False
+        self._git_paths: list[bytes] = []
 
     @property
     def is_watched(self) -> bool:
@@ -93,7 +96,11 @@ class MountScanner:
             if str(error) != self._state.error:
                 logger.warning("cannot read mount %s: %s", self._path, error)
             self._state = MountState(b"", self._state.generation + 1, str(error))
-        return self._state
+        hasher = sha256(self._state.stamp)
+        for path in self._git_paths:  # They have no watches.
+            with suppress(OSError):
+                hasher.update(b"%s\0%d\0" % (path, os.stat(path).st_ctime_ns))
+        return self._state._replace(stamp=hasher.digest()[:_STAMP_BYTES])
 
     def close(self) -> None:
         self._watcher.remove_watches(self._watch_set)
@@ -155,11 +162,14 @@ class MountScanner:
     def _hash_content(self, walk: _Walk, has_image: bool, is_rehash: bool) -> tuple[bytes, bytes, bool]:
         """Return the fingerprint, the stamp, and whether equal stat data will imply equal content."""
         budget, stamp_hasher = HashBudget(), sha256()
+        self._git_paths = []
 
         def visit_path(path: bytes, is_directory: bool) -> None:
             self.progress_count += 1
             if is_directory:
                 stamp_hasher.update(path + b"\0")
+                if os.path.isdir(path + b"/.git"):
+                    self._git_paths += (path + b"/.git/" + name for name in _GIT_ENTRIES)
 
         for group in walk(visit_path):
             for path, status in group.files:
@@ -185,7 +195,7 @@ class MountScanner:
                 digests[key] = digest
         if is_rehash or digests != saved_digests:
             self._save_digests(digests)
-        return hasher.digest(), stamp_hasher.digest()[:_STAMP_BYTES], is_reusable
+        return hasher.digest(), stamp_hasher.digest(), is_reusable
 
     def _hash_group(self, group: FileGroup, block_counts: list[int]) -> bytes:
         hasher = sha256()
