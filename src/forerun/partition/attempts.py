@@ -148,7 +148,9 @@ class AttemptTable:
         if role == AUDIT:
             attempt.phase -= AWAITS_AUDIT
             attempt.auditor, attempt.audit_execution = site, result.execution
-            attempt.audit_digest = attempt.digest if output == primary_output else compute_output_digest(output)
+            # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
+            is_equal = type(output) is bytes and output == primary_output
+            attempt.audit_digest = attempt.digest if is_equal else compute_output_digest(output)
             if isinstance(output, FileSet):
                 attempt.audit_files = output
         else:
