@@ -16,7 +16,8 @@ and the programs are hashed, smallest first, up to 64 MiB. Equality was tested o
 separately installed machines. An error in that direction only prevents reuse.
 
 `find` and `sort` list the files, so the worker's GIL stays free. A scan takes 0.88 s with warm caches.
-It starts when the first command arrives, and only that command's result waits. The workers of a host share a
+On a freshly booted VM it takes about 8 s, so `forerun worker` starts it at once. In a local cluster it starts
+with the first command, whose result waits. The workers of a host share a
 scan through a file; checking that it still applies takes 30 ms. At first no scan was ever shared, because that check followed
 `/etc/mtab` into `/proc/self`. Workers queued for the lock, and a cluster's first command took 6 s.
 

@@ -96,6 +96,7 @@ def run_worker(
         disk_mb=disk_mb,
         host=failure_domain or socket.gethostname(),
         kernel_id="" if failure_domain else _read_kernel_id(),
+        scans_host_at_start=True,
         corrupt_rate=corrupt_rate,
         slowdown=slowdown,
     )

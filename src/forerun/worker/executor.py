@@ -79,6 +79,8 @@ class Executor:
         self._start_background_task(self._cache.scrub_blobs())
         self._start_background_task(self._cache.follow_free_space())
         self._start_background_task(self._cache.packs.maintain_packs())
+        if self._node.scans_host_at_start:
+            self._mounts.host_programs.get_current_scan()
         return self._address
 
     async def run(self, request: ExecutionRequest) -> ExecutionResult:
