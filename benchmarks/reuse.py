@@ -63,6 +63,7 @@ def main() -> None:
         violations = list(
             check_ledger.find_violations(check_ledger.load_job(changed), check_ledger.read_json_lines(ledger), False)
         )
+    print(*violations[:10], sep="\n")
     print(f"violation_count={len(violations)} ratios:", *(f"{ratio:.3f}" for ratio in ratios))
     sys.exit(bool(violations))
 

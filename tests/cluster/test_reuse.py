@@ -194,6 +194,7 @@ def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_
 def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, shared_cluster, tmp_path):
     def write_job(output_bytes):
         tasks = [{"id": f"leaf{index}", "synthetic": {}} for index in range(5000)]
+        tasks[3]["corrupt_attempts"] = 1
         tasks[7]["synthetic"] = {"output_bytes": output_bytes}
         tasks += [{"id": f"copy{index}", "inputs": [f"leaf{index}"], "synthetic": {}} for index in range(5000)]
         return write_job_file(tmp_path / "job.jsonl", tasks)

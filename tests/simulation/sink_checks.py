@@ -77,6 +77,7 @@ def _check_executions(attempt, batch, row, epoch):
         original = attempt.origin[attempt.task.id]
         executed, epoch = original.committed_attempt, original.committed_epoch
         require(executed and not executed.origin, "ledger", "{} was not executed in {}", attempt, origins)
+    require(batch.list_executed_attempts()[row] == executed.number, "ledger", "{} was {}", attempt, executed)
     workers = [executed.progress[epoch].executions[role].worker for role in (PRIMARY, AUDIT)]
     logged = [(name, batch.domains[name]) for name in (batch.workers[row], batch.auditors[row])]
     require(logged == [(each.name, each.host) for each in workers], "ledger", "{} ran on {}", attempt, workers)

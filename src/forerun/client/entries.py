@@ -39,7 +39,7 @@ def create_entries(
         map(
             LedgerEntry,
             names.ids[tasks].tolist(),
-            batch.attempts,
+            batch.list_executed_attempts(),
             batch.digests.hex(" ", DIGEST_BYTES).split(" "),
             batch.workers,
             batch.auditors,

@@ -160,7 +160,7 @@ def _apply_commit_records(batch: CommitBatch, statuses: dict[int, TaskStatus]) -
         statuses[task] = TaskStatus(
             id=statuses[task].id,
             state="committed",
-            attempt=batch.attempts[row],
+            attempt=batch.list_executed_attempts()[row],
             worker=batch.workers[row],
             auditor=batch.auditors[row],
             digest=get_row_digest(batch, row).hex(),

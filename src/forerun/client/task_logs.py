@@ -29,7 +29,8 @@ async def read_task_logs(index: JobIndex, task_id: str) -> TaskLogs:
     task = await index.catalog.find_task(task_id)
     if batch := await anext(index.read_records([task]), None):
         return _add_record(
-            TaskLogs(task_id, "committed", batch.attempts[0], batch.workers[0]), batch.commands.get(task)
+            TaskLogs(task_id, "committed", batch.list_executed_attempts()[0], batch.workers[0]),
+            batch.commands.get(task),
         )
     if failure := index.get_failures(job.run).get(task):
         return _add_record(

@@ -26,6 +26,7 @@ class ReusePlan(Struct):
     digests: memoryview
     outputs: list[Output | None]  # None if only the digest is known.
     commands: dict[int, CommandRecord]  # By row.
+    attempts: Column  # In the job that executed the result.
     origins: Column  # Indices into job_ids.
     workers: Column  # Indices into sites.
     auditors: Column

@@ -55,6 +55,7 @@ class CommitPipeline:
         self._min_attempt_number = log.min_attempt_number
         self._committed_at = log.committed_at
         self._mount_fingerprints: dict[str, bytes] = {}
+        self._original_attempts: dict[int, int] = {}  # By the id of a reused attempt.
         # What the next entry holds.
         self._verified: list[Attempt] = []
         self._superseded: list[Attempt] = []
@@ -76,6 +77,9 @@ class CommitPipeline:
 
     def set_mount_fingerprints(self, fingerprints: dict[str, bytes]) -> None:
         self._mount_fingerprints = fingerprints
+
+    def set_original_attempt(self, attempt_id: int, attempt_number: int) -> None:
+        self._original_attempts[attempt_id] = attempt_number
 
     def add_verified(self, attempts: list[Attempt]) -> None:
         is_exported = self._exports.is_exported
@@ -182,6 +186,11 @@ class CommitPipeline:
             adopted=self._adopted_ids or [],
             commands={first_task + attempt.vertex: attempt.command for attempt in attempts if attempt.command},
             reused_from=reused_from,
+            original_attempts={
+                first_task + each.vertex: self._original_attempts.pop(each.id)
+                for each in reused
+                if each.id in self._original_attempts
+            },
             stored=[first_task + vertex for vertex in stored if not flags[vertex] & PUBLISH_FLAG],
             omitted_inputs=omitted_inputs,
             omissions=omissions.take_unlogged(),

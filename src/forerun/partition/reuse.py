@@ -43,6 +43,7 @@ class ResultReuse:
         sites = [Site(*each) for each in plan.sites]
         self._workers = list(map(sites.__getitem__, unpack_column(plan.workers).tolist()))
         self._auditors = list(map(sites.__getitem__, unpack_column(plan.auditors).tolist()))
+        self._attempt_numbers = copy_to_array(unpack_column(plan.attempts, np.int64))
         self._origins = list(map(plan.job_ids.__getitem__, unpack_column(plan.origins).tolist()))
         self._are_mounts_pinned = not plan.mount_fingerprints
         self._unmatched: deque[int] = deque()  # Entries are validated when they are taken.
@@ -134,6 +135,8 @@ class ResultReuse:
         first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
         for vertex, row, input_digest in matches:
             tasks.open_attempt(vertex)
+            if numbers[vertex] != self._attempt_numbers[row]:
+                parts.commits.set_original_attempt(tasks.get_attempt_id(vertex), self._attempt_numbers[row])
             output = plan.outputs[row]
             add_reused(
                 Attempt(

@@ -82,9 +82,16 @@ class CommitBatch(Struct):
     adopted: list[int] = []  # Attempt ids.
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
     reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
+    original_attempts: dict[int, int] = {}  # Reused task -> its attempt in that job, if it differs from attempts.
     stored: list[int] = []  # Those of tasks that are not published, but whose reused blobs the stores hold.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
+
+    def list_executed_attempts(self) -> list[int]:
+        """Return the number of each task's attempt in the job that executed it."""
+        if not self.original_attempts:
+            return self.attempts
+        return [self.original_attempts.get(task, each) for task, each in zip(self.tasks, self.attempts, strict=True)]
 
 
 class PartitionSummary(Struct):

@@ -71,6 +71,7 @@ def _build_plan(
         digests=gather_column([each.digests for each in sources]).view(np.uint8).data,
         outputs=gather_column([each.outputs for each in sources]).tolist(),
         commands=dict(zip(command_rows.tolist(), commands.tolist(), strict=True)),
+        attempts=pack_column(gather_column([each.attempts for each in sources])),
         origins=pack_column(gather_column([each.origins for each in sources]) + job_offsets),
         workers=pack_column(gather_column([each.workers for each in sources]) + site_offsets),
         auditors=pack_column(gather_column([each.auditors for each in sources]) + site_offsets),

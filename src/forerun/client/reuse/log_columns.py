@@ -23,6 +23,7 @@ class LogColumns:
 
     def __init__(self, job_id: str) -> None:
         self.tasks = array("i")
+        self.attempts = array("q")
         self.digests = bytearray()
         self.input_digests = bytearray()
         self.outputs: list[Output | None] = []
@@ -40,6 +41,7 @@ class LogColumns:
 
     def add_batch(self, batch: CommitBatch) -> None:
         self.tasks.fromlist(batch.tasks)
+        self.attempts.fromlist(batch.list_executed_attempts())
         self.digests += batch.digests
         self.input_digests += batch.input_digests
         self.outputs += batch.outputs

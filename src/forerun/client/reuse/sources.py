@@ -20,6 +20,7 @@ class SourceJob:
         self.graph = graph
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.
         self.rows[tasks] = np.arange(len(tasks))
+        self.attempts = np.concatenate([part.attempts for part in parts])
         self.digests = np.concatenate([part.digests for part in parts]).view(DIGEST_TYPE)
         self.input_digests = np.concatenate([part.input_digests for part in parts]).view(DIGEST_TYPE)
         self.outputs = np.fromiter(chain.from_iterable(part.outputs for part in parts), object, len(tasks))
