@@ -13,12 +13,15 @@ from forerun.job.spec import SANDBOX_VERSION
 from forerun.sink.records import CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs
 
+MOUNT_STAMP = b"stamp"
+
 
 def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerprints=None):
     """Returns the preview. Each earlier output is still on its two workers with probability cached_fraction."""
     graph = JobGraph(job.manifest, job.compiled.blobs)
     source_jobs = list(map(_load_source, sources))
-    tools = ClusterTools(mount_fingerprints or {}, frozenset([job.tools]))
+    mounts = mount_fingerprints or {}
+    tools = ClusterTools(mounts, frozenset([job.tools]), dict.fromkeys(mounts, frozenset([MOUNT_STAMP])))
     selection = select_candidates(graph, source_jobs, tools)
     compiled = attach_plans(job.compiled, graph, source_jobs, tools, selection)
     job.reuse_plans = [compiled.blobs[digest] for digest in compiled.manifest.reuse_digests]
@@ -33,7 +36,7 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerpr
 
 def _load_source(job):
     """The simulated workers send no CommandRecord, so each command gets one with the tools of its job."""
-    record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION)
+    record = CommandRecord(0, 0, 0, b"", b"", job.tools, SANDBOX_VERSION, (MOUNT_STAMP,) * len(job.mount_fingerprints))
     columns = LogColumns(job.record.id)
     for batch in (batch for log in job.logs for batch in log):
         columns.add_batch(
