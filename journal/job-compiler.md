@@ -109,3 +109,30 @@ What did not help:
 Of the remaining 3 s of compilation, parsing is 0.9 s, merging 0.15 to 0.6 s, traversal and clustering 0.6 to 1.0 s, and encoding 0.5 s.
 Ten copies of the main job (20M tasks) compile in 34 s with 5.8 GB, against 2.4 s and 0.8 GB (one run each). User time is linear, 35 s
 against 3.9 s, and so are page faults. The excess is system time, 29 s against 1.2 s, which matches this machine's cost of fresh memory.
+
+## A third pass
+
+The load average was 30 to 120. Small changes were compared by interleaving the versions in one process.
+
+| Change | Its own gain |
+| --- | --- |
+| Compress the differences of a column, if a sample of it shrinks to a third | The main job: 62 MB to 30 MB |
+| Take the largest request from the table, instead of decoding every graph to check it against a local cluster | 0.45 s, which the first release did not spend |
+| A fast path for commands whose values need no quotes | 6.6 µs to 5.8 µs per command; the first release takes 6.4 µs |
+
+Halving the blobs at first seemed to gain nothing. Timing each request showed that the first one left 0.45 s late, which led to the
+second row. The upload now takes 0.34-0.42 s, against 0.42-0.47 s for the first release (3 runs each).
+
+| Alternated with the first release | First release | Now |
+| --- | --- | --- |
+| Compiling the main job (6 runs) | 2.3-3.0 s | 1.9-2.9 s |
+| Building and submitting 2M commands (2 runs) | 16.6 and 19.1 s | 16.6 and 16.7 s |
+
+Neither target, 2.5 s and 15 s, was reached on this loaded machine, and compilation is no faster than it was.
+
+What did not help: merging columns in threads, 32 threads with the compression of specs started first, and a forward traversal
+without shares. Together, the steps after parsing took 2.6-4.3 s against 2.3-4.0 s in 8 alternated runs at a load average of 120, so all
+three were dropped. An idle machine might judge them differently.
+
+Tasks with external files were decoded and encoded again one by one. Tasks whose fields from `files` on are equal now share one
+encoding of those fields, which is spliced into their specs. Its gain was not measured separately.

@@ -7,7 +7,7 @@ delay in a task would hold a slot 400 times longer than the work does. Submittin
 
 ```
 python3 -m venv .venv-peers && .venv-peers/bin/pip install -e '.[peers]'
-.venv-peers/bin/python -m benchmarks.peers.compare night    # or overhead, or saturated
+.venv-peers/bin/python -m benchmarks.peers.compare night    # or lab, overhead or saturated
 ```
 
 This needs Linux with `unshare`, `ip` and user namespaces. Prefix the command with `taskset` to give every system the same subset of cores.
@@ -43,6 +43,7 @@ systems used was a loopback address. The versions are pinned to the ones that we
 | Case | Job | Slots | Model | Ideal waiting |
 | --- | --- | --- | --- | --- |
 | night | `nightly --samples 1600 --work cpu` | 24 | 75-77 s | 153-161 s |
+| lab | `lab --samples 160`, here with `--seed 3` | 24 | 75-77 s | 155-158 s |
 | overhead | `nightly --samples 2000 --time-scale 0` | 16 | | |
 | saturated | `nightly --samples 1700 --time-scale 0.004 --work cpu` | 8 | 84-85 s | 92-93 s |
 
@@ -88,6 +89,17 @@ default. Both are several times the design study's figures, on which the target 
 
 On `night`, both peers came within a few percent of ideal waiting (153-161 s), so no tuning can help them there. Twice that
 leaves forerun 80 s for a model of 75-77 s: the target has almost no margin, and a contended host took it away.
+
+## Commands and files
+
+On `lab`, Ray runs each command in plain bash and hashes its output once. The primary execution renames the file into a directory
+that all workers share, and `inputs` is a link to that directory. So Ray pays for no sandbox, staging or transfer; passing the files
+through its object store could only add to that. The same checker reads both systems' ledgers. The actor form submits one execution
+per slot, because a queue behind a long command would delay more than the round trip that it hides.
+
+With `--seed 3`, ray-actors took 164.0 s in one run at a load average of about 40, with a correct ledger. Ideal waiting takes 156 s, so
+another peer that waits for audits could gain about 5%. HyperQueue 0.27 installs from PyPI, but for that reason got no driver.
+ray-tasks took 268 s while the load average rose to 195, which says nothing about Ray.
 
 ## Open doubts
 
