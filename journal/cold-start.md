@@ -25,17 +25,42 @@ Any later cold start hears from every store, and a minority of lost promises lea
 a minority of old, empty or damaged disks needs no fault. It checks that no acknowledged write is lost, that no generation is founded twice,
 that no running voter is removed, and that every state can reach one in which all stores serve.
 
-| Stores | Faults | Writes | Mode | States |
-| --- | --- | --- | --- | --- |
-| 3 | 1 | 1 | Bad disks | 159,755 |
-| 3 | 1 | 1 | `recover` excludes every store that is down | 51,078 |
-| 3 | 2 | 1 | Bad disks; 16 minutes of CPU, so not in the test suite | 7,274,642 |
-| 5 | 0 | 2 | Bad disks; the test suite runs it with 1 write | 143,031 |
+`python -m tests.unit.store.startup_search STORES FAULTS WRITES [OPTIONS] --processes 8` found no violation within these bounds:
 
-A fault is a crash of one store or of all at any step, a start that fails, or a rival proposal.
+| Stores | Faults | Writes | Options | States | CPU time |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 1 | 1 | | 34,156 | 4 s |
+| 3 | 1 | 1 | `--exclusion` | 11,213 | 4 s |
+| 3 | 2 | 1 | | 945,130 | 3 min |
+| 5 | 0 | 2 | | 19,930 | 8 s |
+| 5 | 1 | 1 | `--max-delayed 0 --exclusion` | 54,208 | 19 s |
+| 5 | 1 | 1 | `--max-delayed 0` | 327,254 | 2 min |
+| 5 | 1 | 1 | `--max-delayed 1` | 2,450,885 | 12 min |
 
-Five stores with one fault did not finish: the search was stopped after 27 minutes of CPU, with no violation of safety so far. Crashes on five
-stores are therefore covered only by the test on real processes, at each step but not in each interleaving.
+A fault is a crash of one store or of all at any step, a start that fails, or a rival proposal. With `--exclusion`, `recover` excludes every
+store that is down and no disk fails. `--max-delayed` limits how many stores at a time hold a decision that their report does not show yet.
+The test suite runs the first two rows, and five stores without a fault.
+
+### Making five stores finish
+
+The first search needed 159,755 states for the first row and 7,274,642 for the third, and did not finish five stores with a fault.
+
+| Reduction | Why it is sound | First row |
+| --- | --- | --- |
+| A bad disk has no content of its own, ended proposals have no id, and the fault count is not part of a state | Each inspection may find any copy, which only adds behaviours. Ids are never reused. States are visited with the most faults left first. | 95,939 |
+| Try every order of rival proposers | Not a reduction: their order had depended on the order in which the search met them | 110,378 |
+| After the last fault, merge the copies and promises that an intact, started store outranks. Once every store is up and a generation has a quorum, renumber it and forget the earlier ones. | That store takes part in every later cold start. The search asserts that the quorum then lasts. | 34,156 |
+
+A test runs the search with and without the last row, and requires the same set of representatives. That comparison found both of our mistakes:
+the order of rivals, and a bad disk that is inspected again after a refused join.
+
+We guessed that the bad disks caused the growth. A count by kind of fault, with intact disks, gave 4,563 states for a power loss, 19,408 for a
+rival and over 168,000 for one crash. When a founder dies, each store that had already decided to join it withdraws one later proposal, and every
+withdrawn proposal leaves delayed decisions of its own. `--max-delayed` bounds exactly that.
+
+The count depends neither on the hash seed nor on the number of processes, which a test checks.
+
+### What it finds
 
 It finds each of ten seeded bugs, two of which are the reproduced faults: a generation that no majority promised, and a majority of etcd's
 voters in place of the configured stores.

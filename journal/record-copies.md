@@ -46,6 +46,17 @@ Peak throughput fell by a fifth. The stores are CPU-bound there, and each now ex
 for each flush. A profile shows no hot spot: appending to the file takes 3.6% of the samples, applying commands 3.5% and the polls 2.9%.
 Schedulers batch their commits, so a slower append makes batches larger and does not queue them.
 
+A profile of the time under the GIL then showed what the first had hidden: 18% went to writing each commit's blobs in a thread of its own,
+and 11% to handing work to threads. Small writes to one group now share a thread, a flush and an index transaction. Five alternating runs of
+`--only appends`, on a shared machine with a load average of 45 to 80:
+
+| | db27b0b | Own copy | With shared flushes |
+| --- | --- | --- | --- |
+| Appends/s: median, range | 341, 42-434 | 279, 166-311 | 423, 266-571 |
+
+It does nothing for `benchmarks/run.py nightly --time-scale 0 --workers 16 --slots 64`, where the stores took 6.5 us for each task before and
+6.4 us after, in one run each.
+
 ## Details that were not obvious
 
 - **Which copy a joining store takes.** Not the sponsor's latest: if that is wrong, copying it makes a majority of two. It takes the

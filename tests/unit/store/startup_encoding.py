@@ -1,5 +1,6 @@
 """Encodes the states of startup_model.py as short keys. States that no later step can tell apart share a key."""
 
+import math
 from array import array
 from dataclasses import replace as replace_fields
 from functools import cache
@@ -77,14 +78,21 @@ def clear_outranked_disks(state):
 
     With no fault left, a store that has started with an intact disk takes part in every later cold start.
     """
-    intact = [store for store in state.stores if not (store.is_faulty or store.is_starting)]
-    if not intact:
+    positions, promises, generations = zip(*map(_summarize_store, state.stores), strict=True)
+    if not (newest := max(positions)):
         return state
-    used = [getattr(item, "generation", 0) for store in state.stores for item in (store.report, store.decision)]
-    newest = max((store.head.position.generation, store.head.position.revision) for store in intact)
-    promise = max(newest[0], *(store.promise for store in intact))
-    last_unused = min([promise, *(generation - 1 for generation in used if generation)])
-    return state._replace(stores=tuple(_clear_outranked_disk(store, newest, last_unused) for store in state.stores))
+    last_unused = min(max(promises), min(generations) - 1)
+    return State(tuple([_clear_outranked_disk(store, newest, last_unused) for store in state.stores]), *state[1:])
+
+
+@cache
+def _summarize_store(store):
+    """Return the position and promise on a started store's intact disk, and the least generation that store uses."""
+    generation = min(getattr(item, "generation", 0) or math.inf for item in (store.report, store.decision))
+    if store.is_faulty or store.is_starting:
+        return (), 0, generation
+    position = store.head.position
+    return (position.generation, position.revision), max(position.generation, store.promise), generation
 
 
 @cache

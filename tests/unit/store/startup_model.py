@@ -54,7 +54,7 @@ class State(NamedTuple):
     def replace_store(self, index, **fields):
         stores = list(self.stores)
         stores[index] = stores[index]._replace(**fields)
-        return self._replace(stores=tuple(stores))
+        return State(tuple(stores), *self[1:])
 
     def get_log(self, generation):
         return next(writes for each, _, writes in self.logs if each == generation)
@@ -87,6 +87,7 @@ class Model:
     def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0, max_delayed=math.inf):
         self.names = [str(index) for index in range(store_count)]
         self.max_delayed = max_delayed
+        self._decide_by_rank = cache(self._decide_by_rank)
         self.fault_count = fault_count
         self.excluded = self.names if exclusion else []
         self.max_faulty_count = 0 if exclusion else store_count // 2
@@ -118,8 +119,10 @@ class Model:
     def _decide(self, reports, index, first_indices=()):
         """Names break ties, and the state does not say which store is which: first_indices rank first, then index."""
         order = list(dict.fromkeys([*first_indices, index, *range(len(self.names))]))
-        renamed = {name: reports[self.names[each]] for name, each in zip(self.names, order, strict=True)}
-        decision = startup.decide_start(self.names[order.index(index)], renamed, self.excluded)
+        return self._decide_by_rank(tuple(reports[self.names[each]] for each in order), order.index(index))
+
+    def _decide_by_rank(self, reports, index):
+        decision = startup.decide_start(self.names[index], dict(zip(self.names, reports, strict=True)), self.excluded)
         if isinstance(decision, Join):
             return Join(decision.generation, (), 1)
         return Found(decision.generation, "", decision.head) if isinstance(decision, Found) else decision
