@@ -112,9 +112,10 @@ class ResourceMeter:
             child_role = CHILD_ROLES.get(node.role, str(node.role))
             for pid in list_process_tree(node.pid):
                 with suppress(psutil.NoSuchProcess):
-                    times = psutil.Process(pid).cpu_times()
+                    times = (process := psutil.Process(pid)).cpu_times()
+                    is_own = pid == node.pid or (node.role == "store" and process.name() != "etcd")  # Or a fetcher.
                     cpu_s = Counter({child_role: times.children_user + times.children_system})
-                    cpu_s[str(node.role) if pid == node.pid else child_role] += times.user + times.system
+                    cpu_s[str(node.role) if is_own else child_role] += times.user + times.system
                     self._cpu_s.update(((role, pid), seconds) for role, seconds in cpu_s.items())
             if node.role == "scheduler":
                 self._peak_bytes[node.name] = max(self._peak_bytes.get(node.name, 0), read_memory_bytes(node, "VmHWM"))

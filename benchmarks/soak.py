@@ -125,7 +125,8 @@ def measure_resources(cluster: LocalCluster, client: Client) -> dict[str, float]
         processes[node.name] = psutil.Process(node.pid)
         values[f"{node.name}.disk_mb"] = measure_directory_mb(node.data_dir)
         if node.role == "store":
-            (processes[f"{node.name}.etcd"],) = processes[node.name].children()
+            children = processes[node.name].children()
+            (processes[f"{node.name}.etcd"],) = (child for child in children if child.name() == "etcd")
             values[f"{node.name}.blobs_mb"] = measure_directory_mb(Path(node.data_dir, "blobs"))
     for name, process in processes.items():
         values[f"{name}.rss_mb"] = process.memory_info().rss / 1e6

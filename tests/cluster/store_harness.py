@@ -144,7 +144,11 @@ class StoreCluster:
         await self.wait_until_ready()
 
     def get_etcd_process(self, name):
-        return next(iter(psutil.Process(self.processes[name].pid).children()), None)
+        for child in psutil.Process(self.processes[name].pid).children():
+            with suppress(psutil.NoSuchProcess):
+                if child.name() == "etcd":
+                    return child
+        return None
 
     def copy_disk(self, name):
         """Return a crash-consistent image of a running store's disk."""
