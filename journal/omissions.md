@@ -30,7 +30,8 @@ the task ever succeeded.
 
 The kind of an error cannot carry this: it decides retries, and a timeout or a missing bubblewrap is retried like an exit
 status. At first both therefore omitted a sample. A worker now marks such an error as inconclusive, and an omission needs
-conclusive errors from two domains. A timeout is inconclusive because one slow file server delays every domain.
+conclusive errors from two domains. A timeout is inconclusive because one slow file server delays every domain. Mismatches
+qualify only if no output repeats: with two corrupting hosts of three, the third keeps computing the right one.
 
 A task can be blocked by two failures of which one is omissible. Whichever arrives first decides, and a failover can
 change the order. Blocking the consumer on the other kind would break the rule that no failover unblocks a task. The

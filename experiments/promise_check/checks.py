@@ -66,7 +66,7 @@ def check_record(record, expected_records, submit_start):
             yield "P2", f"{task_id} has {field}={record.get(field)}, expected {value}"
     if record["worker"] == record["auditor"] or record["worker_domain"] == record["auditor_domain"]:
         yield "invariant 9", f"{task_id} was audited by its own worker or failure domain"
-    if record["attempt"] <= expected["corrupt_attempts"] and "reused_from" not in record:
+    if record["attempt"] <= expected["corrupt_attempts"]:
         yield "P1", f"{task_id} committed its corrupt attempt {record['attempt']}"
     if record["committed_at"] < submit_start + expected["delay_s"]:
         yield "P1", f"{task_id} committed before an audit delay in its ancestry had passed"

@@ -1,5 +1,7 @@
 """max_failed_inputs."""
 
+from dataclasses import replace
+
 import pytest
 
 from forerun.net.messages import ErrorKind
@@ -10,6 +12,7 @@ from tests.simulation.scenarios import (
     finish_job,
     get_owner_name,
     lose_all_blobs,
+    make_workers,
     start_cluster,
     wait_for_commit,
     wait_for_dispatch,
@@ -82,6 +85,16 @@ def test_failure_that_machines_can_cause_is_not_omitted(kind):
     cluster.sink.retry_job(job)
 
     finish_job(cluster, job)
+
+
+def test_task_that_two_of_three_hosts_corrupt_is_not_omitted():
+    healthy, *others = make_workers(3)
+    cluster = start_cluster([healthy, *(replace(each, corrupt_rate=1) for each in others)], tick_interval_s=0.1)
+    job = cluster.submit_job([make_command("a", [], Program()), make_synthetic("cohort", ["a"], max_failed_inputs=1)])
+
+    cluster.run_until(lambda: "a" in job.get_failures())
+
+    assert not any(failure.is_omissible for failure in job.list_failures())
 
 
 def test_task_that_fails_for_a_lost_input_is_not_omitted():

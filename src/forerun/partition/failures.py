@@ -95,11 +95,14 @@ class FailureHandler:
 
     def _diagnose_mismatches(self, attempt: Attempt, primary_output: Output | None) -> None:
         assert attempt.worker and attempt.auditor
+        history = self._attempts.histories[attempt.vertex]
         message = (
-            f"The task never agreed with its audit in {self._attempts.histories[attempt.vertex].mismatch_count} "
+            f"The task never agreed with its audit in {history.mismatch_count} "
             f"attempts on verified inputs; the last ran on {attempt.worker.worker} and {attempt.auditor.worker}."
         )
-        failure = _build_failure(attempt, attempt.worker.worker, message, True, attempt.command)
+        failure = _build_failure(
+            attempt, attempt.worker.worker, message, history.are_outputs_distinct(), attempt.command
+        )
         if not isinstance(primary_output, FileSet) or attempt.audit_files is None:
             return self._fail_task(attempt, failure)
         self._comparisons[attempt.vertex] = _Comparison(failure, [primary_output, attempt.audit_files])

@@ -76,6 +76,10 @@ class TaskHistory:
         """Return whether the task itself is at fault, now that it has exhausted the retries of kind."""
         return kind in OMISSIBLE_ERRORS and len(self._accusing_domains) > 1 and not self._has_succeeded
 
+    def are_outputs_distinct(self) -> bool:
+        """Return False if some output was computed twice, so that the others may come from faulty machines."""
+        return len({(each.input_digest, each.signature) for each in self.observations}) == len(self.observations)
+
     def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
         """Record a failure or a reissue. The task's next executions avoid sites."""
         names = " and ".join(site.worker for site in sites)
