@@ -9,7 +9,7 @@ Reuse must notice a changed tool, and a command can run anything under `/usr`: h
 | The package database | Misses `pip install`, `make install` and an edited script. |
 | The programs that the script names | Misses libraries and the programs that those start. |
 | Sizes and mtimes | Files that an installation generates have each host's own times. |
-| Sizes and mtimes for packaged files, content for the rest (chosen) | An edit to a packaged library that restores both is missed. |
+| Sizes and mtimes for packaged files, content for the rest (chosen) | An edit to a packaged library that restores both shows only in its ctime. |
 
 Packages date their files in whole seconds, and a file written on the host has a fraction. Here 1,988 files have one. They
 and the programs are hashed, smallest first, up to 64 MiB. Equality was tested on two copies of a small tree, not on two
@@ -24,4 +24,7 @@ scan through a file; checking that it still applies takes 30 ms. At first no sca
 inotify on every directory would use this machine's whole limit with 66 workers. Only `/etc`, the `bin` directories and
 those in which package managers install are watched. Elsewhere a change is found by the next scan, after 60 s or 100 times
 the scan's duration, and by the scan that every `submit --reuse` forces. A result from within that interval carries the old
-fingerprint. It is reused wrongly only if the change is later undone exactly.
+fingerprint, and would be reused wrongly if the change were later undone exactly. The shared file therefore remembers the
+ctimes of each state, and the fingerprint includes how often they have changed. A count keeps hosts with equal histories
+equal; a random salt would end reuse on a large cluster. A file that is only added and deleted again is still missed, because
+the ctimes of directories also change with every `__pycache__`.

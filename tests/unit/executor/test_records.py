@@ -58,6 +58,7 @@ def test_failure_has_a_record(worker):
 def test_equal_installations_have_equal_fingerprints(worker, peer, host_root):
     fingerprint = record_fingerprint(worker)
     shutil.rmtree(host_root)
+    next(host_root.parent.glob("host-programs-*")).unlink()  # Another host has no history of this one.
     install_programs(host_root)
     (host_root / "etc/machine-id").write_text("other")
     assert query_fingerprint(peer) == record_fingerprint(peer) == fingerprint != b""
@@ -76,6 +77,14 @@ def test_query_sees_a_change_outside_the_watched_directories(worker, host_root, 
     fingerprint = record_fingerprint(worker)
     (host_root / "usr/lib/a/b" / name).write_text("v2")
     assert fingerprint != query_fingerprint(worker) == record_fingerprint(worker)
+
+
+def test_undone_edit_does_not_restore_the_fingerprint_that_a_command_recorded_meanwhile(worker, peer, host_root):
+    record_fingerprint(worker)
+    (host_root / "usr/lib/a/b/module").write_text("v2")
+    fingerprint = record_fingerprint(worker)
+    (host_root / "usr/lib/a/b/module").write_text("v1")
+    assert fingerprint != query_fingerprint(worker) == query_fingerprint(peer)
 
 
 def test_change_during_the_command_leaves_its_tools_unknown(harness, worker, host_root):

@@ -36,7 +36,17 @@ _IGNORED_PATHS = (
     *(f"{prefix}/lib/{name}" for prefix in ("", "/usr") for name in ("modules", "firmware", "sysimage")),
 )
 _IGNORED_NAMES = ("__pycache__", "*.jsa", ".uuid", ".git")  # Caches that differ between equal installations.
-_LISTING_EXPRESSION = ("-type", "f", "-printf", r"%p\0%s %m %T@\n", "-o", "-type", "l", "-printf", r"%p\0->%l\n")
+_LISTING_EXPRESSION = (
+    "-type",
+    "f",
+    "-printf",
+    r"%p\0%s %m %T@\0\0%C@\n",
+    "-o",
+    "-type",
+    "l",
+    "-printf",
+    r"%p\0->%l\0\0%C@\n",
+)
 _FILE_LINE = re.compile(rb"([^\0]*)\0(\d+) \d+ -?\d+\.(\d+)\n")
 
 # The smallest files are identified by content up to this total, each counting a block more; the rest by mtime.
@@ -46,6 +56,7 @@ _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
 _LOCK_TIMEOUT_S = 5.0  # The holder may be a stopped process.
 _LOCK_POLL_INTERVAL_S = 0.02
+_MAX_HISTORY_LENGTH = 64
 
 
 class Scan(Struct):
@@ -53,6 +64,8 @@ class Scan(Struct):
     started_at: float  # Monotonic, like expires_at.
     expires_at: float
     watched_digest: bytes = b""  # Of this boot, and of the stat data of the watched paths before the scan.
+    # By the digest of a state of the programs: the digest of its latest ctimes, and how often those have changed.
+    history: dict[bytes, tuple[bytes, int]] = {}
 
 
 _SCAN_FORMAT = StoredFormat("host-programs", 1, Scan)
@@ -75,16 +88,18 @@ class HostScanner:
             path = user_cache_path("forerun", ensure_exists=True) / f"host-programs-{os.uname().nodename}"
             file = open(path, "a+b", buffering=0)  # noqa: SIM115
         except OSError:
-            return self._compute_scan(watched_digest)
+            return self._compute_scan(watched_digest, {})
         with file:
             _wait_for_lock(file)
+            history = {}
             with suppress(InvalidInputError, OSError):
                 file.seek(0)
                 scan = _SCAN_FORMAT.decode(file.read())
+                history = scan.history
                 is_recent = earliest_start <= scan.started_at <= time.monotonic() < scan.expires_at
                 if is_recent and scan.watched_digest == watched_digest:
                     return scan
-            scan = self._compute_scan(watched_digest)
+            scan = self._compute_scan(watched_digest, history)
             with suppress(OSError):
                 file.truncate(0)
                 file.write(_SCAN_FORMAT.encode(scan))
@@ -107,12 +122,15 @@ class HostScanner:
                 hasher.update(b"%d %d %d\n" % (status.st_dev, status.st_ino, status.st_ctime_ns))
         return hasher.digest()
 
-    def _compute_scan(self, watched_digest: bytes) -> Scan:
+    def _compute_scan(self, watched_digest: bytes, history: dict[bytes, tuple[bytes, int]]) -> Scan:
         started_at = time.monotonic()
-        hasher = sha256()
+        hasher, ctime_hasher = sha256(), sha256()
         program_directories = set(map(os.fsencode, self._program_directories))
         candidates = []
-        for line in self._list_files():
+        for entry in self._list_files():
+            line, _, ctime = entry.partition(b"\0\0")
+            line += b"\n"
+            ctime_hasher.update(ctime)
             # A package dates its files in whole seconds, equally on every host. Other times are this host's own.
             match = _FILE_LINE.fullmatch(line) if b"bin/" in line or not line.endswith(b".0000000000\n") else None
             if match and ((is_program := os.path.dirname(match[1]) in program_directories) or int(match[3])):
@@ -126,8 +144,14 @@ class HostScanner:
         for name, status in sorted(scan_configuration(self._configuration_directory, self._private_paths).items()):
             if not stat.S_ISDIR(status.st_mode):
                 hasher.update(_hash_content(os.fsencode(name)))
+        # A state that returns gets a new fingerprint: commands may have seen the undone edit before any scan did.
+        ctime_digest = ctime_hasher.digest()
+        earlier_digest, rewrite_count = history.pop(hasher.digest(), (ctime_digest, 0))
+        rewrite_count += earlier_digest != ctime_digest
+        history = dict([*history.items(), (hasher.digest(), (ctime_digest, rewrite_count))][-_MAX_HISTORY_LENGTH:])
+        hasher.update(b"%d" % rewrite_count)
         interval_s = max(_MIN_SCAN_INTERVAL_S, (time.monotonic() - started_at) / _MAX_SCAN_TIME_SHARE)
-        return Scan(hasher.digest(), started_at, time.monotonic() + interval_s, watched_digest)
+        return Scan(hasher.digest(), started_at, time.monotonic() + interval_s, watched_digest, history)
 
     def _list_files(self) -> Iterator[bytes]:
         """Yield a line for each file and link, sorted. Other processes do that without holding this one's GIL."""
