@@ -36,8 +36,11 @@ Known costs:
 - Each `open` for writing takes about 50 µs longer (20,000 appends in 1.22 s instead of 0.28 s, at a load average of 130).
 - A program that opens a large file for writing and never writes, as SQLite does, causes a copy.
 - A signal whose handler lacks `SA_RESTART` can make an intercepted `open` return EINTR. Under 1,000 alarms a second,
-  270 of Perl's 20,000 opens did. A failure that prints that error restarts with copies. If the program ignores the error, the
-  two executions differ at random, and the audit is relied on.
+  270 of Perl's 20,000 opens did. The audit was first relied on to catch a program that hides the error, but one that only
+  reports *whether* an open failed gave the same wrong answer three times of three. A gap in the notification ids between two
+  calls of one thread now restarts the command with copies, as does a failure that prints that error. Shells are exempt: they
+  repeat the call, and counting every gap made a plain bash loop with `< <(...)` copy its inputs in 3 runs of 8. For any other
+  interruption, the audit is still relied on.
 - A 32-bit process has other call numbers, so its first call restarts the command with copies. io_uring is refused.
 - The ARM64 call numbers were not run.
 

@@ -176,9 +176,9 @@ class FaultCluster:
         return Path(f"/proc/{self.processes[name].pid}/root{path}") if name in self._tmpfs_nodes else path
 
     def corrupt_blobs(self, name):
-        """Flip one bit in each blob of a store or a worker, and return their paths."""
+        """Flip one bit in each blob of a worker, and return their paths."""
         paths = []
-        for path in (self.get_data_dir(name) / ("blobs" if name in self.stores else "executor/blobs")).glob("?" * 64):
+        for path in (self.get_data_dir(name) / "executor/blobs").glob("?" * 64):
             with suppress(FileNotFoundError):
                 path.chmod(0o600)
                 with path.open("r+b", buffering=0) as file:

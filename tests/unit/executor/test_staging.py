@@ -93,8 +93,9 @@ def test_hidden_change_to_a_mounted_file_has_the_effect_that_it_has_on_a_copy(ha
         assert worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file]) == original
 
 
-def test_signal_during_an_intercepted_call_does_not_fail_the_task(harness, worker):
-    script = "$SIG{ALRM} = sub {}; ualarm 500, 500; open F, q(>>x) or die $! for 1..20000; ualarm 0; print 1"
+@pytest.mark.parametrize("on_error", ["die $!", "print 0"])
+def test_signal_during_an_intercepted_call_does_not_change_the_result(harness, worker, on_error):
+    script = f"$SIG{{ALRM}} = sub {{}}; ualarm 500, 500; open F, q(>>x) or {on_error} for 1..20000; ualarm 0; print 1"
     command = f"perl -MTime::HiRes=ualarm -e 'END {{ ualarm 0 }} {script}'"
     assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "1"
 

@@ -20,6 +20,7 @@ _NOTIFICATION = struct.Struct("QI4xiI8x6Q")  # Id, thread id, call number, archi
 _RESPONSE = struct.Struct("QqiI")  # Id, return value, negative errno, flags.
 _SYSTEM_INFORMATION = struct.Struct("32x2Q56xI4x")  # struct sysinfo: totalram, freeram, mem_unit.
 _MAX_PATH_BYTES = 4096
+_RESTARTING_PROGRAMS = (b"bash", b"dash", b"sh")  # They repeat an open that SIGCHLD interrupts.
 _AT_FDCWD = 0xFFFF_FF9C  # As an unsigned argument.
 
 _FILTERS: dict[tuple[int, bool], bytes] = {
@@ -57,6 +58,7 @@ class Interceptor:
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
+        self._last_call_id = self._last_pid = 0
         self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[launch.guard, launch.memory_mb > 0])
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
@@ -66,7 +68,7 @@ class Interceptor:
         with suppress(FileNotFoundError, ProcessLookupError, InterruptedError):  # A signal has ended the call.
             notification = fcntl.ioctl(self.fd, _RECEIVE, bytes(_NOTIFICATION.size))
             call_id, pid, number, architecture, *arguments = _NOTIFICATION.unpack(notification)
-            if not seccomp.is_native(architecture):
+            if self._detect_interruption(call_id, pid) or not seccomp.is_native(architecture):
                 return UNKNOWN_FILE
             call = seccomp.CALLS_BY_NUMBER[number]
             result = None
@@ -83,6 +85,15 @@ class Interceptor:
             fields = (0, 0, _CONTINUE) if result is None else (result, min(result, 0), 0)
             fcntl.ioctl(self.fd, _SEND, _RESPONSE.pack(call_id, *fields))
         return None
+
+    def _detect_interruption(self, call_id: int, pid: int) -> bool:
+        """Return whether a call of pid may have failed with EINTR, which leaves a gap in the consecutive ids."""
+        has_gap = pid == self._last_pid and call_id != self._last_call_id + 1
+        self._last_call_id, self._last_pid = call_id, pid
+        if not (has_gap and self._launch.guard):
+            return False
+        with open(f"/proc/{pid}/comm", "rb") as file:
+            return file.read().strip() not in _RESTARTING_PROGRAMS
 
     def _report_resources(self, name: str, pid: int, arguments: list[int]) -> int:
         if name == "sysinfo":
