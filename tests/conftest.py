@@ -2,7 +2,7 @@ import pytest
 
 from forerun.machine import get_core_count
 
-MAX_TEST_PROCESSES = 8
+MAX_TEST_PROCESSES = 12
 
 
 @pytest.hookimpl(optionalhook=True)

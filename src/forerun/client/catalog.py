@@ -25,7 +25,7 @@ from forerun.sink.records import JobRecord
 
 @dataclass(frozen=True)
 class PartitionInputs:
-    """The part of a PartitionGraph that clients need, with inputs as task indices instead of nodes."""
+    """The part of a PartitionGraph that clients need, with inputs as task indices instead of vertices."""
 
     first_task: int
     offsets: NDArray[np.int32]
@@ -35,9 +35,9 @@ class PartitionInputs:
 
     def gather_inputs(self, tasks: NDArray[np.int64]) -> tuple[NDArray[np.int32], list[int]]:
         """Return the concatenated inputs of tasks, and the end offset of each task's inputs."""
-        nodes = tasks - self.first_task
-        starts = self.offsets[nodes]
-        counts = self.offsets[nodes + 1] - starts
+        vertices = tasks - self.first_task
+        starts = self.offsets[vertices]
+        counts = self.offsets[vertices + 1] - starts
         ends = np.cumsum(counts)
         return self.inputs[np.repeat(starts + counts - ends, counts) + np.arange(counts.sum())], ends.tolist()
 

@@ -188,17 +188,17 @@ class _Session:
 
     async def _create_request(self, task: int, inputs: list[int]) -> ExecutionRequest:
         graph = await self._load_graph(task)
-        node = task - graph.first_task
+        vertex = task - graph.first_task
         return ExecutionRequest(
             job_key=self._catalog.job.key,
             partition=0,
             task=task,
-            spec=_SPEC_DECODER.decode(graph.specs[graph.spec_offsets[node] : graph.spec_offsets[node + 1]]),
+            spec=_SPEC_DECODER.decode(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]]),
             settings=self._catalog.settings,
             inputs=[self._outputs[each] for each in inputs],
             input_tasks=inputs,
-            cpus=int(graph.cpus[node]),
-            memory_mb=int(graph.memory_mb[node]),
+            cpus=int(graph.cpus[vertex]),
+            memory_mb=int(graph.memory_mb[vertex]),
             corruption=None,
         )
 

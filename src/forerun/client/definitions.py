@@ -19,8 +19,8 @@ class Definition(Struct, frozen=True, gc=False):
 
 
 def decode_command(graph: PartitionGraph, task: int) -> CommandSpec:
-    node = task - graph.first_task
-    return _SPEC_DECODER.decode(graph.specs[graph.spec_offsets[node] : graph.spec_offsets[node + 1]])
+    vertex = task - graph.first_task
+    return _SPEC_DECODER.decode(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]])
 
 
 def describe_command(

@@ -61,10 +61,10 @@ async def _read_measurements(
         levels, cpus, memory_mb = graph.levels.data, graph.cpus.data, graph.memory_mb.data
         async for batch in iterate_batches(sink, digests):
             for task, record in batch.commands.items():
-                node = task - graph.first_task
-                key = StepKey(remove_group(names.ids[node], names.groups[node]), levels[node])
+                vertex = task - graph.first_task
+                key = StepKey(remove_group(names.ids[vertex], names.groups[vertex]), levels[vertex])
                 usage = record.duration_s, record.cpu_s, record.peak_memory_mb
-                measurements[key].extend((task, cpus[node], memory_mb[node], *usage))
+                measurements[key].extend((task, cpus[vertex], memory_mb[vertex], *usage))
     return measurements
 
 

@@ -43,7 +43,7 @@ class StoredGraph(Struct):
     spec_sizes: Column
     specs: bytes  # zlib-compressed.
     max_failed_inputs: dict[int, int] = {}
-    mount_sets: list[tuple[list[str], Column]] = []  # Each with the nodes that have it.
+    mount_sets: list[tuple[list[str], Column]] = []  # Each with the vertices that have it.
 
 
 class StoredNames(Struct):
@@ -98,8 +98,8 @@ def decode_graph(data: bytes) -> PartitionGraph:
     consumers = inputs.transpose(len(inputs) + len(remote_tasks))
     spec_offsets = compute_offsets(unpack_column(stored.spec_sizes))
     mount_set_indices = np.zeros(len(inputs) if stored.mount_sets else 0, np.int32)
-    for index, (_, nodes) in enumerate(stored.mount_sets, 1):
-        mount_set_indices[unpack_column(nodes)] = index
+    for index, (_, vertices) in enumerate(stored.mount_sets, 1):
+        mount_set_indices[unpack_column(vertices)] = index
     return PartitionGraph(
         index=stored.index,
         first_task=stored.first_task,

@@ -14,7 +14,7 @@ from forerun.job.table import TaskTable
 @dataclass(frozen=True)
 class PartitionInputs:
     counts: Array
-    nodes: Array
+    vertices: Array
     remote_tasks: Array
 
 
@@ -35,16 +35,16 @@ class PartitionEncoder:
         self._tasks_by_mounts = {mounts: np.sort(self._task_indices[rows]) for mounts, rows in rows_by_mounts.items()}
 
     def resolve_inputs(self, partition: int) -> PartitionInputs:
-        """Translate the inputs of the partition's tasks from rows to nodes."""
+        """Translate the inputs of the partition's tasks from rows to vertices."""
         start, end = self._layout.starts[partition : partition + 2]
         inputs = self._table.inputs.take_rows(self._get_rows(partition))
         tasks = self._task_indices.take(inputs.values)
         remote_edges = ((tasks < start) | (tasks >= end)).nonzero()[0]
         remote_tasks, edges = sort_pairs(tasks[remote_edges], remote_edges)
         is_first = mark_run_starts(remote_tasks)
-        nodes = tasks - start
-        nodes[edges] = is_first.cumsum() + (end - start - 1)
-        return PartitionInputs(inputs.lengths, nodes, remote_tasks[is_first].astype(np.int64))
+        vertices = tasks - start
+        vertices[edges] = is_first.cumsum() + (end - start - 1)
+        return PartitionInputs(inputs.lengths, vertices, remote_tasks[is_first].astype(np.int64))
 
     def encode_graph(self, partition: int, all_inputs: list[PartitionInputs]) -> bytes:
         """Encode a partition's graph, given the result of resolve_inputs for every partition."""
@@ -53,7 +53,7 @@ class PartitionEncoder:
         self._validate_spec_size(rows)
         specs = table.specs.take_rows(rows)
         exports = [other.remote_tasks[slice(*other.remote_tasks.searchsorted([start, end]))] for other in all_inputs]
-        export_nodes, export_partitions = sort_pairs(
+        export_vertices, export_partitions = sort_pairs(
             np.concatenate(exports) - start, np.arange(len(exports)).repeat(list(map(len, exports)))
         )
         tolerant = table.max_failed_inputs[rows].nonzero()[0]
@@ -62,8 +62,8 @@ class PartitionEncoder:
             first_task=start,
             remote_tasks=pack_column(inputs.remote_tasks),
             input_counts=pack_column(inputs.counts),
-            inputs=pack_column(inputs.nodes),
-            export_counts=pack_column(np.bincount(export_nodes, minlength=len(rows))),
+            inputs=pack_column(inputs.vertices),
+            export_counts=pack_column(np.bincount(export_vertices, minlength=len(rows))),
             export_partitions=pack_column(export_partitions),
             heights=pack_column(self._heights[rows]),
             levels=pack_column(self._levels[rows]),
@@ -81,10 +81,10 @@ class PartitionEncoder:
 
     def encode_names(self, partition: int) -> bytes:
         rows = self._get_rows(partition)
-        groups, nodes = sort_pairs(self._table.groups[rows] + 1, np.arange(len(rows)))
+        groups, vertices = sort_pairs(self._table.groups[rows] + 1, np.arange(len(rows)))
         is_first = mark_run_starts(groups) & (groups > 0)
         local_groups = np.empty(len(rows), np.int32)
-        local_groups[nodes] = is_first.cumsum()
+        local_groups[vertices] = is_first.cumsum()
         group_names = self._table.group_names.take_rows(groups[is_first] - 1)
         ids = self._table.ids.rows.take_rows(rows)
         stored = StoredNames(compress_rows(ids), compress_rows(group_names), pack_column(local_groups))

@@ -1,7 +1,7 @@
 """The compiled form of a job: a manifest and one graph of integer arrays per partition.
 
-A *task index* numbers the tasks of a whole job; each partition owns one contiguous range. A *node* is an index
-within one partition: nodes below task_count are its own tasks, and the rest stand for its remote inputs.
+A *task index* numbers the tasks of a whole job; each partition owns one contiguous range. A *vertex* is an index
+within one partition: vertices below task_count are its own tasks, and the rest stand for its remote inputs.
 """
 
 from dataclasses import dataclass
@@ -20,12 +20,12 @@ class PartitionGraph:
     """One partition's tasks and edges. Each pair of *_offsets and values arrays is in CSR form."""
 
     index: int
-    first_task: int  # Task index of node 0.
+    first_task: int  # Task index of vertex 0.
     task_count: int
-    remote_tasks: NDArray[np.int32]  # Ascending task indices of nodes task_count and above.
+    remote_tasks: NDArray[np.int32]  # Ascending task indices of vertices task_count and above.
     input_offsets: NDArray[np.int32]  # One row per own task.
     inputs: NDArray[np.int32]  # Nodes, in the order of the task's "inputs" field.
-    consumer_offsets: NDArray[np.int32]  # One row per node, remote inputs included.
+    consumer_offsets: NDArray[np.int32]  # One row per vertex, remote inputs included.
     consumers: NDArray[np.int32]  # Own tasks only, ascending.
     export_offsets: NDArray[np.int32]  # One row per own task.
     export_partitions: NDArray[np.int32]  # The other partitions that consume the task, without repeats.
@@ -36,13 +36,13 @@ class PartitionGraph:
     memory_mb: NDArray[np.uint32]  # 0 if the task declares none.
     spec_offsets: NDArray[np.int64]
     specs: bytes  # Concatenated MessagePack encodings of TaskSpec.
-    max_failed_inputs: dict[int, int]  # By node, for the tasks that have it above 0.
+    max_failed_inputs: dict[int, int]  # By vertex, for the tasks that have it above 0.
     mount_sets: list[list[str]]  # The distinct values of the tasks' own mounts. The first is empty.
     mount_set_indices: NDArray[np.int32]  # Into mount_sets, by own task. Empty if no task has mounts of its own.
 
 
 class PartitionNames(Struct):
-    """Task ids and groups of one partition, by node. Only clients load them."""
+    """Task ids and groups of one partition, by vertex. Only clients load them."""
 
     ids: list[str]
     groups: list[str | None]

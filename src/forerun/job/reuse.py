@@ -16,12 +16,12 @@ DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it
 
 
 class ReusePlan(Struct):
-    """A *row* is one candidate. Rows are sorted by node, and then by preference."""
+    """A *row* is one candidate. Rows are sorted by vertex, and then by preference."""
 
     mount_fingerprints: dict[str, bytes]  # The plan is void if the job pins other ones.
     is_urgent: bool  # False if only other partitions have tasks that run. Those are matched first.
-    flags: bytes  # By node, remote inputs included.
-    row_counts: Column  # By own node.
+    flags: bytes  # By vertex, remote inputs included.
+    row_counts: Column  # By own vertex.
     input_digests: memoryview  # DIGEST_BYTES per row.
     digests: memoryview
     outputs: list[Output | None]  # None if only the digest is known.
