@@ -41,6 +41,9 @@ A fault is a crash of one store or of all at any step, a start that fails, or a 
 store that is down and no disk fails. `--max-delayed` limits how many stores at a time hold a decision that their report does not show yet.
 The test suite runs the first two rows, and five stores without a fault.
 
+Two larger searches of five stores with one fault were stopped while still growing: `--max-delayed 2` at 18 million states, and no limit
+at 28 million. Neither had found a violation of safety. Recovery is checked only when a search ends.
+
 ### Making five stores finish
 
 The first search needed 159,755 states for the first row and 7,274,642 for the third, and did not finish five stores with a fault.
