@@ -14,6 +14,7 @@ itself, when unverified_counts is 0.
 | RUNNING                    | PRODUCED   | mark_produced     | Its primary output exists                    |
 | PRODUCED                   | AUDITED    | mark_audited      | Its audit agrees                             |
 | AUDITED                    | VERIFIED   | advance_frontier  | Its record is empty                          |
+| WAITING                    | VERIFIED   | verify_reused     | It reuses a result, and its record is empty  |
 | VERIFIED                   | COMMITTED  | mark_committed    | The log has it                               |
 | PRODUCED (remote)          | COMMITTED  | advance_frontier  | Its own partition's log has it               |
 | RUNNING, PRODUCED, AUDITED | SUPERSEDED | roll_back         | Its record names a failed attempt            |
@@ -190,6 +191,20 @@ class TaskTable:
                     frontier.append(consumer)
         self.live_count -= len(verified)
         return verified
+
+    def verify_reused(self, vertices: list[int]) -> None:
+        """Combine the transitions from open_attempt to advance_frontier, for tasks whose inputs are all verified."""
+        states, numbers, runnable = self.states, self.attempt_numbers, self._runnable
+        unverified_counts, missing_counts = self.unverified_counts, self.missing_counts
+        offsets, consumers = self.consumer_offsets, self.consumers
+        for vertex in vertices:
+            numbers[vertex] += 1
+            states[vertex] = VERIFIED
+            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
+                unverified_counts[consumer] -= 1
+                count = missing_counts[consumer] = missing_counts[consumer] - 1
+                if not count:
+                    runnable.append(consumer)
 
     def mark_committed(self, vertices: list[int]) -> None:
         for vertex in vertices:

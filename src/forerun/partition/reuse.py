@@ -17,16 +17,18 @@ from forerun.job.reuse import DELAYED_FLAG, UNNEEDED_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING, copy_to_array
 from forerun.outputs import DIGEST_BYTES, FileSet, Output, combine_input_digests, compute_output_digest
-from forerun.partition.attempts import REPORTED, Attempt
+from forerun.partition.attempts import CLOSED, REPORTED, Attempt
 from forerun.partition.components import Components
 from forerun.partition.imports import SubscriptionState
 from forerun.partition.interfaces import Claim
 from forerun.partition.retries import Site
 
 MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
-BACKGROUND_SHARE = 1 / 8
+BACKGROUND_SHARE = 1 / 16
 MIN_REVIEW_INTERVAL_S = 0.05
 MIN_REVIEW_INTERVAL_PER_ATTEMPT_S = 0.00004  # Keeps reviews to a tenth of a core.
+
+Match = tuple[int, int, bytes]  # A vertex, its candidate's row, and the digest of the inputs that it does not omit.
 
 
 class ResultReuse:
@@ -91,7 +93,11 @@ class ResultReuse:
         states, missing_counts, unverified_counts = tasks.states, tasks.missing_counts, tasks.unverified_counts
         edges, offsets = tasks.inputs, tasks.input_offsets
         row_offsets, has_input_digest = self._row_offsets, self._input_digests.startswith
-        matches, executed = [], []
+        outputs, histories = self._plan.outputs, self._parts.attempts.histories
+        may_be_needed, is_exported = self._may_be_needed, self._parts.exports.is_exported
+        matches: list[Match] = []
+        verified: list[Match] = []
+        executed = []
         for vertex in dict.fromkeys(vertices):
             if states[vertex] != WAITING or missing_counts[vertex]:
                 continue
@@ -107,16 +113,16 @@ class ResultReuse:
             while row < end_row and not has_input_digest(logged_digest, row * DIGEST_BYTES):
                 row += 1
             if row < end_row and self._has_candidates[vertex]:
-                matches.append((vertex, row, read_digest))
+                may_be_held = may_be_needed[vertex] and type(outputs[row]) is not bytes
+                is_live = may_be_held or unverified_counts[vertex] or is_exported[vertex] or vertex in histories
+                (matches if is_live else verified).append((vertex, row, read_digest))
             else:
                 executed.append(vertex)
         self._offer_for_execution(executed)
-        if reused := [vertex for vertex, _, _ in matches]:
+        if verified:
+            self._verify_matches(verified)
+        if matches:
             self._open_attempts(matches)
-            tasks.mark_produced(reused)
-            tasks.mark_audited(reused)
-            self._parts.exports.announce_outputs(reused)
-            self._parts.frontier.release_attempts(reused)
 
     def _find_digest(self, vertex: int) -> bytes:
         """Return the digest of a vertex's output, or nothing for an uncommitted remote input that has no value."""
@@ -128,38 +134,53 @@ class ResultReuse:
         value = parts.outputs.values[vertex]
         return b"" if value is None else compute_output_digest(value)
 
-    def _open_attempts(self, matches: list[tuple[int, int, bytes]]) -> None:
-        """Each match is a vertex, its candidate's row, and the digest of the inputs that it does not omit."""
-        parts, plan, key, digests = self._parts, self._plan, self._key, self._digests
-        tasks, store_output, add_reused = parts.tasks, parts.outputs.store_output, parts.attempts.add_reused
-        first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
-        for vertex, row, input_digest in matches:
+    def _verify_matches(self, matches: list[Match]) -> None:
+        """Queue results for their commit without live attempts. _match_tasks has checked the verified input digests."""
+        parts = self._parts
+        parts.tasks.verify_reused([vertex for vertex, _, _ in matches])
+        attempts = self._create_attempts(matches, CLOSED)
+        for attempt in attempts:
+            assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
+            parts.outputs.set_digest(attempt.vertex, attempt.digest)
+        parts.commits.add_verified(attempts)
+
+    def _open_attempts(self, matches: list[Match]) -> None:
+        parts, tasks, vertices = self._parts, self._parts.tasks, [vertex for vertex, _, _ in matches]
+        for vertex in vertices:
             tasks.open_attempt(vertex)
-            if numbers[vertex] != self._attempt_numbers[row]:
-                parts.commits.set_original_attempt(tasks.get_attempt_id(vertex), self._attempt_numbers[row])
-            output = plan.outputs[row]
-            add_reused(
-                Attempt(
-                    vertex,
-                    numbers[vertex] << TASK_BITS | first_task + vertex,
-                    key,
-                    hubs[vertex],
-                    phase=REPORTED,
-                    worker=self._workers[row],
-                    auditor=self._auditors[row],
-                    digest=digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES],
-                    input_digest=input_digest,
-                    audit_files=output if type(output) is FileSet else None,
-                    command=plan.commands.get(row),
-                    reused_from=self._origins[row],
-                )
-            )
-            if output is not None:
-                store_output(vertex, output)
+        for attempt in self._create_attempts(matches, REPORTED):
+            parts.attempts.add_reused(attempt)
+        for vertex, row, _ in matches:
+            output = self._plan.outputs[row]
             if self._may_be_needed[vertex] and (output is None or vertex in parts.outputs.blob_outputs):
                 parts.holds.add_hold(vertex)
                 if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
                     self._needed.append(vertex)
+        tasks.mark_produced(vertices)
+        tasks.mark_audited(vertices)
+        parts.exports.announce_outputs(vertices)
+        parts.frontier.release_attempts(vertices)
+
+    def _create_attempts(self, matches: list[Match], phase: int) -> list[Attempt]:
+        """Create the attempts that the TaskTable has just numbered, and store their outputs."""
+        parts, plan, key, digests = self._parts, self._plan, self._key, self._digests
+        first_task, numbers, hubs = parts.tasks.first_task, parts.tasks.attempt_numbers, parts.tasks.hubs
+        store_output, attempts = parts.outputs.store_output, []
+        for vertex, row, input_digest in matches:
+            # Assigning the fields takes less time than passing them as keyword arguments.
+            attempt = Attempt(vertex, numbers[vertex] << TASK_BITS | first_task + vertex, key, hubs[vertex])
+            attempt.phase, attempt.reused_from = phase, self._origins[row]
+            attempt.worker, attempt.auditor = self._workers[row], self._auditors[row]
+            attempt.digest, attempt.input_digest = digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES], input_digest
+            attempt.command = plan.commands.get(row)
+            if numbers[vertex] != self._attempt_numbers[row]:
+                parts.commits.set_original_attempt(attempt.id, self._attempt_numbers[row])
+            if (output := plan.outputs[row]) is not None:
+                store_output(vertex, output)
+                if type(output) is FileSet:
+                    attempt.audit_files = output
+            attempts.append(attempt)
+        return attempts
 
     # Held results
 
