@@ -6,12 +6,14 @@ from hashlib import sha256
 import pytest
 from msgspec.structs import replace
 
+from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.compiler import compile_tasks
+from forerun.job.reuse import REUSE_PLAN_FORMAT
 from forerun.job.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
 from forerun.sink.records import CommandRecord, CommitBatch
@@ -113,3 +115,27 @@ def test_records_of_version_1_are_never_reused(find_reasons):
 def test_what_a_command_cannot_see_does_not_matter(find_reasons):
     call = {"files": {"r": "copy"}, "group": "sample", "publish": False, "max_failed_inputs": 1}
     assert find_reasons(call, header={"name": "tuesday", "inject": {"seed": 2}}) == {}
+
+
+@pytest.mark.parametrize("layout", ["ab cd ef", "ef ab cd", "cd fa bxe", "cd", "x ab cd ef", "fedcba"])
+def test_each_task_gets_its_own_output_in_any_partition_layout(layout):
+    outputs = {"a": bytes(32), "b": b"b" * 31 + b"\0", "c": b"c" * 33, "d": b"d" * 32, "e": b"e" * 64, "f": b"f" * 32}
+
+    def compile_layout(groups):
+        lines = [{"id": name, "synthetic": {}} for name in "".join(groups)]
+        compiled = compile_tasks(lines, partitions=[index for index, names in enumerate(groups) for _ in names])
+        return compiled, JobGraph(compiled.manifest, compiled.blobs)
+
+    _, earlier = compile_layout(["ab", "cd", "ef"])
+    tasks, digests, workers = list(range(6)), sha256().digest() * 6, ["worker"] * 6
+    columns = LogColumns("earlier")
+    columns.add_batch(
+        CommitBatch(1, 0, tasks, tasks, digests, digests, workers, workers, [*outputs.values()], [], {"worker": "host"})
+    )
+    compiled, job = compile_layout(layout.split())
+    sources = [SourceJob(earlier, [columns])]
+    planned = attach_plans(compiled, job, sources, TOOLS, select_candidates(job, sources, TOOLS))
+
+    plans = [REUSE_PLAN_FORMAT.decode(planned.blobs[digest]) for digest in planned.manifest.reuse_digests]
+    expected = [[outputs[name] for name in names if name in outputs] for names in layout.split()]
+    assert [plan.outputs for plan in plans] == expected

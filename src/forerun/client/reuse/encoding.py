@@ -1,5 +1,6 @@
 """Adds the selected candidates to a compiled job."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace as replace_fields
 from hashlib import sha256
 from itertools import accumulate, chain
@@ -19,6 +20,8 @@ from forerun.job.graph import PUBLISH_FLAG
 from forerun.job.manifest import MANIFEST_FORMAT
 from forerun.job.reuse import REUSE_PLAN_FORMAT, ReusePlan
 
+THREAD_COUNT = 4  # Only gathering and hashing release the GIL.
+
 
 def attach_plans(
     compiled: CompiledJob, job: JobGraph, sources: list[SourceJob], tools: ClusterTools, selection: Selection
@@ -26,20 +29,25 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == len(job):
         return compiled
-    partitions = range(compiled.manifest.partition_count)
-    plans = [REUSE_PLAN_FORMAT.encode(_build_plan(job, index, sources, tools, selection)) for index in partitions]
+
+    def encode_plan(partition: int) -> tuple[bytes, bytes]:
+        blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))
+        return sha256(blob).digest(), blob
+
+    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+        plans = list(executor.map(encode_plan, range(compiled.manifest.partition_count)))
     file_digests = set(compiled.manifest.file_digests)
     # The submission refers to the published files, so that deleting their job at once does not take them away.
     for source, all_rows in zip(sources, selection.rows, strict=True):
         rows = all_rows[selection.is_certain & (job.flags & PUBLISH_FLAG > 0) & (all_rows >= 0)]
-        for output in source.outputs[rows[source.locations[rows] == IN_SINK]]:
+        for output in source.other_outputs[rows[source.locations[rows] == IN_SINK]]:
             file_digests.update(output.list_blob_digests())
     manifest = replace(
-        compiled.manifest, file_digests=sorted(file_digests), reuse_digests=[sha256(plan).digest() for plan in plans]
+        compiled.manifest, file_digests=sorted(file_digests), reuse_digests=[digest for digest, _ in plans]
     )
     manifest_blob = MANIFEST_FORMAT.encode(manifest)
     blobs = {digest: blob for digest, blob in compiled.blobs.items() if digest != compiled.manifest_digest}
-    blobs.update(zip(manifest.reuse_digests, plans, strict=True))
+    blobs.update(plans)
     blobs[manifest_digest := sha256(manifest_blob).digest()] = manifest_blob
     return replace_fields(compiled, manifest=manifest, manifest_digest=manifest_digest, blobs=blobs)
 
@@ -52,6 +60,8 @@ def _build_plan(
     rows = selection.rows[source_indices, start + nodes]
 
     def gather_column(columns: list[Array]) -> Array:
+        if len(columns) == 1:
+            return columns[0].take(rows)
         values = np.empty(len(rows), columns[0].dtype)
         for index, column in enumerate(columns):
             positions = np.flatnonzero(source_indices == index)
@@ -62,6 +72,9 @@ def _build_plan(
     job_offsets = np.array([0, *accumulate(len(each.job_ids) for each in sources)])[source_indices]
     command_rows = np.flatnonzero(job.is_command[start + nodes])
     commands = gather_column([each.commands for each in sources])[command_rows]
+    outputs = gather_column([each.other_outputs for each in sources])
+    is_short = gather_column([each.has_short_output for each in sources])
+    outputs[is_short] = gather_column([each.short_outputs for each in sources]).compress(is_short)
     return ReusePlan(
         mount_fingerprints=tools.mount_fingerprints,
         is_urgent=not selection.is_certain[start:stop].all() or bool(selection.is_certain.all()),
@@ -69,7 +82,7 @@ def _build_plan(
         row_counts=pack_column(np.bincount(nodes, minlength=stop - start)),
         input_digests=gather_column([each.input_digests for each in sources]).view(np.uint8).data,
         digests=gather_column([each.digests for each in sources]).view(np.uint8).data,
-        outputs=gather_column([each.outputs for each in sources]).tolist(),
+        outputs=outputs.tolist(),
         commands=dict(zip(command_rows.tolist(), commands.tolist(), strict=True)),
         attempts=pack_column(gather_column([each.attempts for each in sources])),
         origins=pack_column(gather_column([each.origins for each in sources]) + job_offsets),

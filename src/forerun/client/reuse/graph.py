@@ -23,9 +23,8 @@ class JobGraph:
     def __init__(self, manifest: JobManifest, blobs: Mapping[bytes, bytes]) -> None:
         """blobs holds the manifest's graphs and names."""
         with ThreadPoolExecutor() as executor:
-            ids = executor.map(_unpack_ids, map(blobs.__getitem__, manifest.names_digests))
             graphs = list(executor.map(decode_graph, map(blobs.__getitem__, manifest.graph_digests)))
-        self.ids = list(ids)  # By partition.
+        self._names_blobs = list(map(blobs.__getitem__, manifest.names_digests))
         self.manifest = manifest
         self.settings = msgpack.decode(manifest.settings, type=JobSettings)
         self.node_tasks = list(map(_list_node_tasks, graphs))  # For each partition, the task index of each node.
@@ -48,6 +47,13 @@ class JobGraph:
     @cached_property
     def consumers(self) -> RaggedArray:
         return self.inputs.transpose(len(self))
+
+    def list_tasks(self, partitions: list[int]) -> Array:
+        starts = self.manifest.partition_starts
+        return np.concatenate([np.arange(starts[each], starts[each + 1], dtype=np.int32) for each in partitions])
+
+    def unpack_ids(self, partition: int) -> PackedStrings:
+        return _unpack_ids(self._names_blobs[partition])
 
     def decode_spec(self, task: int) -> TaskSpec:
         return _decode_spec(self.specs.get_row(task).data)

@@ -1,7 +1,8 @@
 """Compares everything that a task could see in an earlier job and can see now, apart from the content of its inputs."""
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from itertools import zip_longest
+from itertools import chain, zip_longest
 
 import numpy as np
 from msgspec.structs import asdict
@@ -86,10 +87,21 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Compa
 
 def _match_ids(job: JobGraph, earlier: JobGraph) -> Array:
     """Return, for each task of job, the index of the task with its id in earlier, or -1."""
-    if job.manifest.names_digests == earlier.manifest.names_digests:
-        return np.arange(len(job), dtype=np.int32)
-    first_indices = StringColumn.concatenate(earlier.ids + job.ids).find_first_occurrences()[len(earlier) :]
-    return np.where(first_indices < len(earlier), first_indices, -1)
+    digests, earlier_digests = job.manifest.names_digests, earlier.manifest.names_digests
+    counterparts = np.full(len(job), -1, np.int32)
+    for digest in set(digests).intersection(earlier_digests):
+        counterparts[job.list_tasks([digests.index(digest)])] = earlier.list_tasks([earlier_digests.index(digest)])
+    # Ids are unique within a job, so those of the remaining partitions can only match each other.
+    partitions = [index for index, digest in enumerate(digests) if digest not in earlier_digests]
+    earlier_partitions = [index for index, digest in enumerate(earlier_digests) if digest not in digests]
+    if partitions and earlier_partitions:
+        with ThreadPoolExecutor() as executor:
+            ids = chain(executor.map(earlier.unpack_ids, earlier_partitions), executor.map(job.unpack_ids, partitions))
+        tasks, earlier_tasks = job.list_tasks(partitions), earlier.list_tasks(earlier_partitions)
+        first_indices = StringColumn.concatenate(list(ids)).find_first_occurrences()[len(earlier_tasks) :]
+        is_found = first_indices < len(earlier_tasks)
+        counterparts[tasks[is_found]] = earlier_tasks[first_indices[is_found]]
+    return counterparts
 
 
 def _list_fields(job: JobGraph, task: int) -> dict[str, object]:

@@ -10,6 +10,8 @@ from forerun.sink.records import CommandRecord, CommitBatch
 from forerun.sink.tasks import split_batches
 
 BATCHES_PER_READ = 64
+SHORT_OUTPUT_BYTES = 32  # The default size of a synthetic output. Those of this size are kept without an object each.
+_NO_SHORT_OUTPUT = bytes(SHORT_OUTPUT_BYTES)
 
 # Where the bytes of a result are.
 INLINE = 0
@@ -26,7 +28,8 @@ class LogColumns:
         self.attempts = array("q")
         self.digests = bytearray()
         self.input_digests = bytearray()
-        self.outputs: list[Output | None] = []
+        self.short_outputs = bytearray()  # SHORT_OUTPUT_BYTES per record.
+        self.other_outputs: dict[int, Output] = {}  # By task index.
         self.locations = bytearray()  # IN_SINK is not told from ON_WORKERS.
         self.workers = array("i")  # Values of site_indices, whose keys are (worker name, failure domain).
         self.auditors = array("i")
@@ -44,7 +47,7 @@ class LogColumns:
         self.attempts.fromlist(batch.list_executed_attempts())
         self.digests += batch.digests
         self.input_digests += batch.input_digests
-        self.outputs += batch.outputs
+        self._add_outputs(batch)
         self.locations.extend([INLINE if type(each) is bytes else _locate_output(each) for each in batch.outputs])
         self.commands |= batch.commands
         self.batch_sizes.append(len(batch.tasks))
@@ -57,6 +60,16 @@ class LogColumns:
             self._name_indices |= {site[0]: self.site_indices[site] for site in batch.domains.items()}
         for indices, names in (self.workers, batch.workers), (self.auditors, batch.auditors):
             indices.fromlist(list(map(self._name_indices.__getitem__, names)) if batch.domains else [0] * len(names))
+
+    def _add_outputs(self, batch: CommitBatch) -> None:
+        short_outputs = self.short_outputs
+        for task, output in zip(batch.tasks, batch.outputs, strict=True):
+            if type(output) is bytes and len(output) == SHORT_OUTPUT_BYTES:
+                short_outputs += output
+            else:
+                short_outputs += _NO_SHORT_OUTPUT
+                if output is not None:
+                    self.other_outputs[task] = output
 
 
 async def read_columns(sink: SinkClient, job_id: str, digests: list[bytes]) -> LogColumns:

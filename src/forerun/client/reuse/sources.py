@@ -1,11 +1,9 @@
 """The committed results of an earlier job, as columns by row."""
 
-from itertools import chain
-
 import numpy as np
 
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.log_columns import IN_SINK, ON_WORKERS, LogColumns
+from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, SHORT_OUTPUT_BYTES, LogColumns
 from forerun.job.graph import PUBLISH_FLAG
 from forerun.outputs import DIGEST_BYTES
 
@@ -23,10 +21,17 @@ class SourceJob:
         self.attempts = np.concatenate([part.attempts for part in parts])
         self.digests = np.concatenate([part.digests for part in parts]).view(DIGEST_TYPE)
         self.input_digests = np.concatenate([part.input_digests for part in parts]).view(DIGEST_TYPE)
-        self.outputs = np.fromiter(chain.from_iterable(part.outputs for part in parts), object, len(tasks))
         self.locations = np.concatenate([part.locations for part in parts])
         published = self.rows[(graph.flags & PUBLISH_FLAG > 0) & (self.rows >= 0)]
         self.locations[published[self.locations[published] == ON_WORKERS]] = IN_SINK
+
+        self.short_outputs = np.concatenate([part.short_outputs for part in parts]).view(f"V{SHORT_OUTPUT_BYTES}")
+        self.has_short_output = self.locations == INLINE
+        self.other_outputs = np.full(len(tasks), None, object)
+        for part in parts:
+            rows = self.rows[list(part.other_outputs)]
+            self.other_outputs[rows] = np.fromiter(part.other_outputs.values(), object)
+            self.has_short_output[rows] = False
 
         batch_sizes = np.array([size for part in parts for size in part.batch_sizes], np.intp)
         self.batch_indices = np.arange(len(batch_sizes), dtype=np.int32).repeat(batch_sizes)

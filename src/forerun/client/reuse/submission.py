@@ -10,7 +10,7 @@ from forerun.client.monitor import ClusterMonitor
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
-from forerun.client.reuse.log_columns import read_columns
+from forerun.client.reuse.log_columns import LogColumns, read_columns
 from forerun.client.reuse.log_process import read_columns_in_process
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.preview import ReusePreview
@@ -72,12 +72,15 @@ async def _load_source(sink: SinkClient, job_id: str) -> SourceJob:
         blobs = await sink.blobs.read_blobs(manifest.graph_digests + manifest.names_digests)
         return await asyncio.to_thread(JobGraph, manifest, blobs)
 
-    logs = await sink.read_logs(record, dict.fromkeys(range(record.partition_count), 0))
-    digests = [digest for log in logs.values() for digest in log]
-    part_count = min(record.task_count // TASKS_PER_PROCESS + 1, get_core_count(), MAX_PROCESS_COUNT)
-    read_part = read_columns_in_process if part_count > 1 else read_columns
-    parts = asyncio.gather(*(read_part(sink, job_id, digests[index::part_count]) for index in range(part_count)))
-    graph, columns = await asyncio.gather(load_graph(), parts)
+    async def load_columns() -> list[LogColumns]:
+        logs = await sink.read_logs(record, dict.fromkeys(range(record.partition_count), 0))
+        digests = [digest for log in logs.values() for digest in log]
+        part_count = min(record.task_count // TASKS_PER_PROCESS + 1, get_core_count(), MAX_PROCESS_COUNT)
+        read_part = read_columns_in_process if part_count > 1 else read_columns
+        parts = [read_part(sink, job_id, digests[index::part_count]) for index in range(part_count)]
+        return await asyncio.gather(*parts)
+
+    graph, columns = await asyncio.gather(load_graph(), load_columns())
     return await asyncio.to_thread(SourceJob, graph, columns)
 
 
