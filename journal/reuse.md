@@ -75,6 +75,28 @@ other work loaded to 20 to 40 on 32 cores; two runs each.
 - At first the changed tasks started after about 5 s, when nearly everything had been matched. Partitions without any
   now get an eighth of the matches per tick, so the changed tasks start after 2 to 3 s and the rest overlaps their audits.
 
+With 600 workers of one slot, the night took 88.1 s and three resubmissions 23.0 to 24.5 s, at a load average of 33 to 60.
+
+| Phase | Seconds |
+| --- | --- |
+| Compilation, beside the reading of the logs (1.9 to 2.6 s alone) | 4.2 to 5.3 |
+| Decoding and comparing the jobs | 1.5 to 1.7 |
+| Encoding the plans | 0.8 to 1.0 |
+| Upload of 267 MB | 0.6 to 1.1 |
+| Until most of the changed tasks have run | 3.3 to 4.5 |
+| Two audit rounds, which overlap the remaining commits | About 12 |
+
+| Change | Its own gain |
+| --- | --- |
+| A result on verified inputs goes from waiting to verified in one transition, unless it is exported or may be held. It had needed five transitions, two hashes of its input digests and repeated offers of each consumer. A tick now covers more tasks, so the other partitions' share fell to a sixteenth. | `makespan_s` from 15.5 to 15.9 s to 14.2 to 14.6 s. The load also fell, to about 20; at 24 to 32 it was 15.0 to 16.1 s. |
+| Outputs of 32 bytes reach the client as one column, because unpickling 2 million objects held the GIL against the compiler. Partitions with equal ids are matched by digest, and four threads encode the plans. These were timed together. | `preview_reuse` from a median of 7.1 s to 4.9 s in six alternating runs each: 1.3 s in compilation, 0.4 s in comparison and 0.5 s in encoding. |
+
+Starting the changed tasks still earlier was not tried. They wait for no commit of their own partition, and the 5,000 reports
+that run again descend from nearly all 250,000 tasks of their panel, so those must be matched first.
+
+With both changes, `benchmarks/reuse.py nightly --workers 600 --slots 1` gave 23.4, 20.7 and 21.3 s against a night of
+109.6 s, while the load average fell from 107 to 52.
+
 A job without reuse pays nothing measurable: `benchmarks/state_machines.py nightly --samples 2000 --time-scale 0` gave
 23.0 to 26.4 µs of scheduler time per task before and 17.9 to 24.3 µs after, in three alternating runs on the loaded
 machine, and 141 log bytes per task in both.
