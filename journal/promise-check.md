@@ -12,8 +12,9 @@ python -m experiments.promise_check --seed 1 --cluster client.json           # f
 
 It exits 1 on a violation and keeps the history and logs. The seed determines the jobs and the faults, but not their timing.
 
-There have been two checks. The [first](#first-check) used random faults only, and missed three ways to lose committed
+There have been three checks. The [first](#first-check) used random faults only, and missed three ways to lose committed
 results. The [second](#second-check) followed the rewrite of the scheduler and the sink, and began by reading the code.
+The [third](#third-check) covered reuse, omitted inputs, images, group exports and the new file handling of the workers.
 
 ## Promises
 
@@ -55,6 +56,63 @@ The second check added:
 - SIGTERM, followed by SIGKILL after 5 s, for drains and handovers.
 - With `--damage-files`, a flipped bit, a truncation or a deletion in 5%, 30% or all of the files of a fixed minority of
   stores, running or stopped.
+
+The third added:
+
+- 60% of the jobs are followed by an edited copy that reuses up to two predecessors. An edit changes an output or only a script.
+- A cohort task that must omit exactly the failing task and the task that it blocks.
+- Priorities, whose effect on the order is not checked.
+
+## Third check
+
+Reading the code predicted every defect below, and an aimed input confirmed it. The random runs showed none: each needs a
+particular input, not a particular interleaving. Four of them (21, 22, 26 and 27) were already described as caveats.
+
+| | Broken | Input and effect | Fix |
+| --- | --- | --- | --- |
+| 21 | Reuse | Four bytes of a mounted file of 2.2 GB changed. The stale result was reused, as it was after a new empty directory or a change in `.git`. | [Stamps](reuse.md#mounts) |
+| 22 | Omission | A timeout, a foreign SIGKILL, SIGBUS, an I/O error and an unusable image each omitted a sample. By reading, so did a missing sandbox or tool. | [Inconclusive errors](omissions.md#which-failures-qualify) |
+| 23 | Omission | Two of three simulated hosts corrupt every output. A correct task's failure counted as omissible. | No output may repeat. The task still fails, and needs `retry`. |
+| 24 | Group export | The header's mounts and variables, and a script below a tumour-normal step, named other samples. | They are masked. |
+| 25 | P5 | A damaged unpacked image stayed in use, because only its archive was hashed again. | It is unpacked again. |
+| 26 | Reuse | An edit deep in `/usr` that was undone before the next scan left the fingerprint unchanged. | [A history of ctimes](host-programs.md) |
+| 27 | Invariant 11 | A program with a timer hid the EINTR of an intercepted `open`. Three executions of three gave the same wrong output. | [A restart with copies](command-interception.md) |
+
+These held, in one run each on a local cluster:
+
+| Area | Cases |
+| --- | --- |
+| Reuse | A task's own mount or variable changes; content, mode, age order or an empty subdirectory changes in a directory of 400 files, stored or in place; an intermediate becomes published; both cached copies are damaged equally; some are evicted |
+| Collection | The reused job is deleted while a store is down and before the first commit; another store then dies |
+| Backup | A failed job with reuse, an omission, an image and a directory is restored without its source, retried, reused and debugged. Nothing is recomputed. |
+| No unverified byte leaves | `logs`, `debug`, `results --group` and `--reuse` during an audit delay |
+| Isolation | No task sees another's mount, variable or scratch files. No variable's value is in a crate. |
+| `verify` | A changed `command`, with or without `record_digest`; a removed `reused_from` or `omitted_inputs` |
+| Scheduling | A stuck urgent job stops no other; queueing does not count towards `timeout_s`; commands that hang on corrupt inputs under a budget of 24 MiB |
+
+| Seed | Commit | `--duration` | `--time-scale` | Stores, schedulers, workers | Faults | Damaged store files | Jobs | With omissions | Commits | Reused | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 40 | 82081ee, with early fixes | 70 | 1 | 3, 2, 4 | 8 | | 13 | 3 | 3,262 | 645 | 0 |
+| 41 | 6933398, with the fix of 23 | 180 | 0.5 | 3, 3, 4 | 41 | 273 | 23 | 6 | 51,766 | 17,630 | 0 |
+| 42 | ebd92b7 | 150 | 0.4 | 3, 3, 5 | 34 | 122 | 19 | 12 | 6,470 | 1,640 | 0 |
+| 43 | ebd92b7 | 150 | 0.7 | 3, 3, 5 | 28 | | 29 | 19 | 20,585 | 4,843 | 0 |
+
+Seeds 42 and 43 followed the last fix. The checker first refused the history of seed 40, because it still required a line
+for an omitted input. The same history passed once that rule was corrected.
+
+Still open:
+
+- Reuse ignores the times of fully hashed mounted files, so `ls -t` on a mount can be stale. It also misses a file that is
+  added to `/usr` and deleted again.
+- A single hidden EINTR is left to the audit.
+- A machine's fault is recognized by its signal or its message. One that shows only as an exit status in two domains still
+  omits a sample.
+- A group's own external files and output names are exported as they are, even if they name another sample. So is a script
+  that names a sample from which it does not descend.
+- A synthetic task that gains its first command consumer runs again needlessly.
+
+Piecewise transfers and in-memory packs were read, and no fault was aimed at them beyond the random kills and corrupted blobs.
+Everything ran on one machine.
 
 ## Second check
 
@@ -118,8 +176,7 @@ Seed 21 ran on 13 virtual machines, with 12 partitions, some of them one-way, an
 writes, twice on all stores at once. `tests.faults.load` ran beside it: 135 jobs, 5,272 commits, no violation. The other
 seeds ran on one shared, heavily loaded machine.
 
-Not checked: reuse of results, omitted inputs, images, priorities and disk budgets, which were built during the check;
-clock changes; and torn sectors.
+Not checked: clock changes and torn sectors.
 
 ### Separate machines
 
