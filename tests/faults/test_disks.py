@@ -8,7 +8,7 @@ import pytest
 from forerun.net.messages import ErrorKind
 from forerun.partition.retries import ATTEMPT_LIMITS
 from tests.blob_files import corrupt_blobs, list_blobs
-from tests.cluster.support import wait_until
+from tests.cluster.support import run_forerun, wait_until
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.load import create_task, generate_tasks
 from tests.faults.recorder import retry_operation
@@ -28,25 +28,25 @@ def test_store_returns_with_a_damaged_disk(run_cluster, tmp_path, disk):
         with cluster.keep_killed(name):
             corrupted = set()
             if disk == "corrupt":
-                corrupted = corrupt_blobs(data_dir)
+                corrupted = corrupt_blobs(data_dir) & list_referenced_blobs(cluster, tmp_path / "backup")
                 assert corrupted
             else:
                 shutil.rmtree(data_dir)
             if disk == "old":
                 image.rename(data_dir)
         cluster.wait_until_ready()
-        other_names = sorted(set(cluster.stores) - {name})
-
-        def is_repaired():
-            """The load deletes some jobs meanwhile."""
-            return (corrupted - list_blobs(data_dir)).isdisjoint(list_blobs(cluster.get_data_dir(other_names[0])))
-
-        wait_until(is_repaired)
-        for other_name in other_names:  # In the end, no disk is an original one.
+        wait_until(lambda: corrupted <= list_blobs(data_dir))
+        for other_name in sorted(set(cluster.stores) - {name}):  # In the end, no disk is an original one.
             with cluster.keep_killed(other_name):
                 load.wait_for_jobs()
                 shutil.rmtree(cluster.get_data_dir(other_name))
             cluster.wait_until_ready()
+
+
+def list_referenced_blobs(cluster, backup_directory):
+    """A store also holds the blobs of refused commits, which nothing refers to and no store repairs."""
+    run_forerun("backup", backup_directory, "--cluster", cluster.config_directory)
+    return {bytes.fromhex(path.name) for path in backup_directory.glob("blobs/*/*")}
 
 
 @pytest.mark.usefixtures("require_mount_namespaces")
