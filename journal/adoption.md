@@ -78,3 +78,7 @@ by restarting the schedulers first.
 A handover is a takeover by invitation, so it needed no snapshot format. The first rule moved a partition for a gain of
 10% and 1 s. On one machine with equal schedulers it fired on noise in one run of three, and raised the peak memory
 from 310 to 350 B per task. It now needs 20% and 2 s.
+
+With 60 workers and instant tasks, one scheduler verified 24,300 and 27,800 tasks/s, and 16 unequal ones 338,000 and 365,000:
+76 to 94% efficiency, against 50 to 63% with fixed owners at db27b0b. Handovers adopted 108,000 and 119,000 of the 6 million
+attempts. Two runs per side on machines whose speeds vary do not separate handover's gain from the draw of machines.

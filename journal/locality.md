@@ -43,6 +43,13 @@ db27b0b. Only 4 tasks had committed after 27 s, in part because each worker's fi
 host's programs, once per level of the reference chain. Workers now start that scan when they start. A second run, which
 found some of the first one's files still cached, took 95 s.
 
+## On 600 machines
+
+`run.py lab --seed 5`, 16 schedulers, at 3458c19, one run: 128.6 s against the model's 81 s, with 331 GB transferred (550 MB
+per worker). 20 tasks had committed after 20 s. Commits then ran at 2,350 per second from 30 to 92 s, and the last 45,000
+took 35 s. The median machine was 58% busy at the peak, and schedulers used 37 to 52 s of CPU each, so neither is saturated
+throughout. The start and the tail are the parts to profile.
+
 ## What is left for outputs of 16 KiB
 
 `nightly --samples 4000 --output-bytes 16384` on 60 workers took 3.2 ms of worker CPU and 0.43 ms of scheduler CPU per task
