@@ -47,6 +47,19 @@ The first version passed its statistical tests, then quarantined a healthy worke
 
 Afterwards, four runs at 30% failures quarantined nobody, nor did the main job on 24 workers of 25 slots.
 
+## Takeovers lowered the baseline
+
+A job of 6,001,217 instant tasks with uniform 0.5% failures and 16 schedulers ended with 5 of 60 healthy workers
+quarantined. The first guesses were repeated testing and late mismatches. The report pointed elsewhere: it had about 640
+failed audits too few, close to 0.5% of its 118,522 adopted attempts.
+
+A new owner does not adopt an attempt whose two results differ, but it counted every adopted pair as a passed audit. In
+a window that spans a takeover, the previous owner's workers then seem never to fail, and the others are outliers.
+10,000 such verdicts suffice to quarantine a worker that fails exactly one audit in 200.
+
+Verdicts and mismatches are now both ignored while a takeover is applied. The thresholds are unchanged.
+`test_takeover_of_many_matching_results_quarantines_no_worker` reproduces the fault. The large job was not run again.
+
 ## What it saves
 
 `python -m experiments.policy.bad_worker nightly --samples 400`: 24 one-slot workers, 2 schedulers, sleeping tasks, on a

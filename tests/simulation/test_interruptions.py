@@ -214,3 +214,21 @@ def test_slow_handover_requests_one_copy_of_an_output():
     cluster.run_for(10)
 
     assert len(targets) == 1
+
+
+def test_takeover_of_many_matching_results_quarantines_no_worker():
+    """The adopted job fits only two workers, so they hold all of its results."""
+    workers = make_workers(2, memory_mb=1000) + make_workers(8, memory_mb=100)[2:]
+    cluster = start_cluster(workers, scheduler_count=2, tick_interval_s=0.1)
+    lines = [make_synthetic("reference", audit_delay_ms=60_000), *make_tasks("a", 1000, ["reference"], memory_mb=200)]
+    adopted_job = cluster.submit_job(lines, partition_count=1)
+    cluster.run_for(10)
+    lines = make_tasks("b", 600, sleep_ms=500)
+    cluster.submit_job(lines, partition_count=2, audit_failure_rate=0.2)
+    cluster.run_for(10)
+    cluster.kill_node(get_owner_name(adopted_job, "reference"))
+    finish_job(cluster, adopted_job)
+
+    assert sum_counter(adopted_job, "adopted_count") >= 1000
+    (scheduler,) = [cluster.nodes[name] for name in cluster.scheduler_names if cluster.nodes[name].is_alive]
+    assert [worker.name for worker in scheduler.get_status().workers if worker.state != "healthy"] == []

@@ -2,7 +2,8 @@
 
 import logging
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from math import inf
 from typing import Any, NamedTuple
 
@@ -78,6 +79,7 @@ class WorkerRegistry:
         self._has_had_outage = False
         self._check_count = 0
         self._verdict_counts: defaultdict[str, int] = defaultdict(int)  # Not yet passed to `health`.
+        self._ignores_verdicts = False
 
     def is_eligible(self, worker: Worker, job_key: int | None = None, size: Size | None = None) -> bool:
         """Return whether worker may get executions of that job and size. Quarantine only ranks it last."""
@@ -233,13 +235,26 @@ class WorkerRegistry:
         else:
             self.erring_domains.discard(worker.site.domain)
 
+    @contextmanager
+    def ignore_verdicts(self) -> Iterator[None]:
+        """Pass neither verdicts nor mismatches to `health` inside the block."""
+        self._ignores_verdicts = True
+        try:
+            yield
+        finally:
+            self._ignores_verdicts = False
+
     def record_verdicts(self, attempts: list[Any]) -> None:
+        if self._ignores_verdicts:
+            return
         counts = self._verdict_counts
         for attempt in attempts:
             counts[attempt.worker.worker] += 1
             counts[attempt.auditor.worker] += 1
 
     def record_mismatch(self, worker: Site, auditor: Site) -> None:
+        if self._ignores_verdicts:
+            return
         self._report_verdicts()
         self.health.record_mismatch(worker.worker, auditor.worker)
 

@@ -86,10 +86,12 @@ def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> i
     partition, stale_count = takeover.partition, 0
     adopted = partition.reactor.adopt_attempts(list(takeover.inventories.values()), now)
     partition.replicas.expect_late_inventories()
-    for name, inventory in takeover.inventories.items():
-        worker = tables.registry.workers[name]
-        stale_count += apply_inventory(tables, partition, worker, inventory, now)
-        stale_count += sum(apply_report(tables, partition, worker, each, now) for each in takeover.reports[name])
+    # Attempts with two different results are not adopted, so the others would lower the baseline mismatch rate.
+    with tables.registry.ignore_verdicts():
+        for name, inventory in takeover.inventories.items():
+            worker = tables.registry.workers[name]
+            stale_count += apply_inventory(tables, partition, worker, inventory, now)
+            stale_count += sum(apply_report(tables, partition, worker, each, now) for each in takeover.reports[name])
     for role in PRIMARY, AUDIT:
         tables.executions.request_executions(adopted, role)
     return stale_count
