@@ -167,18 +167,25 @@ class ResultReuse:
         first_task, numbers, hubs = parts.tasks.first_task, parts.tasks.attempt_numbers, parts.tasks.hubs
         store_output, attempts = parts.outputs.store_output, []
         for vertex, row, input_digest in matches:
-            # Assigning the fields takes less time than passing them as keyword arguments.
-            attempt = Attempt(vertex, numbers[vertex] << TASK_BITS | first_task + vertex, key, hubs[vertex])
-            attempt.phase, attempt.reused_from = phase, self._origins[row]
-            attempt.worker, attempt.auditor = self._workers[row], self._auditors[row]
-            attempt.digest, attempt.input_digest = digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES], input_digest
-            attempt.command = plan.commands.get(row)
+            output = plan.outputs[row]
+            attempt = Attempt(
+                vertex,
+                numbers[vertex] << TASK_BITS | first_task + vertex,
+                key,
+                hubs[vertex],
+                phase=phase,
+                worker=self._workers[row],
+                auditor=self._auditors[row],
+                digest=digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES],
+                input_digest=input_digest,
+                audit_files=output if type(output) is FileSet else None,
+                command=plan.commands.get(row),
+                reused_from=self._origins[row],
+            )
             if numbers[vertex] != self._attempt_numbers[row]:
                 parts.commits.set_original_attempt(attempt.id, self._attempt_numbers[row])
-            if (output := plan.outputs[row]) is not None:
+            if output is not None:
                 store_output(vertex, output)
-                if type(output) is FileSet:
-                    attempt.audit_files = output
             attempts.append(attempt)
         return attempts
 
