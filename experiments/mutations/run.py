@@ -62,7 +62,7 @@ def find_first_failure(edit: Edit, seed_count: int) -> tuple[str, ...] | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", metavar="NAME", default=list(MUTATIONS), help="default: every mutation")
-    parser.add_argument("--seeds", type=int, default=600, help="seeds to try for each mutation")
+    parser.add_argument("--seeds", type=int, default=1000, help="seeds to try for each mutation")
     parser.add_argument("--processes", type=int, default=2)
     arguments = parser.parse_args()
     if unknown := [name for name in arguments.names if name not in MUTATIONS]:
