@@ -43,7 +43,7 @@ def parse_read(event):
     return SinkRead(event["start"], event["end"], text.split("\n")[:-1], is_complete)
 
 
-def check_record(record, expected_records, submit_start):
+def check_record(record, expected_records, submit_start, reused_ids):
     task_id = record["id"]
     expected = expected_records.get(task_id)
     if expected is None:
@@ -68,14 +68,16 @@ def check_record(record, expected_records, submit_start):
         yield "invariant 9", f"{task_id} was audited by its own worker or failure domain"
     if record["attempt"] <= expected["corrupt_attempts"]:
         yield "P1", f"{task_id} committed its corrupt attempt {record['attempt']}"
-    if record["committed_at"] < submit_start + expected["delay_s"]:
+    delay_s = max((each for name, each in expected["delays_s"].items() if name not in reused_ids), default=0)
+    if record["committed_at"] < submit_start + delay_s:
         yield "P1", f"{task_id} committed before an audit delay in its ancestry had passed"
 
 
 def check_reads(reads, expected_records, submit_start):
     records = {line: json.loads(line) for line in {line for read in reads for line in read.lines}}
+    reused_ids = {record["id"] for record in records.values() if "reused_from" in record}
     for record in records.values():
-        yield from check_record(record, expected_records, submit_start)
+        yield from check_record(record, expected_records, submit_start, reused_ids)
     for task_id, record_count in Counter(record["id"] for record in records.values()).items():
         if record_count > 1:
             yield "P3", f"{task_id} has {record_count} different commit records"
@@ -150,10 +152,7 @@ def check_final_state(events, expected):
 
 
 def check_job(events, expected):
-    submissions = [event for event in events if event["kind"] == "submit"]
-    submit_start = min(event["start"] for event in submissions)
-    if any(argument.startswith("--reuse") for argument in submissions[0]["arguments"]):
-        submit_start = 0  # A reused ancestor has no audit delay.
+    submit_start = min(event["start"] for event in events if event["kind"] == "submit")
     reads = [parse_read(event) for event in events if event["kind"] in ("results", "export")]
     yield from check_reads(reads, expected["records"], submit_start)
     for export in (event for event in events if event["kind"] == "export"):

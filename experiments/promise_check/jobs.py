@@ -112,7 +112,9 @@ class JobGenerator:
         for task in self.tasks:
             files = {path: compute_digest(data) for path, data in sorted(self.files_by_task[task["id"]].items())}
             listing = b"".join(path.encode() + b"\0\0" + bytes.fromhex(digest) for path, digest in files.items())
-            delays_s = [task.get("audit_delay_ms", 0) / 1000, *(records[name]["delay_s"] for name in task["inputs"])]
+            delays_s = {task["id"]: task.get("audit_delay_ms", 0) / 1000}  # Of the task and each of its ancestors.
+            for name in task["inputs"]:
+                delays_s |= records[name]["delays_s"]
             records[task["id"]] = {
                 "digest": compute_digest(listing) if "command" in task else files["output"],
                 "files": files,
@@ -121,7 +123,7 @@ class JobGenerator:
                 "omitted_inputs": [name for name in task["inputs"] if name in self.uncommittable_ids],
                 "published": task.get("publish", task["id"] not in consumed_ids),
                 "corrupt_attempts": task.get("corrupt_attempts", 0),
-                "delay_s": max(delays_s),
+                "delays_s": delays_s,
             }
         return {name: record for name, record in records.items() if name not in self.uncommittable_ids}
 
