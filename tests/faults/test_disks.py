@@ -26,16 +26,20 @@ def test_store_returns_with_a_damaged_disk(run_cluster, tmp_path, disk):
         load.wait_for_jobs()
         load.wait_until_mid_job()
         with cluster.keep_killed(name):
-            corrupted = set()
             if disk == "corrupt":
-                corrupted = corrupt_blobs(data_dir) & list_referenced_blobs(cluster, tmp_path / "backup")
-                assert corrupted
+                corrupted = corrupt_blobs(data_dir)
+                referenced = list_referenced_blobs(cluster, tmp_path / "backup")
+                assert corrupted & referenced
             else:
                 shutil.rmtree(data_dir)
             if disk == "old":
                 image.rename(data_dir)
         cluster.wait_until_ready()
-        wait_until(lambda: corrupted <= list_blobs(data_dir))
+        if disk == "corrupt":
+            wait_until(lambda: corrupted & referenced <= list_blobs(data_dir))
+            load.wait_for_jobs()  # Commits that were in flight at the kill refer to more of the corrupted blobs.
+            referenced |= list_referenced_blobs(cluster, tmp_path / "backup")
+            wait_until(lambda: corrupted & referenced <= list_blobs(data_dir))
         for other_name in sorted(set(cluster.stores) - {name}):  # In the end, no disk is an original one.
             with cluster.keep_killed(other_name):
                 load.wait_for_jobs()
