@@ -36,3 +36,10 @@ compared with the primary's bytes instead of hashed. docs/performance.md has the
 `tests/unit/test_state_ownership.py` parses each module. An assignment, deletion or mutating call on an attribute fails
 unless that module declares the attribute; local aliases such as `states = self._tasks.states` are followed. It goes by
 names, not types, so it misses a foreign attribute that has the name of an own one and is reached through a local variable.
+
+## Memory on 600 workers
+
+Memory was compared only with instant tasks, where it rose from 283-293 to 300-310 B per task. That hid a larger increase: the
+main job on 600 workers takes 426 to 453 B per task (dedicated machine, seeds 2 to 4), against 290 B at db27b0b. The cause is not
+known. The difference is about 290 MB, or 60 kB for each of the 4,800 connections, so a small job on 600 workers would tell
+state per connection from state per task. Handovers, which hold a partition twice, are the other candidate.

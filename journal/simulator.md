@@ -85,8 +85,8 @@ test suite runs seeds 0 to 599.
 
 ## Deliberate bugs
 
-`experiments/mutations` applies each bug alone to a copy and runs seeds from 0. The 600 seeds of the test suite catch
-all 25.
+`experiments/mutations` applies each bug alone to a copy and runs seeds from 0. The 600 seeds of the test suite caught
+the first 25, in the table. Of the present 62, those seeds or a scenario catch 61; `adopt-logged-supersession` needs seed 607.
 
 | Mutation | First failing seed | Check |
 | --- | --- | --- |
