@@ -50,7 +50,7 @@ must not be given the others' work, so nothing is duplicated for 1.2 s after it.
 
 ## Each mechanism's gain
 
-60 one-core machines, 60 s tasks, one run each, at 98c9c88. The figure is the time added to the job. For comparison,
+60 one-core machines, 60 s tasks, one run each, with the source of d4b876f. The figure is the time added to the job. For comparison,
 the previous scheduler added 7 to 13 s beyond the outage to 20 s tasks on one machine (efd8507), which is all their progress.
 
 | Fault | Mechanism | Added | Attempts replaced |

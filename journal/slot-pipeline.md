@@ -14,7 +14,7 @@ cores at load average 80-125:
 | Commit | Makespan, s |
 | --- | --- |
 | 1d02ed6 | 149.6, 123.3, 138.7 |
-| ed1b1fa, this change alone | 140.7, 122.2, 128.0 |
+| This change alone (c0f4342 before its rebase) | 140.7, 122.2, 128.0 |
 
 That is 1-8%. Overlap needs a spare core, and the machine had none. The scheduler of that commit also queued nothing behind
 executions longer than 200 ms.
