@@ -6,6 +6,7 @@ from hashlib import sha256
 
 from forerun.store.disk.layout import NO_PACK, Layout
 from forerun.store.disk.packs import parse_records
+from tests.cluster.disk_damage import flip_bits
 
 
 def iterate_copies(data_dir):
@@ -41,8 +42,8 @@ def corrupt_blobs(data_dir, digests=None):
     """Flip one bit in every copy of digests, or of every blob. Return the digests that were hit."""
     copies = [copy for copy in iterate_copies(data_dir) if digests is None or copy[0] in digests]
     for _, path, offset in copies:
-        with suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), bytes(byte ^ 1 for byte in os.pread(file.fileno(), 1, offset)), offset)
+        with suppress(FileNotFoundError):
+            flip_bits(path, [offset])
     return {digest for digest, _, _ in copies}
 
 

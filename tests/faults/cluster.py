@@ -21,6 +21,7 @@ from forerun import Client
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.worker.packs import PackStore
+from tests.cluster.disk_damage import flip_bits
 from tests.cluster.support import TIMEOUT_S, wait_until
 from tests.faults.checker import find_violations, summarize_history
 from tests.faults.history import HistoryFile
@@ -181,13 +182,12 @@ class FaultCluster:
         for path in (self.get_data_dir(name) / "executor/blobs").glob("?" * 64):
             with suppress(FileNotFoundError):
                 path.chmod(0o600)
-                with path.open("r+b", buffering=0) as file:
-                    os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), 0)
+                flip_bits(path, [0])
                 paths.append(path)
         packs = PackStore(self.get_data_dir(name) / "executor/blobs")
         for path, offset, _ in map(packs.locate_blob, packs.restore_packs()):
-            with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
-                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+            with suppress(FileNotFoundError):
+                flip_bits(path, [offset])
                 paths.append(path)
         return paths
 
