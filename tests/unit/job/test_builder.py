@@ -38,7 +38,7 @@ def run_command(job, task_id, directory):
         "v={v}\nhead -c -1 <<END\n[$v]\nEND",
     ],
 )
-def test_f20_values_stay_literal_in_every_context(tmp_path, template):
+def test_values_stay_literal_in_every_context(tmp_path, template):
     for text in TEXTS:
         job = Job()
         job.add_command("t", template, v=text)
@@ -107,7 +107,7 @@ def test_handles_and_paths_become_inputs_and_files(tmp_path, monkeypatch):
         assert compile_job_file(name, 1) == job.compile()
 
 
-def test_f16_long_list_passes_through_a_file(tmp_path):
+def test_long_list_passes_through_a_file(tmp_path):
     job = Job()
     parts = [job.add_synthetic(f"{'x' * 100}/sample {index}") for index in range(20_000)]  # More than ARG_MAX.
     job.add_command("gather", "cat {parts:file} {none:file}", parts=iter(parts), none=[])
@@ -267,3 +267,11 @@ def test_fast_path_writes_the_same_job_file(tmp_path, monkeypatch):
     actual = write_job(tmp_path / "fast.jsonl")
     monkeypatch.setattr(builder, "render_plain_command", lambda *_: None)
     assert actual == write_job(tmp_path / "general.jsonl")
+
+
+def test_synthetic_task_requests_resources(tmp_path):
+    job = Job()
+    job.add_synthetic("large", cpus=2, memory_mb=300)
+    job.write(tmp_path / "job.jsonl")
+    task = json.loads((tmp_path / "job.jsonl").read_text().splitlines()[-1])
+    assert (task["cpus"], task["memory_mb"]) == (2, 300)

@@ -28,7 +28,7 @@ def read_sheet(tmp_path):
         SHEET.replace("sample,lane,fastq_1", " Sample , LANE,FASTQ 1").replace("007", " 007\xa0").strip(),
     ],
 )
-def test_f17_f18_spreadsheet_forms_give_the_same_text(read_sheet, text):
+def test_spreadsheet_forms_give_the_same_text(read_sheet, text):
     samples = read_sheet(text, required_columns=["fastq_1"])
     assert [(sample.id, lane.id, lane["fastq_1"], lane["note"]) for sample in samples for lane in sample.lanes] == [
         ("007", "L1", "a.fq", "x, y"),
@@ -55,7 +55,7 @@ def test_rows_are_numbered_without_a_lane_column(read_sheet):
         ("patient,sample,lane\np,a,1\nq,a,2\n", "line 3: sample 'a' has patient 'q', but 'p' on line 2"),
     ],
 )
-def test_f19_colliding_rows_are_both_named(read_sheet, text, expected):
+def test_colliding_rows_are_both_named(read_sheet, text, expected):
     with pytest.raises(InvalidInputError, match=expected):
         read_sheet(text)
 
