@@ -32,9 +32,9 @@ from forerun.workloads import check_ledger
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from tests.cluster.support import wait_until
 from tests.faults.cluster import FaultCluster
-from tests.faults.network import LoopbackNetwork, NamespaceNetwork
+from tests.harness.network import LoopbackNetwork, NamespaceNetwork
+from tests.harness.support import wait_until
 
 Metrics = dict[str, Any]
 

@@ -17,7 +17,7 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
-from tests.cluster.store_harness import run_stores
+from tests.harness.stores import run_stores
 
 BLOB_COUNT, BLOB_BYTES = 16_384, 64 << 10
 PROCESS_COUNT, SOURCES_PER_PROCESS, SCHEDULER_COUNT = 8, 75, 16

@@ -17,8 +17,8 @@ import psutil
 import uvloop
 
 from forerun.net.tls import Role
-from tests.cluster.store_harness import compile_job, run_stores, serve_worker_blobs
-from tests.cluster.support import write_job_file
+from tests.harness.stores import compile_job, run_stores, serve_worker_blobs
+from tests.harness.support import write_job_file
 
 FILES_PER_TASK = 100
 
@@ -37,7 +37,7 @@ async def measure_duration(awaitable):
 def get_cpu_seconds(cluster):
     """Return the mean CPU time of the store processes and of the etcd processes."""
     stores = [psutil.Process(process.pid) for process in cluster.processes.values()]
-    groups = (stores, map(cluster.get_etcd_process, cluster.names))
+    groups = (stores, map(cluster.get_etcd_process, cluster.stores))
     return [statistics.mean(sum(process.cpu_times()[:2]) for process in group) for group in groups]
 
 
@@ -128,11 +128,11 @@ async def measure_small_files(cluster):
     print_durations("forerun submit of 40,000 files", durations_s)
     for is_empty in (True, False):
         durations_s = []
-        for name in cluster.names:
+        for name in cluster.stores:
             await cluster.kill_stores(name)
             if is_empty:
                 cluster.replace_disk(name)
-            cluster.start_stores(name)
+            cluster.start_nodes(name)
             durations_s.append(await measure_duration(cluster.wait_until_ready()))
         print_durations(f"start with {'an empty' if is_empty else 'its own'} disk, 200,000 blobs", durations_s)
 
@@ -174,20 +174,20 @@ async def measure_failover(cluster):
         for _ in range(5):
             await asyncio.gather(*map(append_and_read, writers))
             leader = await cluster.find_leader()
-            cluster.signal_stores(signal_number, leader)
+            cluster.signal_nodes(signal_number, leader)
             durations_s.append(await measure_duration(asyncio.gather(*map(append_and_read, writers))))
             await cluster.kill_stores(leader)
-            cluster.start_stores(leader)
+            cluster.start_nodes(leader)
             await cluster.wait_until_ready()
         print_durations(f"commits and reads after {signal_number.name}", durations_s)
 
 
 async def measure_restart(cluster):
-    for names in (cluster.names[:1], cluster.names[:2], cluster.names):
+    for names in (cluster.stores[:1], cluster.stores[:2], cluster.stores):
         durations_s = []
         for _ in range(5):
             await cluster.kill_stores(*names)
-            cluster.start_stores(*names)
+            cluster.start_nodes(*names)
             durations_s.append(await measure_duration(cluster.wait_until_ready()))
         print_durations(f"restart of {len(names)} stores", durations_s)
 

@@ -9,7 +9,7 @@ import psutil
 import uvloop
 
 from forerun.sink.records import Counters, RollbackStats
-from tests.cluster.store_harness import restore_long_job, run_stores
+from tests.harness.stores import restore_long_job, run_stores
 
 COUNTERS = Counters(tag_size_counts=dict.fromkeys(range(30), 10_000), rollbacks=[RollbackStats(1 << 60)] * 8)
 
@@ -20,10 +20,10 @@ async def measure_starts(directory, night_count, partition_count, entry_count):
             await restore_long_job(
                 cluster.client, str(night), partition_count, entry_count // partition_count, COUNTERS
             )
-        for names in 3 * [cluster.names[:1], cluster.names]:
+        for names in 3 * [cluster.stores[:1], cluster.stores]:
             await cluster.kill_stores(*names)
             started_at = time.monotonic()
-            cluster.start_stores(*names)
+            cluster.start_nodes(*names)
             await cluster.wait_until_ready()
             print(f"{len(names)} stores ready in {time.monotonic() - started_at:.2f} s", flush=True)
         record_bytes = len((cluster.get_data_dir("store-0") / "records").read_bytes().rstrip(b"\0"))

@@ -8,7 +8,7 @@ from forerun import Client
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.workloads.generate import Workload
-from tests.cluster.support import find_violations
+from tests.harness.support import find_violations
 
 
 def main() -> None:

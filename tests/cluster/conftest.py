@@ -1,4 +1,4 @@
-"""Fixtures for tests on real processes. tests/cluster/support.py has the plain functions."""
+"""Fixtures for tests on real processes. tests/harness/support.py has the plain functions."""
 
 from contextlib import ExitStack
 from itertools import count

@@ -16,7 +16,7 @@ from forerun.client.report import build_report
 from forerun.dashboard.server import run_dashboard
 from forerun.net.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, StoreStatus
-from tests.cluster.support import TIMEOUT_S
+from tests.harness.support import TIMEOUT_S
 
 CHROMIUM_FLAGS = [
     "--disable-gpu",

@@ -6,7 +6,7 @@ from hashlib import sha256
 
 from forerun import Client
 from forerun.sink.backup_directory import BackupDirectory
-from tests.cluster.support import find_violations, run_forerun, wait_until, write_job_file
+from tests.harness.support import find_violations, run_forerun, wait_until, write_job_file
 
 
 def export_job(client, job_id, directory):

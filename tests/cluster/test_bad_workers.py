@@ -1,7 +1,7 @@
 """A worker that corrupts outputs is quarantined, and the executions of a slow worker are reissued."""
 
 from forerun import Client
-from tests.cluster.support import find_violations, read_ledger, write_job_file
+from tests.harness.support import find_violations, read_ledger, write_job_file
 
 
 def run_independent_tasks(client, directory, task_count, sleep_ms):

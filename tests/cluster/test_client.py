@@ -11,7 +11,7 @@ from forerun import InvalidInputError, Job
 from forerun.client.api import PreparedJob
 from forerun.job.compiler import compile_tasks
 from forerun.workloads.generate import Workload
-from tests.cluster.support import wait_until
+from tests.harness.support import wait_until
 
 
 def submit_round_robin(client, tasks, partition_count):

@@ -11,7 +11,7 @@ from forerun.config import load_cluster_config
 from forerun.net.tls import Role
 from forerun.worker.pin_log import PinLog
 from forerun.worker.synthetic import compute_output
-from tests.cluster.support import TIMEOUT_S, run_forerun, wait_until
+from tests.harness.support import TIMEOUT_S, run_forerun, wait_until
 from tests.unit.executor.harness import count_processes, create_sleep_command
 
 # A command can see the test's flag through a mount. The flag is a file's mtime, because the content is pinned.

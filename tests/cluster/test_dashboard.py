@@ -15,7 +15,7 @@ from playwright.sync_api import expect
 from forerun.dashboard.history import MAX_POINTS, History, Point
 from forerun.dashboard.job_view import REFRESH_INTERVAL_S
 from tests.cluster.dashboard_harness import MARKUP, StubMonitor, open_page, requires_chromium, serve_monitor
-from tests.cluster.support import TIMEOUT_S, run_forerun, start_forerun, wait_until, write_job_file
+from tests.harness.support import TIMEOUT_S, run_forerun, start_forerun, wait_until, write_job_file
 
 
 def send_request(url, method="GET", **headers):

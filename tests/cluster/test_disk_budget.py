@@ -5,7 +5,7 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun import Client, Job
-from tests.cluster.support import wait_until
+from tests.harness.support import wait_until
 
 BUDGET_MB = 40
 

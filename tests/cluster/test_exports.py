@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from forerun import Client, InvalidInputError, Job, verify_ledger
-from tests.cluster.support import TIMEOUT_S, read_ledger, start_forerun, wait_until, write_gated_job
+from tests.harness.support import TIMEOUT_S, read_ledger, start_forerun, wait_until, write_gated_job
 
 
 @pytest.fixture(scope="module")

@@ -9,7 +9,7 @@ import pytest
 from forerun import Client, InvalidInputError
 from forerun.blobs.client import BlobClient
 from forerun.sink import uploads
-from tests.cluster.support import wait_until, write_job_file
+from tests.harness.support import wait_until, write_job_file
 
 FILE_BYTES = 1_500_000
 

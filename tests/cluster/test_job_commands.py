@@ -11,7 +11,7 @@ import pytest
 
 from forerun import Client
 from forerun.workloads.generate import Workload
-from tests.cluster.support import (
+from tests.harness.support import (
     TIMEOUT_S,
     find_violations,
     read_ledger,

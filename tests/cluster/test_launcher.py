@@ -22,7 +22,7 @@ from forerun.cluster.ports import reserve_ports
 from forerun.cluster.readiness import wait_for_stores
 from forerun.config import load_cluster_config
 from forerun.net.address import parse_address
-from tests.cluster.support import TIMEOUT_S, find_violations, run_forerun, start_forerun, wait_until, write_job_file
+from tests.harness.support import TIMEOUT_S, find_violations, run_forerun, start_forerun, wait_until, write_job_file
 
 OPTIONS = ClusterOptions(workers=2, slots=1, schedulers=1)
 TASKS = [

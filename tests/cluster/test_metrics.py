@@ -15,7 +15,7 @@ from forerun import Client
 from forerun.cluster.ports import LOOPBACK_HOST, reserve_ports
 from forerun.cluster.processes import stop_nodes
 from forerun.cluster.provision import TLS_SERVER_NAME
-from tests.cluster.support import TIMEOUT_S, start_forerun, wait_until, write_job_file
+from tests.harness.support import TIMEOUT_S, start_forerun, wait_until, write_job_file
 
 MANUAL_PATH = Path(__file__).parents[2] / "docs" / "monitoring.md"
 

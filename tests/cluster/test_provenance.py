@@ -10,7 +10,7 @@ import pytest
 from rocrate.rocrate import ROCrate
 
 from forerun import Client, InvalidInputError, verify_ledger
-from tests.cluster.support import read_ledger, run_forerun, start_forerun, write_job_file
+from tests.harness.support import read_ledger, run_forerun, start_forerun, write_job_file
 
 SAMPLES = ["alice é#1", "bob", "carol"]
 ALICE = SAMPLES[0]

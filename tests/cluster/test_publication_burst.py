@@ -4,7 +4,7 @@ from hashlib import shake_256
 
 from forerun import Client, Job
 from forerun.outputs import MAX_INLINE_BYTES
-from tests.cluster.support import wait_until
+from tests.harness.support import wait_until
 
 RESULT_COUNT = 4000
 RESULT_BYTES = MAX_INLINE_BYTES + 1024

@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from forerun import Client, InvalidInputError, Job
-from tests.cluster.support import find_violations, run_forerun, write_job_file
+from tests.harness.support import find_violations, run_forerun, write_job_file
 from tests.images import create_base_layer, create_image, create_tar
 
 

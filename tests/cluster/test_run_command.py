@@ -8,7 +8,7 @@ import pytest
 
 from forerun.machine import get_core_count
 from forerun.workloads.generate import Workload
-from tests.cluster.support import (
+from tests.harness.support import (
     TIMEOUT_S,
     find_violations,
     read_ledger,

@@ -18,7 +18,8 @@ from forerun.sink import blob_protocol, protocol
 from forerun.sink.blobs import MAX_INLINE_BLOB_BYTES
 from forerun.sink.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
 from forerun.store.ordering.protocol import AdmitMember, ReadSnapshot
-from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import compile_job, run_stores, serve_worker_blobs
 
 
 @run_async
@@ -145,7 +146,7 @@ async def test_published_blobs(tmp_path):
             await writer.append_batch({large: sources})
         with pytest.raises(BlobUnavailableError):
             await writer.append_batch({early: sources, lost: sources})
-        await wait_until(lambda: all({early, large} <= cluster.list_blobs(name) for name in cluster.names))
+        await wait_until(lambda: all({early, large} <= cluster.list_blobs(name) for name in cluster.stores))
 
         await cluster.kill_stores("store-1")
         assert await cluster.scheduler.blobs.publish_blobs(job, dict.fromkeys([early, lost], (5000, sources))) == [lost]

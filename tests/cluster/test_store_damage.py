@@ -20,9 +20,10 @@ from forerun.blobs.client import BlobClient
 from forerun.errors import BlobUnavailableError
 from forerun.net.tls import Role
 from forerun.store.ordering.files import RecordFile
-from tests.cluster.disk_damage import damage_file, flip_bits_at
-from tests.cluster.faulty_store import FAULTY_LOG_INDEX, MEMORY_FAULTS, RECOVERY_STEPS
-from tests.cluster.store_harness import TIMEOUT_S, run_async, run_load, run_stores, wait_for_appends, wait_until
+from tests.harness.coroutines import TIMEOUT_S, run_async, wait_until
+from tests.harness.disk_damage import damage_file, flip_bits_at
+from tests.harness.faulty_store import FAULTY_LOG_INDEX, MEMORY_FAULTS, RECOVERY_STEPS, build_faulty_module
+from tests.harness.stores import run_load, run_stores, wait_for_appends
 
 DAMAGE_KINDS = ("flip", "truncate", "delete", "roll back")
 STOPPED_SETS = ("none", "victims", "all")
@@ -46,7 +47,7 @@ async def wait_for_witnessed_flush(cluster, name):
     """Wait until every other record file shows that store name has flushed what any store has now."""
 
     def load_copies():
-        return [RecordFile(cluster.get_data_dir(other)).load_copy() for other in cluster.names if other != name]
+        return [RecordFile(cluster.get_data_dir(other)).load_copy() for other in cluster.stores if other != name]
 
     revision = max(copy.snapshot.head.position.revision for copy in load_copies())
     await wait_until(lambda: all(copy.peer_revisions.get(name, 0) >= revision for copy in load_copies()))
@@ -70,15 +71,15 @@ async def test_flipped_bit_in_a_job_or_a_log_entry_is_reported_and_repaired(tmp_
         for pattern in (b"the-finished-job", (await writer.read_digests())[-1]):
             leader = await cluster.find_leader()
             await wait_for_current_file(cluster, leader)
-            await cluster.kill_stores(*cluster.names)
+            await cluster.kill_stores(*cluster.stores)
             flip_bits_in_store(cluster, leader, pattern)
-            cluster.start_stores(*cluster.names, bootstrap=True)
+            cluster.start_nodes(*cluster.stores, bootstrap=True)
             await wait_for_repair(cluster, leader, "invalid frame")
             await cluster.wait_until_ready()
 
         flip_bits_in_store(cluster, leader := await cluster.find_leader(), b"the-finished-job")
         await wait_for_repair(cluster, leader, "differs from what was written")
-        for name in [*sorted(set(cluster.names) - {leader}), leader]:
+        for name in [*sorted(set(cluster.stores) - {leader}), leader]:
             await cluster.restart_stores(name)
         assert await cluster.client.list_jobs() == jobs
         await writer.check_log()
@@ -95,10 +96,10 @@ async def test_cold_start_tells_a_rolled_back_disk_from_a_store_that_was_behind(
         await writer.append_batch()
         await cluster.kill_stores(*cluster.processes)
         cluster.replace_disk("store-0", image)
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         await wait_for_repair(cluster, "store-0", "although this store had reached revision")
         await cluster.wait_until_ready()
-        assert [count_damage_notices(cluster, name) for name in cluster.names] == [1, 0, 0, 0, 0]
+        assert [count_damage_notices(cluster, name) for name in cluster.stores] == [1, 0, 0, 0, 0]
         await writer.check_log()
 
 
@@ -106,13 +107,13 @@ async def test_cold_start_tells_a_rolled_back_disk_from_a_store_that_was_behind(
 @run_async
 async def test_store_with_bad_memory_is_outvoted_and_repairs_itself(tmp_path, fault):
     async with run_stores(tmp_path, start=False) as cluster:
-        cluster.start_stores("store-0", bootstrap=True, fault=fault)
-        cluster.start_stores("store-1", "store-2")
+        cluster.start_nodes("store-0", bootstrap=True, module=build_faulty_module(fault))
+        cluster.start_nodes("store-1", "store-2")
         await cluster.wait_until_ready()
         await cluster.kill_stores("store-2")  # Every read and write now depends on the faulty store.
         async with run_load(cluster) as writers:
             await wait_for_appends(writers, FAULTY_LOG_INDEX + 3)
-            await wait_until(lambda: any(count_damage_notices(cluster, name) for name in cluster.names))
+            await wait_until(lambda: any(count_damage_notices(cluster, name) for name in cluster.stores))
             await wait_for_current_file(cluster, "store-0")
 
 
@@ -120,29 +121,31 @@ async def test_store_with_bad_memory_is_outvoted_and_repairs_itself(tmp_path, fa
 async def test_stores_discard_nothing_until_they_have_compared_it(tmp_path):
     async with run_stores(tmp_path) as cluster:
         job = await cluster.submit_job("the-only-job")
-        await cluster.restart_stores(*cluster.names)
-        await cluster.kill_stores(*cluster.names)
-        paths = {name: cluster.get_data_dir(name) / "records" for name in cluster.names}
+        await cluster.restart_stores(*cluster.stores)
+        await cluster.kill_stores(*cluster.stores)
+        paths = {name: cluster.get_data_dir(name) / "records" for name in cluster.stores}
         intact_content = paths["store-2"].read_bytes()
-        for name in cluster.names:
+        for name in cluster.stores:
             flip_bits_in_store(cluster, name, b"the-only-job")
-        contents = {path: path.read_bytes() for path in (*paths.values(), *tmp_path.glob("*/etcd/*/member/snap/db"))}
+        contents = {
+            path: path.read_bytes() for path in (*paths.values(), *tmp_path.glob("data/*/etcd/*/member/snap/db"))
+        }
 
-        cluster.start_stores(*cluster.names, bootstrap=True)
-        for name in cluster.names:
+        cluster.start_nodes(*cluster.stores, bootstrap=True)
+        for name in cluster.stores:
             await cluster.wait_for_status(name, lambda status: "too few are intact" in status.detail)
         assert all(path.read_bytes() == content for path, content in contents.items())
 
         # The records of another sink are not replaced either.
-        await cluster.kill_stores(*cluster.names)
-        for name in cluster.names:
+        await cluster.kill_stores(*cluster.stores)
+        for name in cluster.stores:
             cluster.replace_disk(name)
-        cluster.start_stores(*cluster.names, bootstrap=True)
+        cluster.start_nodes(*cluster.stores, bootstrap=True)
         assert (await cluster.submit_job("new")).key > job.key
         await cluster.wait_until_ready()
         await cluster.kill_stores("store-2")
         paths["store-2"].write_bytes(intact_content)
-        cluster.start_stores("store-2")
+        cluster.start_nodes("store-2")
         await cluster.wait_for_status("store-2", lambda status: "different clusters" in status.detail)
         assert paths["store-2"].read_bytes() == intact_content
 
@@ -158,19 +161,19 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
     rounds = itertools.islice(itertools.cycle(itertools.product(DAMAGE_KINDS, STOPPED_SETS)), round_count)
     async with run_stores(directory, store_count) as cluster, run_load(cluster) as writers:
         # The same stores throughout, since damage can stay latent. They include the first leader.
-        victims = cluster.names[: store_count // 2]
+        victims = cluster.stores[: store_count // 2]
         for kind, stopped_set in rounds:
             images = {name: cluster.copy_disk(name) for name in victims}
             await wait_for_appends(writers)
             for name in victims:  # Otherwise the image may be current.
                 await wait_for_witnessed_flush(cluster, name)
-            stopped = {"none": [], "victims": victims, "all": cluster.names}[stopped_set]
+            stopped = {"none": [], "victims": victims, "all": cluster.stores}[stopped_set]
             await cluster.kill_stores(*stopped)
             notice_counts = {name: count_damage_notices(cluster, name) for name in victims}
             for name, image in images.items():
                 damage_disk(cluster.get_data_dir(name), image, kind, generator)
                 shutil.rmtree(image)
-            cluster.start_stores(*stopped)
+            cluster.start_nodes(*stopped)
             await wait_for_appends(writers)
             for name in victims:
                 await wait_for_current_file(cluster, name)
@@ -193,7 +196,7 @@ async def wait_until_blobs_are_served(cluster, name, digests):
 
 
 def count_damage_notices(cluster, name):
-    return (cluster.directory / f"{name}.log").read_text().count("found damage to the records")
+    return cluster.count_messages(name, "found damage to the records")
 
 
 def damage_disk(data_dir, image, kind, generator):
@@ -214,16 +217,16 @@ async def test_crash_at_each_step_of_a_recovery_under_load(tmp_path, store_count
     generator = random.Random(store_count)
     async with run_stores(tmp_path, store_count) as cluster, run_load(cluster) as writers:
         for step in list(RECOVERY_STEPS)[first_step_index::3]:
-            victims = generator.sample(cluster.names, store_count // 2)
+            victims = generator.sample(cluster.stores, store_count // 2)
             images = {name: cluster.copy_disk(name) if generator.random() < 0.5 else None for name in victims}
             await wait_for_appends(writers)
-            await cluster.kill_stores(*cluster.names)
+            await cluster.kill_stores(*cluster.stores)
             for name, image in images.items():
                 cluster.replace_disk(name, image)
-            cluster.start_stores(*cluster.names, fault=step)
+            cluster.start_nodes(*cluster.stores, module=build_faulty_module(step))
             if not await restart_crashed_stores(cluster):  # Only a join to a running cluster has this step.
                 await cluster.kill_stores(*victims)
-                cluster.start_stores(*victims)
+                cluster.start_nodes(*victims)
                 assert await restart_crashed_stores(cluster), step
 
 
@@ -234,7 +237,7 @@ async def restart_crashed_stores(cluster):
     async def restart_and_check():
         names = [name for name, process in cluster.processes.items() if process.poll()]
         await cluster.kill_stores(*names)
-        cluster.start_stores(*names)
+        cluster.start_nodes(*names)
         crashed.extend(names)
         return all(status.state == "ready" for status in (await cluster.get_statuses()).values())
 

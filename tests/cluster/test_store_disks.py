@@ -10,8 +10,9 @@ import pytest
 from forerun.blobs.client import BlobClient
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Role
-from tests.blob_files import corrupt_blobs, find_blob_path, make_reads_fail, make_reads_hang
-from tests.cluster.store_harness import compile_job, run_async, run_stores, serve_worker_blobs, wait_until
+from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail, make_reads_hang
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import compile_job, run_stores, serve_worker_blobs
 
 
 async def finish_job(cluster):
@@ -20,13 +21,13 @@ async def finish_job(cluster):
     contents = [os.urandom(5000), os.urandom(2 << 20)]
     async with serve_worker_blobs(cluster, contents) as (sources, digests):
         await writer.append_batch(dict.fromkeys(digests, sources), settled=True)
-        await wait_until(lambda: len({frozenset(cluster.list_blobs(name)) for name in cluster.names}) == 1)
+        await wait_until(lambda: len({frozenset(cluster.list_blobs(name)) for name in cluster.stores}) == 1)
     return writer, dict(zip(digests, contents, strict=True))
 
 
 async def wait_for_repair(cluster, name):
     """Wait until the store has reported a repair, and check that it alone can serve every blob."""
-    digests = cluster.list_blobs(cluster.names[-1])
+    digests = cluster.list_blobs(cluster.stores[-1])
     await wait_until(lambda: cluster.list_blobs(name) == digests)
     await cluster.wait_for_status(name, lambda status: status.state == "ready" and "blobs: repaired" in status.detail)
     config = cluster.get_config(Role.CLIENT)
@@ -50,7 +51,7 @@ async def test_damaged_files_of_an_ended_job_are_reported_and_repaired(tmp_path)
             await cluster.kill_stores("store-0")
             for path in [find_blob_path(data_dir, digest) for digest in blobs]:
                 damage_file(path)
-            cluster.start_stores("store-0")
+            cluster.start_nodes("store-0")
             await wait_for_repair(cluster, "store-0")
         await writer.check_log()
 
@@ -59,10 +60,10 @@ async def test_damaged_files_of_an_ended_job_are_reported_and_repaired(tmp_path)
 async def test_store_becomes_ready_although_a_running_job_has_an_unreadable_blob(tmp_path):
     async with run_stores(tmp_path) as cluster:
         job = await cluster.submit_job("job")
-        await wait_until(lambda: all(job.manifest_digest in cluster.list_blobs(name) for name in cluster.names))
+        await wait_until(lambda: all(job.manifest_digest in cluster.list_blobs(name) for name in cluster.stores))
         await cluster.kill_stores("store-0")
         make_reads_fail(find_blob_path(cluster.get_data_dir("store-0"), job.manifest_digest))
-        cluster.start_stores("store-0")
+        cluster.start_nodes("store-0")
         await wait_for_repair(cluster, "store-0")
 
 
@@ -84,11 +85,11 @@ async def test_hanging_reads_do_not_hold_up_readers_and_are_repaired(tmp_path):
 async def test_blob_that_no_store_has_is_reported_and_stops_nothing(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer, (lost, intact) = await finish_job(cluster)
-        await cluster.kill_stores(*cluster.names)
-        for name in cluster.names:
+        await cluster.kill_stores(*cluster.stores)
+        for name in cluster.stores:
             assert corrupt_blobs(cluster.get_data_dir(name), {lost})
-        cluster.start_stores(*cluster.names)
-        for name in cluster.names:
+        cluster.start_nodes(*cluster.stores)
+        for name in cluster.stores:
             await cluster.wait_for_status(name, lambda status: status.state == "ready" and "no store" in status.detail)
         with pytest.raises(BlobUnavailableError):
             await cluster.client.read_blob(lost)

@@ -13,7 +13,8 @@ from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSu
 from forerun.store import commands, tables
 from forerun.store.metadata import MAX_PAGE_BYTES, MAX_PAGE_ENTRIES
 from forerun.store.ordering.files import RecordFile
-from tests.cluster.store_harness import compile_job, restore_long_job, run_async, run_stores, wait_until
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import compile_job, restore_long_job, run_stores
 
 
 @run_async
@@ -74,7 +75,7 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
             await scheduler.put_worker_record("a", bytes(513))
         assignments = await scheduler.watch_assignments(0)
         assert (assignments.worker_records, assignments.resumable_keys) == ({"a": b"3", "c": b""}, [])
-        await cluster.restart_stores(*cluster.names)
+        await cluster.restart_stores(*cluster.stores)
         assert await scheduler.watch_assignments(0) == assignments
 
 
@@ -100,9 +101,9 @@ async def test_sealed_logs_read_and_fence_like_unsealed_ones(tmp_path):
         with pytest.raises(FencedError, match="log_index=3"):
             await writer.sink.append_batch(job, 0, writer.ownership, 3, CommitBatch(1), PartitionSummary(), {})
 
-        await cluster.kill_stores(*cluster.names)
+        await cluster.kill_stores(*cluster.stores)
         cluster.replace_disk("store-0")
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         writer.job = await cluster.client.retry_job("job")
         writer.ownership = (await cluster.claim_partition(writer.job, epoch=1)).ownership
         await writer.append_batch()
@@ -118,9 +119,9 @@ async def test_long_logs_and_job_lists_are_read_in_pages(tmp_path):
             draft = replace(job, id=str(index), name=os.urandom(MAX_PAGE_BYTES // 8).hex(), state="running")
             image = JobImage(Assignment(draft, [Ownership()] * 3), [PartitionSummary()] * 3, [0] * 3)
             jobs.append(await cluster.client.restore_job(image, [[]] * 3, compile_job(job.id, 3).blobs))
-        await cluster.kill_stores(*cluster.names)
+        await cluster.kill_stores(*cluster.stores)
         cluster.replace_disk("store-1")
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         await cluster.wait_until_ready()
 
         assert await cluster.client.read_log_entries(job, dict.fromkeys(logs, 0)) == logs

@@ -14,9 +14,11 @@ from forerun.sink.protocol import CancelJob
 from forerun.store.etcd.client import EtcdError
 from forerun.store.etcd.process import SNAPSHOT_INTERVAL_ENTRIES, EtcdLauncher, find_etcd, get_peer_url
 from forerun.store.ordering.files import RecordFile
-from tests.cluster.disk_damage import flip_bits_at
-from tests.cluster.store_harness import compile_job, run_async, run_stores, wait_until
-from tests.cluster.support import run_forerun
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.disk_damage import flip_bits_at
+from tests.harness.faulty_store import build_faulty_module
+from tests.harness.stores import compile_job, run_stores
+from tests.harness.support import run_forerun
 
 
 async def start_writer(cluster):
@@ -57,7 +59,7 @@ async def test_unsupervised_etcd_loses_writes_when_a_member_returns_with_an_old_
             except EtcdError:
                 return None
 
-        await start_members(*cluster.names)
+        await start_members(*cluster.stores)
         await wait_until(lambda: all(any(cluster.get_data_dir(name).glob("member/wal/*.wal")) for name in members))
         await stop_members("store-2", "store-1")
         image = shutil.copytree(cluster.get_data_dir("store-1"), tmp_path / "image")
@@ -81,13 +83,13 @@ async def test_stores_wait_for_the_only_current_disk(tmp_path, disk):
         await cluster.kill_stores("store-0", "store-1")
         cluster.replace_disk("store-1", image)
 
-        cluster.start_stores("store-1", "store-2", bootstrap=True)
+        cluster.start_nodes("store-1", "store-2", bootstrap=True)
         for name in ("store-1", "store-2"):
             await cluster.wait_for_status(name, lambda status: "waiting for store-0, which" in status.detail)
         with pytest.raises(ClusterUnavailableError, match="waiting for store-0"):
             await cluster.connect(Role.CLIENT, outage_timeout_s=2).list_jobs()
 
-        cluster.start_stores("store-0")
+        cluster.start_nodes("store-0")
         await cluster.wait_until_ready()
         await cluster.kill_stores("store-0")
         await writer.append_batch()
@@ -98,18 +100,18 @@ async def test_stores_wait_for_the_only_current_disk(tmp_path, disk):
 async def test_paused_stores(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer = await start_writer(cluster)
-        for name in cluster.names:  # These include the etcd leader and the store that the writer prefers.
-            cluster.signal_stores(signal.SIGSTOP, name)
+        for name in cluster.stores:  # These include the etcd leader and the store that the writer prefers.
+            cluster.signal_nodes(signal.SIGSTOP, name)
             await writer.append_batches(2)
             await writer.check_log()
-            cluster.signal_stores(signal.SIGCONT, name)
+            cluster.signal_nodes(signal.SIGCONT, name)
 
-        cluster.signal_stores(signal.SIGSTOP, "store-1", "store-2")
+        cluster.signal_nodes(signal.SIGSTOP, "store-1", "store-2")
         append = asyncio.create_task(writer.append_batch())
         with pytest.raises(ClusterUnavailableError, match="no majority"):
             await cluster.connect(Role.CLIENT, outage_timeout_s=2).submit_job("other", compile_job("other"), True, 0)
         assert not append.done()
-        cluster.signal_stores(signal.SIGCONT, "store-1")
+        cluster.signal_nodes(signal.SIGCONT, "store-1")
         await append
         await writer.check_log()
         assert await cluster.client.list_jobs() == [writer.job]
@@ -128,7 +130,7 @@ async def test_crashes_during_a_join(tmp_path):
         # Only two members vote, and one of them loses its disk.
         await cluster.kill_stores("store-0", "store-1")
         cluster.replace_disk("store-0")
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         await check_recovery(cluster, writer)
 
 
@@ -147,7 +149,7 @@ async def test_join_from_an_etcd_snapshot_even_if_the_leader_is_damaged(tmp_path
         leader = await cluster.find_leader()
         (path,) = cluster.get_data_dir(leader).glob("etcd/*/member/snap/db")
         assert flip_bits_at(path, b'"peerURLs"')
-        for name in [*sorted(set(cluster.names) - {leader}), leader]:
+        for name in [*sorted(set(cluster.stores) - {leader}), leader]:
             await cluster.restart_stores(name)
             await check_recovery(cluster, writer)
 
@@ -156,8 +158,8 @@ async def test_join_from_an_etcd_snapshot_even_if_the_leader_is_damaged(tmp_path
 async def test_torn_writes_on_every_store(tmp_path):
     async with run_stores(tmp_path) as cluster:
         writer = await start_writer(cluster)
-        await cluster.kill_stores(*cluster.names)
-        for name in cluster.names:
+        await cluster.kill_stores(*cluster.stores)
+        for name in cluster.stores:
             path = cluster.get_data_dir(name) / "records"
             file = RecordFile(path.parent)
             file.write_snapshot(snapshot := file.load_copy().snapshot)
@@ -165,7 +167,7 @@ async def test_torn_writes_on_every_store(tmp_path):
             content = path.read_bytes()
             path.write_bytes(content.rstrip(b"\0")[:-4096].ljust(len(content), b"\0"))
         cluster.replace_disk("store-1")
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         await check_recovery(cluster, writer)
 
 
@@ -173,20 +175,20 @@ async def test_torn_writes_on_every_store(tmp_path):
 async def test_disk_from_interrupted_cold_starts_does_not_outrank_current_ones(tmp_path):
     async with run_stores(tmp_path) as cluster:
         await cluster.kill_stores("store-2", "store-1", "store-0")
-        cluster.start_stores("store-1", "store-2")
+        cluster.start_nodes("store-1", "store-2")
         for _ in range(2):
-            cluster.start_stores("store-0", fault="write_snapshot")
+            cluster.start_nodes("store-0", module=build_faulty_module("write_snapshot"))
             await wait_until(lambda: cluster.processes["store-0"].poll())
             await cluster.kill_stores("store-0")
         image = cluster.get_data_dir("store-0").rename(tmp_path / "image")
-        cluster.start_stores("store-0")
+        cluster.start_nodes("store-0")
         writer = await start_writer(cluster)
         revision = (await cluster.scheduler.watch_assignments(0)).revision
 
         await cluster.wait_until_ready()
-        await cluster.kill_stores(*cluster.names)
+        await cluster.kill_stores(*cluster.stores)
         cluster.replace_disk("store-0", image)
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         await check_recovery(cluster, writer)
         job = await cluster.submit_job("later")
         assert revision < job.key <= (await cluster.scheduler.watch_assignments(revision)).revision
@@ -213,7 +215,7 @@ async def test_two_of_five_stores_are_no_majority_whatever_etcd_counts(tmp_path)
         cancellation = cluster.call_store(Role.CLIENT, CancelJob(replace(writer.job, run=0)), object)
         await check_unavailable(client.list_jobs(), client.read_logs(writer.job, {0: 0}), cancellation)
 
-        cluster.start_stores("store-3")
+        cluster.start_nodes("store-3")
         await writer.append_batch()
         await writer.check_log()
 
@@ -229,19 +231,19 @@ async def test_operator_override(tmp_path):
         writer = await start_writer(cluster)
         await cluster.kill_stores("store-1", "store-2")
         assert "must remain" in recover_without("store-1", "store-2", expected_status=2).stderr
-        cluster.start_stores("store-1")
+        cluster.start_nodes("store-1")
         await cluster.wait_for_status("store-1", lambda status: "waiting for store-2, which" in status.detail)
         assert "answers" in recover_without("store-0", expected_status=2).stderr
 
         recover_without("store-2")
         await writer.append_batches(3)
         await cluster.kill_stores("store-1")  # The exclusion does not apply to the next outage.
-        cluster.start_stores("store-1")
+        cluster.start_nodes("store-1")
         for name in ("store-0", "store-1"):
             await cluster.wait_for_status(name, lambda status: "waiting for store-2, which" in status.detail)
         assert (await cluster.get_statuses())["store-0"].state == "no quorum"
         await cluster.kill_stores("store-0", "store-1")
-        cluster.start_stores(*cluster.names)  # The excluded store's log must not outrank the recovered one.
+        cluster.start_nodes(*cluster.stores)  # The excluded store's log must not outrank the recovered one.
         await check_recovery(cluster, writer)
 
 
@@ -269,7 +271,7 @@ async def run_random_restarts(directory, store_count, seed, round_count):
             for writer in writers:
                 tasks.create_task(write_and_read(writer))
             for _ in range(round_count):
-                names = generator.sample(cluster.names, generator.randint(1, store_count))
+                names = generator.sample(cluster.stores, generator.randint(1, store_count))
                 images = {
                     name: cluster.copy_disk(name) if generator.random() < 0.5 else None
                     for name in names[: store_count // 2]
@@ -278,9 +280,9 @@ async def run_random_restarts(directory, store_count, seed, round_count):
                 await cluster.kill_stores(*names)
                 for name, image in images.items():
                     cluster.replace_disk(name, image)
-                cluster.start_stores(*names)
+                cluster.start_nodes(*names)
                 await asyncio.sleep(generator.uniform(0.7, 3))
-                await cluster.restart_stores(*generator.sample(cluster.names, generator.randint(0, store_count)))
+                await cluster.restart_stores(*generator.sample(cluster.stores, generator.randint(0, store_count)))
             is_finished = True
         for writer in writers:
             await writer.check_log()

@@ -12,9 +12,10 @@ import pytest
 from forerun import Client
 from forerun.errors import InvalidInputError
 from forerun.store.etcd.process import find_etcd
-from tests.cluster.disk_damage import flip_bits_at
-from tests.cluster.store_harness import run_async, run_stores
-from tests.cluster.support import find_violations, read_ledger, start_forerun
+from tests.harness.coroutines import run_async
+from tests.harness.disk_damage import flip_bits_at
+from tests.harness.stores import run_stores
+from tests.harness.support import find_violations, read_ledger, start_forerun
 
 FINISHED_ID = "finished/é %2F"
 EXPECTED_JOBS = [
@@ -29,7 +30,8 @@ EXPECTED_JOBS = [
 def released_stores(tmp_path):
     """Unpacks the archive into tmp_path. The stores then get other ports than its etcd members had."""
     with tarfile.open(Path(__file__).with_name("fixtures") / "released-stores.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="data")
+        for member in archive:
+            archive.extract(member, tmp_path / "data" if member.name.startswith("store-") else tmp_path, filter="data")
 
 
 async def check_upgrade(cluster):
@@ -65,10 +67,10 @@ def finish_jobs(directory):
 @run_async
 async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, released_stores):
     async with run_stores(tmp_path, start=False) as cluster:
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         jobs = await check_upgrade(cluster)
-        assert len(list(tmp_path.glob("store-*/etcd-before-upgrade/1-*/member"))) == 3
-        await cluster.restart_stores(*cluster.names)
+        assert len(list(tmp_path.glob("data/store-*/etcd-before-upgrade/1-*/member"))) == 3
+        await cluster.restart_stores(*cluster.stores)
         assert await check_upgrade(cluster) == jobs
         finish_jobs(tmp_path)
         assert (await cluster.submit_job("new")).key > jobs[-1].key
@@ -89,36 +91,36 @@ async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, released_store
             next(member_directory.glob("wal/*.wal")).write_bytes(b"not a log")
         else:
             shutil.rmtree(cluster.get_data_dir("store-0"))
-        cluster.start_stores("store-0", "store-1", bootstrap=True)
+        cluster.start_nodes("store-0", "store-1", bootstrap=True)
         for name in ("store-0", "store-1"):
             await cluster.wait_for_status(name, lambda status: "waiting for store-2, which" in status.detail)
         assert member_directory.exists() == (damage != "empty disk")
 
         await cluster.kill_stores("store-1")
-        cluster.start_stores("store-1", "store-2")
+        cluster.start_nodes("store-1", "store-2")
         await check_upgrade(cluster)
 
 
 @run_async
 async def test_upgrade_with_a_torn_log_on_every_store(tmp_path, released_stores):
-    for segment in tmp_path.glob("store-*/etcd/1/member/wal/*.wal"):
+    for segment in tmp_path.glob("data/store-*/etcd/1/member/wal/*.wal"):
         size = len(segment.read_bytes().rstrip(b"\0"))
         with open(segment, "r+b") as file:
             file.seek(size + -size % 8)
             file.write((4096).to_bytes(8, "little") + b"\x08\x02\x10\x01\x1a\xf9\x1f")  # An entry's header.
     async with run_stores(tmp_path, start=False) as cluster:
-        cluster.start_stores(*cluster.names)
+        cluster.start_nodes(*cluster.stores)
         await check_upgrade(cluster)
 
 
 @run_async
 async def test_upgrade_waits_while_a_majority_of_logs_is_unreadable(tmp_path, released_stores):
-    segments = sorted(tmp_path.glob("store-[12]/etcd/1/member/wal/*.wal"))
+    segments = sorted(tmp_path.glob("data/store-[12]/etcd/1/member/wal/*.wal"))
     intact_content = segments[0].read_bytes()
     for segment in segments:
         assert flip_bits_at(segment, b"jobs/finished")
     async with run_stores(tmp_path, start=False) as cluster:
-        cluster.start_stores(*cluster.names, bootstrap=True)
+        cluster.start_nodes(*cluster.stores, bootstrap=True)
         await cluster.wait_for_status("store-0", lambda status: "store-1, store-2 are damaged" in status.detail)
         segments[0].write_bytes(intact_content)
         await cluster.restart_stores("store-1")

@@ -1,6 +1,6 @@
 from forerun import Job
 from forerun.job import codec
-from tests.cluster.support import wait_until
+from tests.harness.support import wait_until
 
 
 def test_report_names_a_stored_format_that_the_schedulers_cannot_read(client, monkeypatch):

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from forerun import Client, verify_ledger
-from tests.cluster.support import wait_until
+from tests.harness.support import wait_until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "variant-calling"
 

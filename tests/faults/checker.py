@@ -12,8 +12,8 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from forerun.workloads import check_ledger
-from tests.cluster.support import write_job_file
 from tests.faults.history import SCHEDULERS, HistoryFile, Isolation, Operation
+from tests.harness.support import write_job_file
 
 PROMISE_BY_KIND = {
     "committed without its inputs": "P1",

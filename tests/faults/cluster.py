@@ -1,34 +1,22 @@
-"""A cluster whose nodes run the commands of docs/deployment.md, and the faults that tests apply to them."""
+"""A ProcessCluster with schedulers, workers and clients, whose history is recorded and checked."""
 
 import errno
-import os
-import re
 import shutil
-import signal
-import subprocess
-import sys
 import threading
-from collections import defaultdict
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
-from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
 from forerun import Client
-from forerun.cluster.ports import reserve_ports
-from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.worker.packs import PackStore
-from tests.cluster.disk_damage import flip_bits
-from tests.cluster.support import TIMEOUT_S, wait_until
 from tests.faults.checker import find_violations, summarize_history
 from tests.faults.history import HistoryFile
 from tests.faults.load import Load, read_all_jobs
 from tests.faults.recorder import RecordingClient
+from tests.harness.cluster import LaunchOptions, ProcessCluster
+from tests.harness.disk_damage import flip_bits
+from tests.harness.support import wait_until
 
-REPOSITORY = Path(__file__).resolve().parents[2]  # Nodes start here, so that they can import the wrappers in tests.
 SLOT_COUNT = 4
 # Followed by a shell script, which may mount filesystems and set the hostname without affecting other processes.
 NAMESPACE_PREFIX = ["unshare", "--map-root-user", "--mount", "--uts", "sh", "-c"]
@@ -41,38 +29,18 @@ def build_bind_prefix(source, target):
     return [*NAMESPACE_PREFIX, 'mount --bind "$0" "$1" && shift && exec "$@"', source, target]
 
 
-@dataclass
-class LaunchOptions:
-    """A node's command is: *prefix python -m *module ROLE ... *options. A repeated option overrides the default."""
-
-    prefix: Sequence = ()
-    module: Sequence = ("forerun",)
-    options: Sequence = ()
-
-
-class FaultCluster:
-    """Each node and each client is a host of network with the same name."""
-
+class FaultCluster(ProcessCluster):
     def __init__(self, directory, network, store_count=3, scheduler_count=2, worker_count=4, tmpfs_nodes=()):
-        self.directory = directory
-        self.network = network
-        self.stores = [f"store-{index}" for index in range(store_count)]
-        self.schedulers = [f"scheduler-{index}" for index in range(scheduler_count)]
+        super().__init__(directory, network, store_count, scheduler_count)
         self.workers = []
-        self.launch_options = defaultdict(LaunchOptions)
         self._define_workers(worker_count)
-        self.config_directory = directory / "config"
+        for name in tmpfs_nodes:
+            self.launch_options[name].prefix = [*TMPFS_PREFIX, super().get_data_dir(name)]
         self.history = HistoryFile(directory / "history.jsonl")
         self.history.path.touch()
-        self.processes = {}
         self._tmpfs_nodes = tmpfs_nodes
         self._loads = []
         self._resources = ExitStack()
-        members = self.stores + self.schedulers
-        ports = reserve_ports(directory, len(members) * PORTS_PER_STORE)[::PORTS_PER_STORE]
-        self.ports = dict(zip(members, ports, strict=True))
-        addresses = [f"{network.get_address(name)}:{port}" for name, port in self.ports.items()]
-        create_cluster_files(self.config_directory, addresses[:store_count], addresses[store_count:])
         with network.enter_host("observer"):  # No test partitions this host.
             self.observer = self._resources.enter_context(Client(self.config_directory))
 
@@ -81,11 +49,8 @@ class FaultCluster:
         return self.stores + self.schedulers + self.workers
 
     def close(self):
-        self.signal_nodes(signal.SIGKILL, *self.processes)
-        for process in self.processes.values():
-            process.wait()
+        super().close()
         self._resources.close()
-        shutil.rmtree(self.directory / "data", ignore_errors=True)
 
     # Clients
 
@@ -100,22 +65,7 @@ class FaultCluster:
         load.wait_until_mid_job()
         return load
 
-    # Processes
-
-    def start_nodes(self, *names, bootstrap=False):
-        for name in names:
-            role, host, data_dir = name.split("-")[0], self.network.get_address(name), self.directory / "data" / name
-            launch = self.launch_options[name]
-            command = [*TMPFS_PREFIX, data_dir] if name in self._tmpfs_nodes else [*launch.prefix]
-            command += ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", *launch.module, role, "--name", name]
-            command += ["--config", self.config_directory, "--data-dir", data_dir, "--listen-host", host]
-            command += launch.options
-            if role == "store" and bootstrap:
-                command.append("--bootstrap")
-            with self.network.enter_host(name), open(self.directory / f"{name}.log", "ab") as log:
-                self.processes[name] = subprocess.Popen(
-                    command, cwd=REPOSITORY, stdout=log, stderr=log, start_new_session=True
-                )
+    # Workers
 
     def add_workers(self, count, **keywords):
         """Start count more workers and return their names. keywords are those of _define_workers."""
@@ -133,47 +83,10 @@ class FaultCluster:
             self.launch_options[name] = LaunchOptions(options=all_options, **launch_fields)
         return names
 
-    def signal_nodes(self, signal_number, *names):
-        """Signal each node's process group, which includes a store's etcd member."""
-        for name in names:
-            if self.processes[name].returncode is None:
-                os.killpg(self.processes[name].pid, signal_number)
-
-    def kill_nodes(self, *names):
-        self.signal_nodes(signal.SIGKILL, *names)
-        for name in names:
-            assert self.processes.pop(name).wait() == -signal.SIGKILL, f"{name} exited by itself"
-
-    def wait_for_exits(self, *names):
-        for name in names:
-            assert self.processes[name].wait(TIMEOUT_S) == 0, f"{name} failed; the logs are in {self.directory}"
-            del self.processes[name]
-
-    @contextmanager
-    def keep_killed(self, *names):
-        self.kill_nodes(*names)
-        yield
-        self.start_nodes(*names)
-
-    @contextmanager
-    def keep_paused(self, *names):
-        self.signal_nodes(signal.SIGSTOP, *names)
-        yield
-        self.signal_nodes(signal.SIGCONT, *names)
-
-    @contextmanager
-    def keep_isolated(self, *names):
-        """Cut each of names off from every other node."""
-        for name in names:
-            self.network.drop_packets(set(self.nodes) - {name}, [name])
-        self.network.drop_packets(names, set(self.nodes) - set(names))
-        yield
-        self.network.heal_partitions()
-
     # Disks
 
     def get_data_dir(self, name):
-        path = self.directory / "data" / name
+        path = super().get_data_dir(name)
         return Path(f"/proc/{self.processes[name].pid}/root{path}") if name in self._tmpfs_nodes else path
 
     def corrupt_blobs(self, name):
@@ -238,21 +151,6 @@ class FaultCluster:
 
         wait_until(is_ready)
 
-    def read_log(self, name):
-        """Return a node's log entries. Lines that are not JSON, such as a thread's traceback, form a critical one."""
-        entries, other_lines = [], []
-        for line in (self.directory / f"{name}.log").read_text().split("\n")[:-1]:
-            try:
-                entries.append(msgspec.json.decode(line, type=dict))
-            except msgspec.DecodeError:
-                other_lines.append(line)
-        if other_lines:
-            entries.append({"level": "critical", "node": name, "logger": "not JSON", "message": "\n".join(other_lines)})
-        return entries
-
-    def count_messages(self, name, pattern):
-        return sum(bool(re.search(pattern, entry["message"])) for entry in self.read_log(name))
-
     def finish_history(self):
         """Call when every fault has been repaired. Finishes the load and reads every job again."""
         self.wait_until_ready()
@@ -270,14 +168,6 @@ class FaultCluster:
         """Return one example of each kind of violation, and the problems in the logs."""
         violations = {violation.kind: violation for violation in find_violations(self.history.read_events())}
         return [*map(str, violations.values()), *self.list_log_problems()]
-
-    def list_log_problems(self):
-        """Return each logger's first internal error or alarm."""
-        problems = {}
-        for entry in (entry for name in self.nodes for entry in self.read_log(name)):
-            if entry["level"] == "critical" or "traceback" in entry:
-                problems.setdefault(entry["logger"], entry)
-        return list(map(str, problems.values()))
 
 
 def _consume_free_space(path, stopped):

@@ -6,7 +6,7 @@ from contextlib import closing, contextmanager
 import pytest
 
 from tests.faults.cluster import NAMESPACE_PREFIX, FaultCluster
-from tests.faults.network import LoopbackNetwork, NamespaceNetwork, find_missing_namespace_support
+from tests.harness.network import LoopbackNetwork, NamespaceNetwork, find_missing_namespace_support
 
 pytest.register_assert_rewrite("tests.faults.jobs")
 

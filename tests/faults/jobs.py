@@ -9,7 +9,7 @@ import psutil
 
 from forerun.client.api import PreparedJob
 from forerun.job.compiler import compile_tasks
-from tests.cluster.support import read_ledger, run_forerun, wait_until, write_job_file
+from tests.harness.support import read_ledger, run_forerun, wait_until, write_job_file
 
 _BARRIER_ARGUMENTS = ["sleep", "86400"]
 BARRIER_WAIT = " ".join(_BARRIER_ARGUMENTS)

@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from tests.cluster.support import wait_until
 from tests.faults.history import HistoryFile
 from tests.faults.recorder import RecordingClient, retry_operation
+from tests.harness.support import wait_until
 
 DAY_MS = 86_400_000
 PARTITION_COUNT = 3

@@ -9,8 +9,8 @@ from msgspec import json
 from forerun import Client, ClusterUnavailableError, InvalidInputError
 from forerun.client.api import PreparedJob
 from forerun.job.compiler import compile_tasks
-from tests.cluster.support import wait_until, write_job_file
 from tests.faults.history import Operation, Record
+from tests.harness.support import wait_until, write_job_file
 
 
 class RecordingClient:

@@ -4,7 +4,6 @@ import signal
 
 import pytest
 
-from tests.cluster.support import wait_until
 from tests.faults.cluster import build_bind_prefix
 from tests.faults.jobs import (
     BARRIER,
@@ -16,6 +15,7 @@ from tests.faults.jobs import (
     release_executions,
 )
 from tests.faults.load import create_task
+from tests.harness.support import wait_until
 
 TASK_IDS = [f"task-{index}" for index in range(40)]
 

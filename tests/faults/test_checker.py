@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from forerun.cluster.logs import create_log_handler
 from tests.faults.checker import PROMISE_BY_KIND, find_violations
-from tests.faults.cluster import REPOSITORY
 from tests.faults.history import SCHEDULERS, HistoryFile, Isolation, Operation, Record
 from tests.faults.load import create_task
 from tests.faults.recorder import retry_operation
+from tests.harness.cluster import REPOSITORY
 
 TASKS = [create_task("a", audit_delay_ms=5000, corrupt_attempts=1), create_task("b", ["a"])]
 OUTPUT_A = shake_256(b"a\0").digest(32)

@@ -14,9 +14,9 @@ from forerun.net.handshake import GREETING
 from forerun.net.messages import Draining, Hello
 from forerun.net.peer_messages import PeerHello
 from forerun.net.tls import Role, create_context
-from tests.cluster.support import TIMEOUT_S, wait_until
 from tests.faults.load import DAY_MS, create_task, generate_tasks
 from tests.faults.recorder import retry_operation
+from tests.harness.support import TIMEOUT_S, wait_until
 
 # Runs the command line, which receives SIGKILL right after the n-th frame that it sends or file that it renames.
 CRASHING_CLIENT = """

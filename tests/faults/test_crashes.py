@@ -7,11 +7,11 @@ from random import Random
 
 import pytest
 
-from tests.cluster.support import wait_until
 from tests.faults.cluster import SLOT_COUNT, FaultCluster
 from tests.faults.history import SCHEDULERS
 from tests.faults.load import DAY_MS, create_task, generate_tasks
 from tests.faults.recorder import retry_operation
+from tests.harness.support import wait_until
 
 PROCESS_FAULTS = [FaultCluster.keep_killed, FaultCluster.keep_paused]
 with_each_fault = pytest.mark.parametrize("apply_fault", PROCESS_FAULTS)

@@ -7,11 +7,11 @@ import pytest
 
 from forerun.net.messages import ErrorKind
 from forerun.partition.retries import ATTEMPT_LIMITS
-from tests.blob_files import corrupt_blobs, list_blobs
-from tests.cluster.support import run_forerun, wait_until
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.load import create_task, generate_tasks
 from tests.faults.recorder import retry_operation
+from tests.harness.blob_files import corrupt_blobs, list_blobs
+from tests.harness.support import run_forerun, wait_until
 
 
 @pytest.mark.parametrize("disk", ["empty", "old", "corrupt"])

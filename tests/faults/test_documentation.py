@@ -1,6 +1,6 @@
 import re
 
-from tests.faults.cluster import REPOSITORY
+from tests.harness.cluster import REPOSITORY
 
 
 def test_guarantees_cite_only_tests_that_exist():

@@ -7,10 +7,10 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from tests.cluster.support import wait_until
 from tests.faults.cluster import NAMESPACE_PREFIX, SLOT_COUNT
 from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_descendants
 from tests.faults.load import create_task
+from tests.harness.support import wait_until
 
 BLOB_PORT = 7500
 MAX_ATTEMPTS = 3  # After errors, as documented.

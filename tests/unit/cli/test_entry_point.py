@@ -2,7 +2,7 @@ import pytest
 
 import forerun
 from forerun.cli.main import COMMANDS
-from tests.cluster.support import run_forerun
+from tests.harness.support import run_forerun
 
 
 def test_help_lists_every_command():

@@ -19,7 +19,7 @@ from forerun.blobs.uploads import register_upload_handlers
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import AccessDeniedError, RpcServer
 from forerun.net.tls import Role
-from tests.blob_files import make_reads_fail, make_reads_hang
+from tests.harness.blob_files import make_reads_fail, make_reads_hang
 
 GROUP = "0" * 32
 LARGE_BYTES = 5 * CHUNK_BYTES + 7

@@ -15,8 +15,8 @@ from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
 from forerun.errors import ClusterUnavailableError
 from forerun.store.disk.packs import encode_records, parse_records
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
-from tests.blob_files import corrupt_blobs, find_blob_path, list_blobs, make_reads_fail, make_reads_hang
-from tests.cluster.store_harness import run_async, wait_until
+from tests.harness.blob_files import corrupt_blobs, find_blob_path, list_blobs, make_reads_fail, make_reads_hang
+from tests.harness.coroutines import run_async, wait_until
 
 GROUP, OTHER_GROUP = "a" * 32, "b" * 32
 

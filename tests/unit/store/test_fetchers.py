@@ -19,8 +19,8 @@ from forerun.net.tls import Role
 from forerun.store.disk.write_queue import DiskError
 from forerun.store.fetchers import pool
 from forerun.store.replica import BURST_BLOB_COUNT, Replica
-from tests.blob_files import list_blobs
-from tests.cluster.store_harness import run_async, wait_until
+from tests.harness.blob_files import list_blobs
+from tests.harness.coroutines import run_async, wait_until
 from tests.unit.store.test_blob_storage import GROUP, OTHER_GROUP, create_blobs, open_storage, read_blobs
 
 AUTHORITY = create_authority("test")

@@ -16,7 +16,7 @@ from forerun.sink.records import JobRecord
 from forerun.store.collection import Collector
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.replica import Replica
-from tests.cluster.store_harness import run_async, wait_until
+from tests.harness.coroutines import run_async, wait_until
 
 SUBMISSION_GROUP = get_submission_group("job", bytes(32))
 OUTAGE = ClusterUnavailableError("outage")

@@ -7,7 +7,7 @@ import pytest
 
 from forerun.blobs.files import DigestMismatchError
 from forerun.store.disk.batcher import WriteBatcher
-from tests.cluster.store_harness import run_async
+from tests.harness.coroutines import run_async
 
 
 @pytest.mark.parametrize("fault", ["error", "cancellation"])

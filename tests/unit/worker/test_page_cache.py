@@ -7,7 +7,7 @@ from forerun.worker import page_cache
 from forerun.worker.blob_files import BlobFiles
 from forerun.worker.local_blobs import LocalBlobs
 from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_range
-from tests.cluster.store_harness import run_async
+from tests.harness.coroutines import run_async
 
 
 @pytest.mark.parametrize(("offset", "size", "expected"), [(1, 2, b"bc"), (2, 10, b"cd"), (0, 0, b"")])

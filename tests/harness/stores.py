@@ -1,28 +1,20 @@
-"""Runs store nodes as real processes, with no scheduler or worker, and plays the scheduler's part."""
+"""A ProcessCluster that runs only its stores. The test sends the requests of schedulers and clients itself."""
 
 import asyncio
-import inspect
 import itertools
 import os
 import random
-import shutil
-import signal
-import subprocess
-import sys
 import time
 from contextlib import asynccontextmanager, closing, suppress
-from functools import wraps
 from hashlib import sha256
-from pathlib import Path
 
 import psutil
-import uvloop
 from msgspec import msgpack
 
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.server import register_blob_handlers
-from forerun.cluster.ports import is_port_free, reserve_ports
-from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
+from forerun.cluster.ports import is_port_free
+from forerun.cluster.provision import PORTS_PER_STORE
 from forerun.config import load_cluster_config
 from forerun.errors import ClusterUnavailableError
 from forerun.job.compiler import compile_tasks
@@ -36,44 +28,19 @@ from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, ListJobs, LogEntry, 
 from forerun.sink.records import Assignment, CommitBatch, Counters, JobRecord, Ownership, PartitionSummary
 from forerun.sink.schema import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.store.etcd.client import EtcdClient
-from forerun.store.etcd.process import set_parent_death_signal
 from forerun.store.ordering.entries import REQUEST_ID_BYTES, append_entry
-from tests.blob_files import list_blobs
-
-TIMEOUT_S = 120
-
-
-def run_async(test):
-    """Make a coroutine function a plain pytest test."""
-
-    @wraps(test)
-    def run_test(*arguments, **keywords):
-        uvloop.run(test(*arguments, **keywords))
-
-    return run_test
+from tests.harness.blob_files import list_blobs
+from tests.harness.cluster import ProcessCluster
+from tests.harness.coroutines import TIMEOUT_S, wait_until
+from tests.harness.network import LoopbackNetwork
 
 
-async def wait_until(condition):
-    """Return the first true result of condition, a function or a coroutine function."""
-    deadline = time.monotonic() + TIMEOUT_S
-    while True:
-        result = condition()
-        if result := await result if inspect.isawaitable(result) else result:
-            return result
-        assert time.monotonic() < deadline, f"{condition} is still false after {TIMEOUT_S} s"
-        await asyncio.sleep(0.02)
-
-
-class StoreCluster:
+class StoreCluster(ProcessCluster):
     def __init__(self, directory, store_count):
-        self.directory = directory
-        ports = reserve_ports(directory, store_count * (PORTS_PER_STORE + 1) + 1)
-        addresses = [f"127.0.0.1:{port}" for port in ports]
-        self.config_directory = directory / "config"
-        create_cluster_files(self.config_directory, addresses[: -1 : PORTS_PER_STORE + 1], addresses[-1:])
-        self.names = [f"store-{index}" for index in range(store_count)]
-        self.metrics_addresses = dict(zip(self.names, addresses[PORTS_PER_STORE :: PORTS_PER_STORE + 1], strict=True))
-        self.processes = {}
+        super().__init__(directory, LoopbackNetwork(), store_count, scheduler_count=1)
+        self.metrics_addresses = {name: f"127.0.0.1:{self.ports[name] + PORTS_PER_STORE}" for name in self.stores}
+        for name, address in self.metrics_addresses.items():
+            self.launch_options[name].options = ["--metrics-address", address]
         self._sinks = []
         self.client = self.connect(Role.CLIENT)
         self.scheduler = self.connect(Role.SCHEDULER)
@@ -108,39 +75,19 @@ class StoreCluster:
             await append_entry(etcd, os.urandom(REQUEST_ID_BYTES), msgpack.encode(command))
         await self.scheduler.put_worker_record("absent", None)
 
-    def get_data_dir(self, name):
-        return self.directory / name
-
     def list_blobs(self, name):
         return list_blobs(self.get_data_dir(name))
 
-    def start_stores(self, *names, bootstrap=False, command_prefix=(), fault=None):
-        """fault names one of the faults of faulty_store.py."""
-        program = [Path(__file__).with_name("faulty_store.py"), fault] if fault else ["-m", "forerun"]
-        for name in names:
-            command = [*command_prefix, sys.executable, *program, "store", "--config", self.config_directory]
-            command += ["--name", name, "--data-dir", self.get_data_dir(name), "--listen-host", "127.0.0.1"]
-            command += ["--metrics-address", self.metrics_addresses[name], *(["--bootstrap"] if bootstrap else [])]
-            with open(self.directory / f"{name}.log", "ab") as log:
-                self.processes[name] = subprocess.Popen(
-                    command, stdout=log, stderr=log, start_new_session=True, preexec_fn=set_parent_death_signal
-                )
-
-    def signal_stores(self, signal_number, *names):
-        for name in names:
-            with suppress(ProcessLookupError):
-                os.killpg(self.processes[name].pid, signal_number)
-
     async def kill_stores(self, *names):
-        self.signal_stores(signal.SIGKILL, *names)
+        """Like kill_nodes, and also wait until the etcd members have released their ports."""
+        self.kill_nodes(*names)
         for name in names:
-            assert self.processes.pop(name).wait() == -signal.SIGKILL, f"{name} exited by itself; see {self.directory}"
             port = self.get_config(Role.CLIENT).get_member(name).etcd_peer_port
             await wait_until(lambda port=port: is_port_free(port))
 
     async def restart_stores(self, *names):
         await self.kill_stores(*names)
-        self.start_stores(*names)
+        self.start_nodes(*names)
         await self.wait_until_ready()
 
     def get_etcd_process(self, name):
@@ -149,19 +96,6 @@ class StoreCluster:
                 if child.name() == "etcd":
                     return child
         return None
-
-    def copy_disk(self, name):
-        """Return a crash-consistent image of a running store's disk."""
-        image = self.directory / f"{name}.image-{time.monotonic_ns()}"
-        self.signal_stores(signal.SIGSTOP, name)
-        subprocess.run(["cp", "-a", "--sparse=always", self.get_data_dir(name), image], check=False)
-        self.signal_stores(signal.SIGCONT, name)
-        return image
-
-    def replace_disk(self, name, image=None):
-        shutil.rmtree(self.get_data_dir(name))
-        if image is not None:
-            image.rename(self.get_data_dir(name))
 
     async def get_statuses(self):
         return {status.name: status for status in await self.client.get_store_statuses()}
@@ -174,7 +108,7 @@ class StoreCluster:
         return await wait_until(get_matching_status)
 
     async def wait_until_ready(self, *names):
-        for name in names or self.names:
+        for name in names or self.stores:
             await self.wait_for_status(name, lambda status: status.state == "ready")
 
     async def find_leader(self):
@@ -191,24 +125,22 @@ class StoreCluster:
         assert ownership is not None
         return LogWriter(self.scheduler, job, partition, ownership)
 
-    async def close(self):
+    async def shut_down(self):
         for sink in self._sinks:
             await sink.close()
         await self.kill_stores(*self.processes)
-        for name in self.names:  # etcd preallocates 128 MB, and pytest keeps the temporary directories.
-            shutil.rmtree(self.get_data_dir(name), ignore_errors=True)
 
 
 @asynccontextmanager
 async def run_stores(directory, store_count=3, start=True):
-    cluster = StoreCluster(directory, store_count)
-    try:
-        if start:
-            cluster.start_stores(*cluster.names, bootstrap=True)
-            await cluster.wait_until_ready()
-        yield cluster
-    finally:
-        await cluster.close()
+    with closing(StoreCluster(directory, store_count)) as cluster:
+        try:
+            if start:
+                cluster.start_nodes(*cluster.stores, bootstrap=True)
+                await cluster.wait_until_ready()
+            yield cluster
+        finally:
+            await cluster.shut_down()
 
 
 @asynccontextmanager

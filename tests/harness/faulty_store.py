@@ -1,4 +1,4 @@
-"""Runs the forerun command with one fault: python faulty_store.py FAULT ARGUMENTS..."""
+"""Runs the forerun command with one fault: python -m tests.harness.faulty_store FAULT ARGUMENTS..."""
 
 import inspect
 import os
@@ -31,6 +31,11 @@ RECOVERY_STEPS = {
     "append_changes": files.RecordFile,
 }
 FAULTY_LOG_INDEX = 10
+
+
+def build_faulty_module(fault):
+    """Return the LaunchOptions.module of a store with fault, a key of RECOVERY_STEPS or MEMORY_FAULTS."""
+    return __name__, fault
 
 
 def crash_after(owner, name):

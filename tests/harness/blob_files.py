@@ -6,7 +6,7 @@ from hashlib import sha256
 
 from forerun.store.disk.layout import NO_PACK, Layout
 from forerun.store.disk.packs import parse_records
-from tests.cluster.disk_damage import flip_bits
+from tests.harness.disk_damage import flip_bits
 
 
 def iterate_copies(data_dir):
