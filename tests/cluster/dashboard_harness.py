@@ -71,7 +71,7 @@ class StubMonitor:
             PartitionStatus(1, index, 1, 7, 0, 320, 160_000, 640_000, Counters(), [MARKUP], levels) for index in (0, 1)
         ]
         self._summaries = [PartitionSummary(committed_count=640_000)] * 2
-        self._schedulers = [SchedulerStatus("scheduler-0", self.partitions, len(self.workers), self.workers, 0)]
+        self._schedulers = [SchedulerStatus("scheduler-0", self.partitions, [], self.workers, 0)]
 
     async def get_job(self, job_id):
         return self.job, self._summaries

@@ -15,6 +15,7 @@ LAYERS = [
     ["config", "metrics"],
     ["blobs", "cluster"],
     ["sink"],
+    ["monitoring"],
     ["store", "worker"],
     ["partition"],
     ["placement"],

@@ -17,12 +17,15 @@ from forerun.job.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.strings import unpack_strings
 
 
-class Column(Struct, array_like=True):
+class Column(Struct, array_like=True, frozen=True):
     """Unsigned little-endian integers of item_size bytes each."""
 
     item_size: int
     data: memoryview
     is_compressed: bool = False  # data is zlib-compressed, and holds each value's difference from the one before.
+
+
+_EMPTY_COLUMN = Column(1, memoryview(b""))
 
 
 class StoredGraph(Struct):
@@ -44,6 +47,8 @@ class StoredGraph(Struct):
     specs: bytes  # zlib-compressed.
     max_failed_inputs: dict[int, int] = {}
     mount_sets: list[tuple[list[str], Column]] = []  # Each with the vertices that have it.
+    group_numbers: Column = _EMPTY_COLUMN
+    group_partition_counts: Column = _EMPTY_COLUMN
 
 
 class StoredNames(Struct):
@@ -52,7 +57,8 @@ class StoredNames(Struct):
     groups: Column  # For each task, 0 if it has no group; otherwise 1 plus an index into group_names.
 
 
-# Version 2 has no compressed column. Its specs have no OutputRule, no empty directory and no ExternalDirectory.
+# Version 2 has no compressed column and no group numbers.
+# Its specs have no OutputRule, no empty directory and no ExternalDirectory.
 GRAPH_FORMAT = StoredFormat("partition-graph", 3, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
@@ -121,6 +127,8 @@ def decode_graph(data: bytes) -> PartitionGraph:
         max_failed_inputs=stored.max_failed_inputs,
         mount_sets=[[], *(mounts for mounts, _ in stored.mount_sets)],
         mount_set_indices=mount_set_indices,
+        group_numbers=unpack_column(stored.group_numbers),
+        group_partition_counts=unpack_column(stored.group_partition_counts, np.uint16),
     )
 
 

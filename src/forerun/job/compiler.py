@@ -18,6 +18,7 @@ from forerun.job.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, selec
 from forerun.job.arrays import Array
 from forerun.job.encoder import PartitionEncoder
 from forerun.job.graph import COMMAND_FLAG, HUB_FLAG, PUBLISH_FLAG
+from forerun.job.groups import number_groups
 from forerun.job.images import ImagePinner
 from forerun.job.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.parser import PUBLISH_UNSET
@@ -142,11 +143,14 @@ def _compile_table(
             layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions)
         else:
             layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
+        groups = executor.submit(lambda: number_groups(table.groups.take(layout.rows), layout.starts))
         levels = forward.result().depths
         encoder = PartitionEncoder(table, layout, levels, backward.result().depths, flags.result())
         indices = range(len(layout.starts) - 1)
         inputs = list(executor.map(encoder.resolve_inputs, indices))
-        graph_results = executor.map(lambda index: _address_blob(encoder.encode_graph(index, inputs)), indices)
+        graph_results = executor.map(
+            lambda index: _address_blob(encoder.encode_graph(index, inputs, groups.result())), indices
+        )
         names = dict(executor.map(lambda index: _address_blob(encoder.encode_names(index)), indices))
         graphs = dict(graph_results)
         manifest = JobManifest(
@@ -158,6 +162,7 @@ def _compile_table(
             file_digests=sorted(files.keys() | directory_blobs.keys()),
             settings=settings,
             level_count=int(levels.max()) + 1,
+            group_count=groups.result().group_count,
         )
     finally:
         executor.shutdown(cancel_futures=True)

@@ -7,6 +7,7 @@ import numpy as np
 from forerun.job import limits
 from forerun.job.arrays import Array, invert_permutation, mark_run_starts, sort_pairs
 from forerun.job.codec import GRAPH_FORMAT, NAMES_FORMAT, Column, StoredGraph, StoredNames, compress_rows, pack_column
+from forerun.job.groups import GroupNumbers
 from forerun.job.partitioning import Layout
 from forerun.job.table import TaskTable
 
@@ -46,7 +47,7 @@ class PartitionEncoder:
         vertices[edges] = is_first.cumsum() + (end - start - 1)
         return PartitionInputs(inputs.lengths, vertices, remote_tasks[is_first].astype(np.int64))
 
-    def encode_graph(self, partition: int, all_inputs: list[PartitionInputs]) -> bytes:
+    def encode_graph(self, partition: int, all_inputs: list[PartitionInputs], groups: GroupNumbers) -> bytes:
         """Encode a partition's graph, given the result of resolve_inputs for every partition."""
         table, rows, inputs = self._table, self._get_rows(partition), all_inputs[partition]
         start, end = self._layout.starts[partition : partition + 2]
@@ -76,6 +77,8 @@ class PartitionEncoder:
                 zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
             ),
             mount_sets=self._list_mount_sets(start, end),
+            group_numbers=pack_column(groups.by_task[start:end]),
+            group_partition_counts=pack_column(groups.partition_counts),
         )
         return GRAPH_FORMAT.encode(stored)
 

@@ -39,6 +39,8 @@ class PartitionGraph:
     max_failed_inputs: dict[int, int]  # By vertex, for the tasks that have it above 0.
     mount_sets: list[list[str]]  # The distinct values of the tasks' own mounts. The first is empty.
     mount_set_indices: NDArray[np.int32]  # Into mount_sets, by own task. Empty if no task has mounts of its own.
+    group_numbers: NDArray[np.int32]  # This and the next field are described by GroupNumbers.
+    group_partition_counts: NDArray[np.uint16]
 
 
 class PartitionNames(Struct):

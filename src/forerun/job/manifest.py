@@ -17,6 +17,7 @@ class JobManifest(Struct, frozen=True):
     settings: bytes  # MessagePack encoding of JobSettings.
     level_count: int
     reuse_digests: list[bytes] = []  # One encoded ReusePlan per partition, if the job reuses results.
+    group_count: int | None = None  # See GroupNumbers.
 
     @property
     def task_count(self) -> int:

@@ -61,10 +61,16 @@ class WorkerStatus(Struct):
 class SchedulerStatus(Struct):
     name: str
     partitions: list[PartitionStatus]
-    worker_count: int  # Connected and responsive.
-    workers: list[WorkerStatus]
+    responsive_workers: list[str]
+    workers: list[WorkerStatus]  # The connected ones, with include_workers.
     stale_result_count: int  # Over all jobs since the process started, ended jobs included.
     load_errors: dict[int, str] = {}  # Job key -> why a partition that this scheduler owns is not loaded.
+    lost_workers: dict[str, float] = {}  # Silent, or disconnected without draining -> seconds since then.
+    quarantined_workers: list[str] = []
+
+    @property
+    def worker_count(self) -> int:
+        return len(self.responsive_workers)
 
 
 class ExplainTasks(Struct, tag=True):

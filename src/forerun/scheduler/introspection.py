@@ -26,13 +26,20 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
         if request.job_key in (None, key.job_key)
     ]
     connected = tables.registry.list_connected() if request.include_workers else []
+    workers = tables.registry.workers
     return SchedulerStatus(
         name=scheduler.name,
         partitions=partitions,
-        worker_count=tables.registry.responsive_count,
+        responsive_workers=[name for name, worker in workers.items() if worker.is_responsive],
         workers=[_build_worker_status(tables, worker) for worker in connected],
         stale_result_count=scheduler.stale_result_count,
         load_errors={key.job_key: error for key, error in scheduler.partitions.load_errors.items()},
+        lost_workers={
+            name: now - worker.absent_since
+            for name, worker in workers.items()
+            if not (worker.is_responsive or worker.is_draining)
+        },
+        quarantined_workers=list(tables.registry.health.quarantined),
     )
 
 

@@ -38,6 +38,7 @@ from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.stored_outputs import store_outputs
 from forerun.sink.client import SinkClient
+from forerun.sink.protocol import STATUS_INTERVAL_S
 
 P = ParamSpec("P")
 
@@ -45,6 +46,9 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 RETRY_INTERVAL_S = 0.2
+FINAL_STATUS_COUNT = (
+    5  # Reports after the last job has ended, so that its history does not show this scheduler as lost.
+)
 
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
 
@@ -100,8 +104,8 @@ class SchedulerServer:
                     self._tasks.create_task(
                         maintain_connection(peer.address, config.credentials, Role.SCHEDULER, self._greet_peer)
                     )
-            for routine in self._watch_assignments(), self._exchange_heartbeats(), self._run_ticks():
-                self._tasks.create_task(routine)
+            for routine in self._watch_assignments, self._exchange_heartbeats, self._report_status, self._run_ticks:
+                self._tasks.create_task(routine())
             async with serve_metrics(node.metrics_address, config.credentials, lambda: collect_samples(core)):
                 try:
                     await self._stopped
@@ -153,6 +157,16 @@ class SchedulerServer:
                 heartbeats = await self._sink.exchange_heartbeat(self._node.name, self._core.build_heartbeat())
                 self._deliver_event(self._core.apply_heartbeats, heartbeats)
             await self._sleep_interval(HEARTBEAT_INTERVAL_S)
+
+    async def _report_status(self) -> None:
+        idle_count = FINAL_STATUS_COUNT
+        while True:
+            if idle_count >= FINAL_STATUS_COUNT:
+                await self._has_jobs.wait()
+            idle_count = 0 if self._has_jobs.is_set() else idle_count + 1
+            await asyncio.sleep(STATUS_INTERVAL_S / 2)  # A job that has just started has more urgent work.
+            report = _log_failure(self._sink.report_status(build_status(self._core, GetStatus())), "report the status")
+            await asyncio.gather(report, asyncio.sleep(STATUS_INTERVAL_S / 2))
 
     async def _run_ticks(self) -> None:
         while True:

@@ -8,6 +8,7 @@ from hashlib import file_digest, sha256
 from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
@@ -116,5 +117,5 @@ class BackupDirectory:
 
 
 def list_direct_digests(job: JobRecord, entries: list[LogEntry]) -> set[bytes]:
-    digests = (digest for entry in entries for digest in (entry.batch_digest, entry.published_list_digest))
+    digests = (digest for entry in entries for digest in astuple(entry))
     return {job.manifest_digest, *filter(None, digests)}

@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.net.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs
@@ -117,6 +119,10 @@ class SinkClient:
 
     async def get_job_image(self, job_id: str) -> JobImage:
         return await self._pool.call_any(protocol.GetJobImage(job_id), JobImage)
+
+    async def read_history(self, job: JobRecord) -> tuple[bytes, float]:
+        """See GetHistory."""
+        return await self._pool.call_any(protocol.GetHistory(job.key), tuple[bytes, float])
 
     async def find_job(self, job_id: str) -> JobRecord | None:
         reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
@@ -228,6 +234,15 @@ class SinkClient:
         self._heartbeats = merge_heartbeats(replies.values(), self._heartbeats)
         return self._heartbeats
 
+    async def report_status(self, status: SchedulerStatus) -> None:
+        """Send status to every store that answers within STATUS_INTERVAL_S."""
+
+        async def send_status(link: StoreLink) -> None:
+            with suppress(ClusterUnavailableError):
+                await link.client.call(protocol.ReportStatus(status), None, protocol.STATUS_INTERVAL_S)
+
+        await asyncio.gather(*map(send_status, self._pool.links.values()))
+
     async def claim_partition(
         self, job: JobRecord, partition: int, expected: Ownership, scheduler: str, incarnation: int
     ) -> Ownership | None:
@@ -257,7 +272,8 @@ class SinkClient:
             return digest
 
         list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(sorted(published))) if published else None
-        entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest)
+        failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
+        entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest, failure_digest)
 
         async def append_once() -> None:
             staged = await self.blobs.stage_commit(job, blobs, published)
@@ -322,7 +338,12 @@ def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, s
         run=1,
         submit_s=submit_s,
         submitted_at=0.0,
+        group_count=manifest.group_count,
     )
+
+
+def _extract_failures(batch: CommitBatch) -> CommitBatch:
+    return CommitBatch(batch.run, batch.committed_at, failures=[replace(each, command=None) for each in batch.failures])
 
 
 def _require_job(job_id: str, job: JobRecord | None) -> JobRecord:

@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import Digest
+from forerun.net.status import SchedulerStatus
 from forerun.sink.blob_protocol import BlobSet
 from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, Ownership, PartitionSummary
 
@@ -13,6 +14,7 @@ JobProgress = tuple[JobRecord, list[PartitionSummary]]
 AssignmentPage = tuple[Assignments, bool]  # With some of the jobs, and whether they are the last.
 
 MAX_POLL_S = 5.0
+STATUS_INTERVAL_S = 1.0
 SEGMENT_LENGTH = 1024
 MAX_WORKER_RECORD_BYTES = 512
 
@@ -65,10 +67,17 @@ class JobImage(Struct, frozen=True):
     assignment: Assignment
     summaries: list[PartitionSummary]
     log_lengths: list[int]
+    history: bytes = b""
 
 
 class GetJobImage(Struct, tag=True):
     job_id: str
+
+
+class GetHistory(Struct, tag=True):
+    """Answered by the job's encoded JobHistory, which may be outdated or empty, and by the store's Unix time."""
+
+    job_key: int
 
 
 class RestoreJob(Struct, tag=True):
@@ -149,6 +158,12 @@ class ExchangeHeartbeat(Struct, tag=True):
     heartbeat: Heartbeat
 
 
+class ReportStatus(Struct, tag=True):
+    """Sent to every store each STATUS_INTERVAL_S while a job runs, for the jobs' histories."""
+
+    status: SchedulerStatus
+
+
 class ClaimPartition(Struct, tag=True):
     """Answered by whether the partition now has this ownership, whose epoch must be the next."""
 
@@ -162,6 +177,7 @@ class LogEntry(Struct, frozen=True, array_like=True):
 
     batch_digest: Digest
     published_list_digest: Digest | None  # A blob that lists the digests of the batch's published blobs.
+    failure_batch_digest: Digest | None = None  # A CommitBatch with only the batch's diagnoses, which is quick to read.
 
 
 class AppendBatch(Struct, tag=True):

@@ -104,6 +104,8 @@ class PartitionSummary(Struct):
     committed_at: float = 0
     counters: Counters = field(default_factory=Counters)
     omitting_entries: list[int] = []  # The log indices of the entries that have omitted_inputs.
+    released_group_count: int = 0  # Of the groups that have no task in another partition.
+    shared_groups: bytes = b""  # See partition/groups.py.
 
 
 class JobRecord(Struct, frozen=True):
@@ -123,6 +125,7 @@ class JobRecord(Struct, frozen=True):
     submitted_at: float
     priority: int = 0  # A job with a higher priority gets free slots first.
     upload_key: bytes = b""  # Random, if files were uploaded before the manifest's digest was known.
+    group_count: int | None = None  # None if the partitions do not count the released groups.
 
     @property
     def group_key(self) -> bytes:

@@ -5,6 +5,8 @@ repetition changes nothing.
 """
 
 from collections.abc import Sequence
+from hashlib import sha256
+from typing import Self
 
 from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
@@ -46,6 +48,7 @@ class CreateJob(Struct, tag=True):
                 tables.SEGMENTS, format_log_key(job.key, partition), self.segments[partition] or None
             )
             put_log_state(transaction, job, partition, LogState(length, length, summary))
+        transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
         put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
         return job
 
@@ -92,7 +95,7 @@ class DeleteJob(Struct, tag=True):
             _delete_entries(transaction, log_key, log.sealed_length, log.length)
             transaction.delete_records(log_key, tables.LOG_STATES, tables.SEGMENTS, tables.SEALABLE_LOGS)
         transaction.delete_records(job.id, tables.JOB_KEYS)
-        transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS)
+        transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS, tables.HISTORIES)
         transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
         _put_revisions(transaction, tables.CONTROL_REVISION, tables.JOB_DELETION_REVISION)
         return None
@@ -123,6 +126,23 @@ class PinMounts(Struct, tag=True):
         if current and current.job.state == "running" and self.fingerprints.keys() - current.mount_fingerprints.keys():
             fingerprints = self.fingerprints | current.mount_fingerprints
             put_assignment(transaction, replace(current, mount_fingerprints=fingerprints))
+
+
+class PutHistory(Struct, tag=True):
+    """Replaces a job's history, unless another store has done so meanwhile."""
+
+    job_key: int
+    previous_digest: bytes
+    data: bytes
+
+    @classmethod
+    def create(cls, job: JobRecord, previous_data: bytes, data: bytes) -> Self:
+        return cls(job.key, sha256(previous_data).digest(), data)
+
+    def execute(self, transaction: Transaction) -> None:
+        is_current = sha256(tables.get_history(transaction, self.job_key)).digest() == self.previous_digest
+        if is_current and _get_job(transaction, self.job_key):
+            transaction.put_record(tables.HISTORIES, format_job_key(self.job_key), self.data)
 
 
 class AppendEntry(Struct, tag=True):
@@ -238,7 +258,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinMounts
+_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinMounts | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

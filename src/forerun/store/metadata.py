@@ -57,7 +57,8 @@ class Metadata:
         if (assignment := tables.find_assignment(records, job_id)) is None:
             raise UnknownJobError(f"no job has the id {job_id!r}")
         logs = tables.list_log_states(records, assignment.job)
-        return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs])
+        history = tables.get_history(records, assignment.job.key)
+        return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs], history)
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
         """See Catalog.read_logs."""

@@ -2,6 +2,8 @@
 
 from collections.abc import Awaitable, Callable
 
+from msgspec.structs import astuple
+
 from forerun.job.manifest import MANIFEST_FORMAT
 from forerun.sink.blob_protocol import get_parent_group, get_result_group
 from forerun.sink.protocol import LogEntry
@@ -52,7 +54,7 @@ class ReferenceCursor:
 
     async def _visit_entries(self, group: str, entries: list[LogEntry], visit: Visitor) -> None:
         list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
-        lost = await visit(group, [entry.batch_digest for entry in entries] + list_digests)
+        lost = await visit(group, [digest for entry in entries for digest in astuple(entry) if digest])
         for batch in split_batches((digest for digest in list_digests if digest not in lost), _LISTS_PER_READ):
             lists = map(PUBLISHED_LIST_FORMAT.decode, await self._read_blobs(batch))
             await visit(group, [digest for digests in lists for digest in digests])

@@ -28,6 +28,7 @@ from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import find_etcd
+from forerun.store.histories import HistoryService
 from forerun.store.metadata import Metadata
 from forerun.store.ordering.service import OrderingService
 from forerun.store.sealing import seal_continuously
@@ -57,7 +58,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
         stack.callback(store.close)
         stack.callback(Listener(node.listen_address, config.credentials, store.server.get_acceptors()).close)
         await stack.enter_async_context(serve_metrics(node.metrics_address, config.credentials, store.get_samples))
-        await ordering.run_member(store.serve_requests)
+        await run_until_first(ordering.run_member(store.serve_requests), store.histories.observe_continuously())
 
 
 class _Store:
@@ -71,6 +72,7 @@ class _Store:
         self._blobs: BlobService = BlobService(config, node, pool, self._metadata, ordering.exchange.excluded_stores)
         self._coordinator = Coordinator(self._blobs, self._metadata)
         self._heartbeats = HeartbeatTable()
+        self.histories = HistoryService(config, ordering.records, self._store_index)
         self._is_serving = False
         ordering.register_handlers(self.server)
         self._blobs.register_handlers(self.server)
@@ -92,6 +94,7 @@ class _Store:
                 self._blobs.run_maintenance(),
                 seal_continuously(self._records, self._blobs.replicate_blobs, self._store_index),
                 follow_deletions(self._records, self._blobs.request_collection),
+                self.histories.write_continuously(),
             )
         finally:
             self._is_serving = False
@@ -112,7 +115,8 @@ class _Store:
         """Register the requests that a store answers in every state."""
         register = self.server.register
         register(protocol.ProbeStore, lambda _: self._is_ready(), set(Role))
-        register(protocol.GetStoreStatus, lambda _: self._get_status(), _SINK_USERS)
+        register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
+        register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
         register(protocol.ExcludeStores, self._exclude_stores, _CLIENTS)
 
     def _register_client_handlers(self) -> None:
@@ -121,6 +125,7 @@ class _Store:
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
         register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id), _CLIENTS)
+        register(protocol.GetHistory, self.histories.get_history, _CLIENTS)
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(request.job_id), _CLIENTS)
         register(protocol.SubmitJob, self._coordinator.submit_job, _CLIENTS)
         register(protocol.RestoreJob, self._coordinator.restore_job, _CLIENTS)

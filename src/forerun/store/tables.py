@@ -23,6 +23,7 @@ JOBS = Table("jobs", Assignment)
 RUNNING_JOBS = Table("running-jobs", bool)
 RESUMABLE_JOBS = Table("resumable-jobs", bool)
 TOMBSTONES = Table("tombstones", JobRecord)
+HISTORIES = Table("job-histories", bytes)
 # By format_log_key.
 LOG_STATES = Table("log-states", LogState)
 SEGMENTS = Table("segments", list[Segment])
@@ -71,6 +72,10 @@ def get_assignment(records: RecordReader, job_key: int) -> Assignment | None:
 def find_assignment(records: RecordReader, job_id: str) -> Assignment | None:
     job_key = records.get_record(JOB_KEYS, job_id)
     return None if job_key is None else records.require_record(JOBS, format_job_key(job_key))
+
+
+def get_history(records: RecordReader, job_key: int) -> bytes:
+    return records.get_record(HISTORIES, format_job_key(job_key)) or b""
 
 
 def get_log_state(records: RecordReader, job_key: int, partition: int) -> LogState:

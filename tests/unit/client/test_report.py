@@ -11,7 +11,7 @@ JOB = JobRecord("job", 7, "name", b"", b"", 1000, 2, True, "running", 1, submit_
 
 def create_status(epoch, running_count, execution_count, job_key=JOB.key):
     partition = PartitionStatus(job_key, 0, epoch, 0, 0, running_count, 0, 999, Counters(execution_count), [], None)
-    return SchedulerStatus(f"scheduler-{epoch}", [partition], 2, [], 0)
+    return SchedulerStatus(f"scheduler-{epoch}", [partition], [], [], 0)
 
 
 def test_shares_of_one_rollback_add_up():
