@@ -53,9 +53,7 @@ MUTATIONS = {
         "partition/failures", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
     ),
     "one-domain-fails-a-task": edit_source("partition/retries", "if len(kinds) > 1 else None", "if kinds else None"),
-    "omit-published-output": edit_source(
-        "partition/commits", "            if flags[vertices[row]] & PUBLISH_FLAG:", "            if False:"
-    ),
+    "omit-published-output": edit_source("partition/commits", " or flags[vertices[row]] & PUBLISH_FLAG)", ")"),
     "trust-recomputed-output": edit_source(
         "partition/reactor", "digest == parts.outputs.get_digest(attempt.vertex)", "True"
     ),

@@ -11,7 +11,7 @@ from typing import Annotated, NamedTuple
 from msgspec import Meta, Struct
 
 from forerun.lineage.tags import TASK_MASK
-from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.sink.records import CommandRecord
 
 MAX_FRAME_BYTES = 1 << 30  # The widest join with the largest inline inputs fits.
@@ -41,6 +41,7 @@ class DispatchEntry(Struct, array_like=True, gc=False):
     inputs: list[bytes | int | FileSet]  # An int is a key of DefinePartition.shared_inputs.
     remote_attempts: list[int] | None = None  # The attempt number of each input from another partition.
     input_tasks: list[int] | None = None  # Set if an input is a FileSet.
+    inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
 
 
 class DefinePartition(Message):

@@ -102,7 +102,7 @@ class Adoption:
 
         That happens if an input's primary ran twice, and the previous owner accepted a different, corrupt result.
         """
-        tasks, values = self._tasks, self._outputs.values
+        tasks = self._tasks
         digests: dict[int, bytes] = {}
         for vertex in vertices:
             if vertex not in self.unchecked or tasks.missing_counts[vertex]:
@@ -112,7 +112,7 @@ class Adoption:
                 continue
             for each in tasks.get_inputs(vertex):
                 if each not in digests:
-                    value = values[each]
+                    value = self._outputs.get_output(each)
                     digests[each] = self._outputs.get_digest(each) if value is None else compute_output_digest(value)
             if combine_input_digests(map(digests.__getitem__, tasks.get_inputs(vertex))) != input_digest:
                 self._rollbacks.supersede_attempt(attempt)

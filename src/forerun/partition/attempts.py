@@ -19,7 +19,7 @@ from forerun.job.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import TaskTable, copy_to_array
 from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Result
-from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.outputs import FileSet, compute_output_digest
 from forerun.partition.retries import Site, TaskHistory
 from forerun.sink.records import CommandRecord
 
@@ -133,7 +133,7 @@ class AttemptTable:
         )
 
     def record_result(
-        self, attempt: Attempt, role: int, site: Site, result: Result, primary_output: Output | None, now: float
+        self, attempt: Attempt, role: int, site: Site, result: Result, primary_output: object, now: float
     ) -> bool:
         """Record an awaited result. Returns False, having changed nothing, if its domain has supplied the other."""
         partner = attempt.worker if role == AUDIT else attempt.auditor

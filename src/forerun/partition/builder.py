@@ -1,26 +1,37 @@
 """Builds what a worker is sent for an execution, whatever its role and inputs."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
 
-from forerun.job.graph import PartitionGraph
+from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable
-from forerun.net.messages import COMPARE, DefinePartition, DispatchEntry
-from forerun.outputs import FileSet, compute_output_digest
+from forerun.net.messages import AUDIT, COMPARE, RECOMPUTE, DefinePartition, DispatchEntry
+from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
 from forerun.partition.attempts import Attempt
 from forerun.partition.failures import FailureHandler
 from forerun.partition.interfaces import Replicas
-from forerun.partition.outputs import OutputTable
+from forerun.partition.outputs import BlobOutput, OutputTable
 from forerun.partition.recovery import Recovery
 from forerun.partition.specs import SpecTable
+
+# An inline output stays in the scheduler's memory, and goes into the log, while a consumer needs it.
+JOB_INLINE_BYTES = 128 << 20
+MIN_INLINE_BYTES = 1024  # Below this, a blob would save little memory and cost more CPU time.
+
+
+def compute_inline_bytes(job_task_count: int) -> int:
+    """Return the inline limit of an output that is neither published nor a hub's."""
+    return min(max(JOB_INLINE_BYTES // job_task_count, MIN_INLINE_BYTES), MAX_INLINE_BYTES)
 
 
 class DispatchBuilder:
     def __init__(
         self,
         graph: PartitionGraph,
+        job_task_count: int,
         definition: DefinePartition,
         specs: SpecTable,
         tasks: TaskTable,
@@ -36,6 +47,10 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
+        self._inline_bytes_by_flags = [
+            MAX_INLINE_BYTES if flags & (PUBLISH_FLAG | HUB_FLAG) else compute_inline_bytes(job_task_count)
+            for flags in range(256)
+        ]
         remote_edges = np.concatenate(([0], np.cumsum(graph.inputs >= graph.task_count)))
         self._has_remote_inputs = (np.diff(remote_edges[graph.input_offsets]) > 0).tobytes()
 
@@ -55,11 +70,12 @@ class DispatchBuilder:
         edges, offsets, numbers, task_count = tasks.inputs, tasks.input_offsets, tasks.attempt_numbers, tasks.task_count
         values: list[Any] = self._outputs.values
         shared, has_remote_inputs = self._outputs.shared, self._has_remote_inputs
+        flags, inline_bytes = tasks.flags, self._inline_bytes_by_flags
         entries: list[DispatchEntry | None] = []
         for attempt in attempts:
             vertex = attempt.vertex
             input_vertices = edges[offsets[vertex] : offsets[vertex + 1]]
-            inputs, is_inline = [], role != COMPARE
+            inputs, is_inline = [], True
             for input_vertex in input_vertices:
                 value = values[input_vertex]
                 if type(value) is not bytes:
@@ -69,26 +85,42 @@ class DispatchBuilder:
             if has_remote_inputs[vertex]:
                 remote_attempts = [numbers[each] for each in input_vertices if each >= task_count]
             spec = specs[spec_offsets[vertex] : spec_offsets[vertex + 1]]
-            entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts)
-            entries.append(entry if is_inline else self._locate_inputs(entry, attempt, role, worker))
+            limit, input_tasks = inline_bytes[flags[vertex]], None
+            if role > AUDIT or not is_inline:
+                if role == RECOMPUTE:
+                    limit = self._outputs.get_recomputation_inline_bytes(vertex)
+                if role == COMPARE:
+                    inputs = self._locate_compared_outputs(vertex, worker)
+                    input_tasks = [tasks.get_task(vertex)] * len(inputs)
+                elif unavailable := self._locate_inputs(inputs, input_vertices, worker):
+                    self._recovery.suspend_execution(attempt, role, unavailable)
+                    entries.append(None)
+                    continue
+                elif not is_inline:
+                    input_tasks = list(map(tasks.get_task, input_vertices))
+            entries.append(DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit))
         return entries
 
-    def _locate_inputs(self, entry: DispatchEntry, attempt: Attempt, role: int, worker: str) -> DispatchEntry | None:
-        tasks, outputs = self._tasks, self._outputs
-        if role == COMPARE:
-            task, compared = tasks.get_task(attempt.vertex), self._failures.get_compared_outputs(attempt.vertex)
-            located = [self._locate_files(task, compute_output_digest(files), files, worker) for files in compared]
-            return replace(entry, inputs=located, input_tasks=[task] * len(located))
-        input_vertices = tasks.get_inputs(attempt.vertex)
-        if unavailable := [each for each in input_vertices if not outputs.is_available(each)]:
-            self._recovery.suspend_execution(attempt, role, unavailable)
-            return None
-        inputs: list[Any] = entry.inputs.copy()
-        for index, input_vertex in enumerate(input_vertices):
-            if blob := outputs.blob_outputs.get(input_vertex):
-                inputs[index] = self._locate_files(blob.task, blob.digest, inputs[index], worker)
-        return replace(entry, inputs=inputs, input_tasks=list(map(tasks.get_task, input_vertices)))
+    def _locate_inputs(self, inputs: list[Any], input_vertices: Sequence[int], worker: str) -> list[int]:
+        """Return the unavailable vertices. If there is none, pin each BlobOutput and replace it with its FileSet."""
+        unavailable, blobs = [], []
+        for index, value in enumerate(inputs):
+            if type(value) is BlobOutput:
+                sources = self._replicas.list_sources(value.task, value.digest)
+                if not (sources or self._outputs.is_published(input_vertices[index])):
+                    unavailable.append(input_vertices[index])
+                inputs[index] = replace(value.decode_files(), sources=sources)
+                blobs.append(value)
+            elif value is None:
+                unavailable.append(input_vertices[index])
+        for blob in () if unavailable else blobs:
+            self._replicas.add_pin(blob.task, blob.digest, worker, False)
+        return unavailable
 
-    def _locate_files(self, task: int, digest: bytes, files: FileSet, worker: str) -> FileSet:
-        self._replicas.add_pin(task, digest, worker, is_complete=False)
-        return FileSet(files.files, files.task_id, files.synthetic, self._replicas.list_sources(task, digest))
+    def _locate_compared_outputs(self, vertex: int, worker: str) -> list[Any]:
+        task, located = self._tasks.get_task(vertex), []
+        for files in self._failures.get_compared_outputs(vertex):
+            digest = compute_output_digest(files)
+            self._replicas.add_pin(task, digest, worker, is_complete=False)
+            located.append(replace(files, sources=self._replicas.list_sources(task, digest)))
+        return located

@@ -5,7 +5,7 @@ from typing import Any
 from forerun.job.graph import PUBLISH_FLAG
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import TaskTable
-from forerun.outputs import FileSet, Output
+from forerun.outputs import Output
 from forerun.partition.attempts import Attempt
 from forerun.partition.exports import Exports
 from forerun.partition.interfaces import Append, Claim, Instructions, PublishedBlobs
@@ -201,16 +201,14 @@ class CommitPipeline:
     ) -> tuple[list[Output | None], PublishedBlobs]:
         """Return the values that the sink or a new owner needs, and the blobs of the published ones."""
         outputs, flags = self._outputs, self._tasks.flags
-        values, reference_counts = [outputs.values[each] for each in vertices], outputs.reference_counts[vertices]
+        values: list[Any] = [outputs.values[each] for each in vertices]
         published: PublishedBlobs = {}
-        for row, reference_count in enumerate(reference_counts.tolist()):
-            if flags[vertices[row]] & PUBLISH_FLAG:
-                if vertices[row] in outputs.blob_outputs:
+        for row, reference_count in enumerate(outputs.reference_counts[vertices].tolist()):
+            if type(values[row]) is not bytes:
+                values[row] = outputs.get_output(vertices[row])
+                if flags[vertices[row]] & PUBLISH_FLAG or outputs.is_published(vertices[row]):
                     published |= outputs.locate_blobs(vertices[row])
-            elif isinstance(values[row], FileSet):
-                if outputs.is_published(vertices[row]):
-                    published |= outputs.locate_blobs(vertices[row])
-            elif not (reference_count or attempts[row].reused_from):
+            elif not (reference_count or attempts[row].reused_from or flags[vertices[row]] & PUBLISH_FLAG):
                 values[row] = None
         return values, published
 

@@ -76,7 +76,9 @@ class Components:
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics
         )
         definition = DefinePartition(claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, {})
-        self.builder = DispatchBuilder(graph, definition, specs, tasks, outputs, self.recovery, failures, replicas)
+        self.builder = DispatchBuilder(
+            graph, claim.job.task_count, definition, specs, tasks, outputs, self.recovery, failures, replicas
+        )
 
     def take_runnable(self) -> list[int]:
         """Like TaskTable.take_runnable, but first fails those that must stay failed."""

@@ -100,7 +100,7 @@ def _apply_outputs(parts: Components, remote_outputs: list[RemoteOutput]) -> Non
                 outputs.store_output(vertex, remote.output)
             if remote.is_published:
                 outputs.mark_published(vertex)
-            if blob := outputs.blob_outputs.get(vertex):
+            if blob := outputs.find_blob(vertex):
                 parts.replicas.add_holders(blob.task, blob.digest, remote.holders)
             if vertex in parts.recovery.missing:
                 parts.recovery.resume_if_available(vertex)
@@ -114,7 +114,7 @@ def _is_replaced(parts: Components, vertex: int, remote: RemoteOutput) -> bool:
     """An attempt keeps its id but changes its output if a new owner has accepted another of its primary executions."""
     if parts.tasks.get_attempt_id(vertex) != remote.attempt_id:
         return True
-    known = parts.outputs.values[vertex]
+    known = parts.outputs.get_output(vertex)
     if known is None:
         return False
     return compute_output_digest(known) != remote.committed_digest if remote.output is None else known != remote.output

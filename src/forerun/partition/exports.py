@@ -127,12 +127,12 @@ class Exports:
 
     def _describe_output(self, vertex: int) -> RemoteOutput:
         tasks, outputs = self._tasks, self._outputs
-        blob = outputs.blob_outputs.get(vertex)
+        blob = outputs.find_blob(vertex)
         return RemoteOutput(
             attempt_id=tasks.get_attempt_id(vertex),
             hubs=tasks.hubs[vertex],
             exposure=self._exposures.get_exposure(vertex),
-            output=outputs.values[vertex],
+            output=outputs.get_output(vertex),
             # A verified attempt stays unverified for other partitions until it is committed, so that the union of
             # the logs is closed under ancestry.
             committed_digest=outputs.get_digest(vertex) if tasks.states[vertex] == COMMITTED else b"",

@@ -140,7 +140,7 @@ class FailureHandler:
             for site in history.blamable_sites:
                 if site not in (verified.worker, verified.auditor):
                     self._instructions.record_blame(site, verified.worker)
-        signature = _compute_signature(verified.digest, self._outputs.values[verified.vertex])
+        signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
         if history.is_explained_by_one_domain(Observation(verified.worker, verified.input_digest, signature)):
             for index, each in enumerate(history.observations):
                 if each.input_digest == verified.input_digest and each.signature != signature:
@@ -187,7 +187,7 @@ class FailureHandler:
 
     def _record_failed_fetches(self, vertex: int, site: Site, failure: Failure) -> None:
         for index, input_vertex in enumerate(self._tasks.get_inputs(vertex) if failure.failed_sources else ()):
-            if blob := self._outputs.blob_outputs.get(input_vertex):
+            if blob := self._outputs.find_blob(input_vertex):
                 for address in failure.failed_sources.get(index, ()):
                     reader = site.domain if address in failure.unreachable_sources else None
                     self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)

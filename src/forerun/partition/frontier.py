@@ -68,7 +68,7 @@ class Frontier:
         assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
         if vertex in self._holds.held:
             return False
-        has_published_blobs = tasks.flags[vertex] & PUBLISH_FLAG and vertex in outputs.blob_outputs
+        has_published_blobs = tasks.flags[vertex] & PUBLISH_FLAG and outputs.find_blob(vertex)
         if has_published_blobs and not (attempt.reused_from or self._publisher.ensure_stored(attempt)):
             return False
         outputs.set_digest(vertex, attempt.digest)

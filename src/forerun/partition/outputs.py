@@ -1,28 +1,35 @@
 """The outputs that a partition's tasks can still need, and their reference counts."""
 
 from collections.abc import Iterable
-from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from forerun.job.graph import PartitionGraph
 from forerun.lineage.tasks import TaskTable
-from forerun.outputs import DIGEST_BYTES, FileSet, Output, compute_output_digest
+from forerun.outputs import DIGEST_BYTES, MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.partition.interfaces import PublishedBlobs, Replicas
-from forerun.partition.replay import ReplayedLog, compute_size_checksum, find_published_inputs
+from forerun.partition.replay import INLINE_SIZE_MASK, ReplayedLog, compute_layout, find_published_inputs
 
 MIN_SHARED_BYTES = 256
 MIN_SHARED_CONSUMERS = 128
 MAX_SHARED_INPUTS = 16
 
+_encode_listing = msgpack.Encoder().encode
+_decode_listing = msgpack.Decoder(FileSet).decode
 
-class BlobOutput(NamedTuple):
+
+class BlobOutput(Struct, frozen=True, eq=False, gc=False):
     """An output whose content is on workers."""
 
     task: int
     digest: bytes
     size: int
+    listing: bytes  # The encoded FileSet, in a quarter of the memory of its objects.
+
+    def decode_files(self) -> FileSet:
+        return _decode_listing(self.listing)
 
 
 class OutputTable:
@@ -33,15 +40,15 @@ class OutputTable:
     """
 
     def __init__(self, graph: PartitionGraph, tasks: TaskTable, log: ReplayedLog, replicas: Replicas) -> None:
-        self.values: list[Output | None] = [None] * len(log.committed)
+        self.values: list[Output | BlobOutput | None] = [None] * len(log.committed)
         self.digests = log.digests  # Of verified and committed vertices.
-        self.blob_outputs: dict[int, BlobOutput] = {}
+        self.has_blobs = False  # Whether any value has been a BlobOutput.
         self.shared: dict[int, bytes] = {}  # Widely used values. Replaced, never changed.
         self.reference_counts = log.consumer_counts
         self.reference_counts[: graph.task_count] += np.diff(graph.export_offsets) + ~log.committed[: graph.task_count]
         self._tasks = tasks
         self._replicas = replicas
-        self._size_checksums = log.size_checksums  # They outlive the values.
+        self._layouts = log.layouts.data  # They outlive the values.
         self._is_published_input = find_published_inputs(graph)
         self._published: set[int] = set(log.stored_vertices)  # Consumers can read these from the sink.
         self._released_remote_vertices: list[int] = []
@@ -56,22 +63,41 @@ class OutputTable:
     def set_digest(self, vertex: int, digest: bytes) -> None:
         self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES] = digest
 
+    def get_output(self, vertex: int) -> Output | None:
+        value = self.values[vertex]
+        return value.decode_files() if isinstance(value, BlobOutput) else value
+
+    def find_blob(self, vertex: int) -> BlobOutput | None:
+        value = self.values[vertex]
+        return value if type(value) is BlobOutput else None
+
     def has_verified_sizes(self, vertex: int, output: Output) -> bool:
-        return not isinstance(output, FileSet) or compute_size_checksum(output) == self._size_checksums.get(vertex)
+        return not isinstance(output, FileSet) or compute_layout(output) == self._layouts[vertex]
+
+    def get_recomputation_inline_bytes(self, vertex: int) -> int:
+        """Return a DispatchEntry.inline_bytes with which the same files are inline as in the verified output."""
+        layout = self._layouts[vertex]
+        return layout & INLINE_SIZE_MASK if layout else MAX_INLINE_BYTES
 
     def store_output(self, vertex: int, output: Output) -> None:
         self.values[vertex] = output
-        if isinstance(output, FileSet):
-            self._size_checksums[vertex] = compute_size_checksum(output)
-            if sizes := [file.size for file in output.files if file.data is None]:
-                task = self._tasks.get_task(vertex)
-                self.blob_outputs[vertex] = BlobOutput(task, compute_output_digest(output), sum(sizes))
-        elif (
+        if not isinstance(output, bytes):
+            return self._store_file_set(vertex, output)
+        if self._layouts[vertex]:  # From a superseded attempt. An unconditional write would allocate every page.
+            self._layouts[vertex] = 0
+        if (
             len(output) >= MIN_SHARED_BYTES
             and self._tasks.count_consumers(vertex) >= MIN_SHARED_CONSUMERS
             and len(self.shared) < MAX_SHARED_INPUTS
         ):
             self.shared = self.shared | {vertex: output}
+
+    def _store_file_set(self, vertex: int, output: FileSet) -> None:
+        self._layouts[vertex] = compute_layout(output)
+        if sizes := [file.size for file in output.files if file.data is None]:
+            task, digest = self._tasks.get_task(vertex), compute_output_digest(output)
+            self.values[vertex] = BlobOutput(task, digest, sum(sizes), _encode_listing(output))
+            self.has_blobs = True
 
     def mark_committed(self, vertices: list[int]) -> None:
         own = np.array(vertices, np.int32)
@@ -90,19 +116,20 @@ class OutputTable:
 
     def is_available(self, vertex: int) -> bool:
         """Return whether a worker could read the vertex's output now."""
-        blob = self.blob_outputs.get(vertex)
+        blob = self.find_blob(vertex)
         if blob is None or vertex in self._published:
             return self.values[vertex] is not None
         return bool(self._replicas.list_holders(blob.task, blob.digest))
 
     def list_blob_inputs(self, vertex: int) -> list[BlobOutput]:
-        return list(filter(None, map(self.blob_outputs.get, self._tasks.get_inputs(vertex))))
+        values = self.values
+        return [value for each in self._tasks.get_inputs(vertex) if type(value := values[each]) is BlobOutput]
 
     def locate_blobs(self, vertex: int) -> PublishedBlobs:
-        blob, files = self.blob_outputs[vertex], self.values[vertex]
-        assert isinstance(files, FileSet)
+        if (blob := self.find_blob(vertex)) is None:
+            return {}
         sources = self._replicas.list_sources(blob.task, blob.digest)
-        return {file.digest: (file.size, sources) for file in files.files if file.data is None}
+        return {file.digest: (file.size, sources) for file in blob.decode_files().files if file.data is None}
 
     def change_references(self, vertices: NDArray[np.int32] | list[int], change: int) -> None:
         """Add change to the count of each distinct vertex, and release those that reach 0."""
@@ -139,9 +166,6 @@ class OutputTable:
         forgotten = [vertex for vertex in vertices if vertex not in self._published] if self._published else vertices
         for vertex in forgotten:
             values[vertex] = None
-        if self.blob_outputs:
-            for vertex in forgotten:
-                self.blob_outputs.pop(vertex, None)
         if any(values[vertex] is None for vertex in self.shared):
             self.shared = {vertex: value for vertex, value in self.shared.items() if values[vertex] is not None}
         self._replicas.release_pins(self._tasks.get_task(vertex) for vertex in vertices if vertex not in kept)

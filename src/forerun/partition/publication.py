@@ -66,7 +66,7 @@ class Publisher:
             if attempt.reused_from or self._outputs.is_available(attempt.vertex):
                 batch[attempt] = self._outputs.locate_blobs(attempt.vertex)
                 blob_count += len(batch[attempt])
-                byte_count += self._outputs.blob_outputs[attempt.vertex].size
+                byte_count += sum(size for size, _ in batch[attempt].values())
             else:
                 self._recovery.request_output(attempt.vertex)
                 self._stalled.append(attempt)
@@ -89,8 +89,9 @@ class Publisher:
                 gone.append(attempt)
                 continue
             self._queue.append(attempt)
-            task, digest, _ = self._outputs.blob_outputs[attempt.vertex]
+            blob = self._outputs.find_blob(attempt.vertex)
+            assert blob is not None
             for address in failed_sources.get(attempt, ()):
-                self._replicas.record_failed_fetch(task, digest, address, reader=f"publication {batch_id}")
+                self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader=f"publication {batch_id}")
         self._stored.update(attempt for attempt in stored if not attempt.reused_from)
         return stored, gone

@@ -46,7 +46,7 @@ class PartitionReactor:
 
     @property
     def has_blobs(self) -> bool:
-        return bool(self.parts.outputs.blob_outputs)
+        return self.parts.outputs.has_blobs
 
     def count_remaining(self) -> int:
         """Count the tasks that may still run and have no output."""
@@ -79,14 +79,13 @@ class PartitionReactor:
     def list_blob_inputs(self, attempt: Attempt) -> list[BlobOutput]:
         return self.parts.outputs.list_blob_inputs(attempt.vertex)
 
-    def find_unique_output(self, task: int) -> tuple[BlobOutput, FileSet] | None:
+    def find_unique_output(self, task: int) -> BlobOutput | None:
         """Return the output of an own task if it is needed and only workers hold it."""
         outputs, vertex = self.parts.outputs, self.parts.tasks.get_vertex(task)
-        blob, files = outputs.blob_outputs.get(vertex), outputs.values[vertex]
+        blob = outputs.find_blob(vertex)
         if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_published(vertex):
             return None
-        assert isinstance(files, FileSet)
-        return blob, files
+        return blob
 
     def is_adopted(self, attempt: Attempt) -> bool:
         return get_attempt_epoch(attempt.id) < self.claim.ownership.epoch
@@ -111,7 +110,7 @@ class PartitionReactor:
                 refused.append(result.execution)
                 continue
             attempt, role = execution.attempt, execution.role
-            if outputs.blob_outputs:
+            if outputs.has_blobs:
                 for blob in outputs.list_blob_inputs(attempt.vertex):
                     parts.replicas.add_pin(blob.task, blob.digest, site.worker, is_complete=True)
             if role > AUDIT:
@@ -156,6 +155,7 @@ class PartitionReactor:
             if audit_files is None:
                 has_equal_files = type(value) is bytes
             else:
+                value = parts.outputs.get_output(attempt.vertex)
                 has_equal_files = isinstance(value, FileSet) and value.files == audit_files.files
             if attempt.digest == attempt.audit_digest and attempt.input_digest and has_equal_files:
                 passed.append(attempt)
@@ -166,7 +166,7 @@ class PartitionReactor:
             parts.queue.estimates.record_verdicts(passed, failed, now)
         if failed:
             parts.statistics.add_counts(audit_failure_count=len(failed))
-            for attempt, value in [(attempt, values[attempt.vertex]) for attempt in failed]:
+            for attempt, value in [(attempt, parts.outputs.get_output(attempt.vertex)) for attempt in failed]:
                 parts.failures.handle_mismatch(attempt, value)
         audited = [attempt.vertex for attempt in passed if attempt.phase != CLOSED]
         parts.tasks.mark_audited(audited)

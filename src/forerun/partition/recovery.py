@@ -69,7 +69,7 @@ class Recovery:
         is_current = self._tasks.is_live(vertex) and self._tasks.get_attempt_id(vertex) == missing.attempt_id
         if is_current or self._tasks.states[vertex] in (VERIFIED, COMMITTED):  # Otherwise a Superseded is in flight.
             self._exports.set_needed(partition, [task], True)
-            if blob := self._outputs.blob_outputs.get(vertex):
+            if blob := self._outputs.find_blob(vertex):
                 self._replicas.remove_holders(task, blob.digest, missing.failed_holders)
             self.request_output(vertex)
 
@@ -100,7 +100,7 @@ class Recovery:
         return vertex in self._attempts.auxiliary and self._attempts.auxiliary[vertex].role == RECOMPUTE
 
     def _restore_output(self, vertex: int) -> None:
-        tasks, blob = self._tasks, self._outputs.blob_outputs.get(vertex)
+        tasks, blob = self._tasks, self._outputs.find_blob(vertex)
         if vertex >= tasks.task_count:
             if tasks.has_output(vertex):
                 self._imports.send_missing(vertex, self._replicas.take_failed_holders(tasks.get_task(vertex)))

@@ -14,6 +14,8 @@ from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.partition.interfaces import Claim
 from forerun.sink.records import CommitBatch, TaskFailure
 
+INLINE_SIZE_MASK = 0x1FFF
+
 
 @dataclass(frozen=True)
 class ReplayedLog:
@@ -27,7 +29,7 @@ class ReplayedLog:
     digests: mmap  # DIGEST_BYTES per vertex. Slices faster than a bytearray, and takes memory only once written.
     consumer_counts: NDArray[np.int32]  # By vertex: its uncommitted consumers in this partition.
     outputs: dict[int, Output | None]  # Of the committed tasks that a consumer or a recomputation may still read.
-    size_checksums: dict[int, int]  # By vertex, for the committed tasks whose output is a FileSet.
+    layouts: NDArray[np.int64]  # By vertex: compute_layout of a committed FileSet, or else 0.
     failures: list[TaskFailure]  # Of this run.
     latest_failures: dict[int, TaskFailure]  # By task index, of any run.
     stored_vertices: list[int]  # Reused results whose blobs the stores hold.
@@ -57,6 +59,10 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
     np.frombuffer(digests, digest_type)[vertices] = logged_digests
 
     logged_outputs = list(chain.from_iterable(batch.outputs for batch in batches))
+    layouts = np.zeros(vertex_count, np.int64)
+    for vertex, output in zip(vertices.tolist(), logged_outputs, strict=True):
+        if type(output) is FileSet:
+            layouts[vertex] = compute_layout(output)
     is_needed = (consumer_counts[:task_count] + np.diff(graph.export_offsets) > 0) | find_published_inputs(graph)
     stored_vertices = [task - graph.first_task for batch in batches for task in batch.stored]
     is_needed[stored_vertices] = True
@@ -75,11 +81,7 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
         failures=[failure for batch in batches if batch.run == claim.job.run for failure in batch.failures],
         latest_failures={failure.task: failure for batch in batches for failure in batch.failures},
         stored_vertices=stored_vertices,
-        size_checksums={
-            vertex: compute_size_checksum(output)
-            for vertex, output in zip(vertices.tolist(), logged_outputs, strict=True)
-            if type(output) is FileSet
-        },
+        layouts=layouts,
         committed_at=max((batch.committed_at for batch in batches), default=0),
     )
 
@@ -101,9 +103,13 @@ def _remove_edges(graph: PartitionGraph, edges: list[tuple[int, int]]) -> Partit
     return replace(graph, input_offsets=input_offsets, inputs=inputs, consumer_offsets=offsets, consumers=consumers)
 
 
-def compute_size_checksum(output: FileSet) -> int:
-    """Cover the fields of the files that the output's digest does not."""
-    return hash(tuple([(file.size, file.data is None) for file in output.files]))
+def compute_layout(output: FileSet) -> int:
+    """Return a nonzero checksum of what the output's digest does not cover. Its low bits are the total inline size."""
+    checksum = inline_bytes = 0
+    for file in output.files:
+        checksum = hash((checksum, file.size, file.data is None))
+        inline_bytes += len(file.data or b"")
+    return (checksum | 1 << 62) & ~INLINE_SIZE_MASK | inline_bytes & INLINE_SIZE_MASK
 
 
 def collect_omitted_tasks(batches: list[CommitBatch]) -> frozenset[int]:

@@ -131,7 +131,7 @@ class ResultReuse:
             return parts.outputs.get_digest(vertex)
         if vertex < parts.tasks.task_count:
             return parts.attempts.live[vertex].digest
-        value = parts.outputs.values[vertex]
+        value = parts.outputs.get_output(vertex)
         return b"" if value is None else compute_output_digest(value)
 
     def _verify_matches(self, matches: list[Match]) -> None:
@@ -152,7 +152,7 @@ class ResultReuse:
             parts.attempts.add_reused(attempt)
         for vertex, row, _ in matches:
             output = self._plan.outputs[row]
-            if self._may_be_needed[vertex] and (output is None or vertex in parts.outputs.blob_outputs):
+            if self._may_be_needed[vertex] and (output is None or parts.outputs.find_blob(vertex)):
                 parts.holds.add_hold(vertex)
                 if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
                     self._needed.append(vertex)
@@ -226,7 +226,7 @@ class ResultReuse:
         for vertex in needed:
             if parts.holds.held.get(vertex) is not False:
                 continue
-            attempt, blob = parts.attempts.live[vertex], parts.outputs.blob_outputs.get(vertex)
+            attempt, blob = parts.attempts.live[vertex], parts.outputs.find_blob(vertex)
             assert attempt.worker and attempt.auditor
             if blob is None:
                 self._discard_candidates(attempt)

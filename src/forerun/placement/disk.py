@@ -21,7 +21,7 @@ class DiskPressure:
         self._partitions = partitions
         self._next_eviction_at = 0.0
 
-    def relieve_disks(self, now: float) -> None:
+    def reduce_usage(self, now: float) -> None:
         loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
         if sum([load.disk_usage for load in loads]) > DEPTH_FIRST_USAGE * len(loads):
             for reactor, _ in self._partitions.values():
@@ -53,7 +53,7 @@ class DiskPressure:
             blob for each in attempts if each.partition_key == reactor.key for blob in reactor.list_blob_inputs(each)
         }
         for task, digest in replicas.list_pins(load.worker.name):
-            blob = reactor.parts.outputs.blob_outputs.get(reactor.parts.tasks.get_vertex(task))
+            blob = reactor.parts.outputs.find_blob(reactor.parts.tasks.get_vertex(task))
             if blob and blob.digest == digest and blob not in used:
                 yield blob
 

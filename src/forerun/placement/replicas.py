@@ -1,13 +1,16 @@
 """Which workers hold the outputs that one partition produces or reads."""
 
-from collections.abc import Callable, Collection, Iterable
-from itertools import islice
+from array import array
+from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import lru_cache
 from math import inf
+
+from msgspec import Struct
 
 from forerun.net.messages import PartitionKey, Release
 from forerun.partition.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
-from forerun.placement.registry import WorkerRegistry
+from forerun.placement.registry import Worker, WorkerRegistry
 
 MAX_LISTED_SOURCES = 4
 RETURN_TIMEOUT_S = 10.0  # How long an absent holder, which may be restarting, delays the recomputation of an output.
@@ -17,6 +20,35 @@ UNREACHABLE_READER_COUNT = 2
 # The state of one worker's replica.
 _PINNED = 1  # The worker keeps it for this partition, until a Release.
 _COMPLETE = 2  # The worker can serve it.
+
+_MAX_SHARED_STATES = 4
+_MIN_TASK_LIST_LIMIT = 1024
+
+
+@lru_cache(maxsize=8192)
+def _share_states(*items: tuple[str, int]) -> dict[str, int]:
+    return dict(items)
+
+
+class _ReplicaSet(Struct, gc=False):
+    """The replicas of one output. A night has 400,000 of these at once, so equal small dicts are one object."""
+
+    digest: bytes
+    states: dict[str, int]  # By worker. Shared, and never changed, up to _MAX_SHARED_STATES entries.
+    previous: "_ReplicaSet | None"  # Of another output of the same task.
+
+    def set_state(self, worker: str, state: int) -> None:
+        if len(self.states) > _MAX_SHARED_STATES:
+            self.states[worker] = state
+        else:
+            states = {**self.states, worker: state}
+            self.states = states if len(states) > _MAX_SHARED_STATES else _share_states(*states.items())
+
+
+def _iterate_sets(latest: _ReplicaSet | None) -> Iterator[_ReplicaSet]:
+    while latest is not None:
+        yield latest
+        latest = latest.previous
 
 
 class ReplicaIndex:
@@ -29,8 +61,10 @@ class ReplicaIndex:
         self._registry = registry
         self._outbox = outbox
         self._get_time = get_time
-        self._replicas: dict[int, dict[bytes, dict[str, int]]] = {}  # Task -> digest -> worker -> state.
-        self._pins_by_worker: dict[str, dict[tuple[int, bytes], None]] = {}
+        self._replicas: dict[int, _ReplicaSet] = {}  # By task.
+        # By worker, the task of each pin. Released ones stay until the array reaches its limit.
+        self._pinned_tasks: dict[str, array[int]] = {}
+        self._task_list_limits: dict[str, int] = {}
         self._failed_readers: dict[int, dict[str, set[str]]] = {}  # Task -> holder -> who could not reach it.
         self._failed_holders: dict[int, list[str]] = {}  # By task.
         self._incomplete_until = -inf
@@ -40,37 +74,75 @@ class ReplicaIndex:
         self._incomplete_until = self._get_time() + RETURN_TIMEOUT_S
 
     def _find_states(self, task: int, digest: bytes) -> dict[str, int]:
-        return self._replicas.get(task, {}).get(digest, {})
+        replicas = self._replicas.get(task)
+        while replicas is not None:
+            if replicas.digest == digest:
+                return replicas.states
+            replicas = replicas.previous
+        return {}
+
+    def _get_set(self, task: int, digest: bytes) -> _ReplicaSet:
+        replicas = latest = self._replicas.get(task)
+        while replicas is not None:
+            if replicas.digest == digest:
+                return replicas
+            replicas = replicas.previous
+        replicas = self._replicas[task] = _ReplicaSet(digest, {}, latest)
+        return replicas
 
     def add_pin(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
-        states = self._replicas.setdefault(task, {}).setdefault(digest, {})
-        states[worker] = states.get(worker, 0) | _PINNED | _COMPLETE * is_complete
-        self._pins_by_worker.setdefault(worker, {})[task, digest] = None
+        replicas = self._get_set(task, digest)
+        state = replicas.states.get(worker, 0)
+        if (new_state := state | _PINNED | _COMPLETE * is_complete) == state:
+            return
+        if not state & _PINNED:
+            if len(self._pinned_tasks.get(worker, ())) >= self._task_list_limits.get(worker, 0):
+                self._compact_task_list(worker)
+            self._pinned_tasks[worker].append(task)
+        replicas.set_state(worker, new_state)
+
+    def _compact_task_list(self, worker: str) -> "array[int]":
+        present = filter(self._replicas.__contains__, self._pinned_tasks.get(worker, ()))
+        tasks = self._pinned_tasks[worker] = array("i", dict.fromkeys(present))
+        self._task_list_limits[worker] = max(2 * len(tasks), _MIN_TASK_LIST_LIMIT)
+        return tasks
 
     def add_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
         """Record replicas that another partition has pinned."""
-        states = self._replicas.setdefault(task, {}).setdefault(digest, {})
+        replicas = self._get_set(task, digest)
         for worker in workers:
-            states[worker] = states.get(worker, 0) | _COMPLETE
+            replicas.set_state(worker, replicas.states.get(worker, 0) | _COMPLETE)
 
     def list_tasks(self) -> list[int]:
         return list(self._replicas)
 
     def list_pins(self, worker: str) -> list[tuple[int, bytes]]:
-        return list(self._pins_by_worker.get(worker, ()))
+        return [
+            (task, replicas.digest)
+            for task in self._compact_task_list(worker)
+            for replicas in _iterate_sets(self._replicas[task])
+            if replicas.states.get(worker, 0) & _PINNED
+        ]
 
     def list_holders(self, task: int, digest: bytes, limit: int | None = MAX_LISTED_SOURCES) -> list[str]:
-        """Return a few responsive holders. Successive calls rotate through all of them, so that none is a hot spot."""
-        states, workers = self._find_states(task, digest), self._registry.workers
-        responsive = (name for name, state in states.items() if state & _COMPLETE and name in workers)
-        holders = list(islice((name for name in responsive if workers[name].is_responsive), limit))
-        if holders:
-            states[holders[0]] = states.pop(holders[0])
-        return holders
+        """Return a few responsive holders. Successive calls rotate through many of them, so that none is a hot spot."""
+        return [worker.name for worker in self._select_holders(task, digest, limit)]
 
     def list_sources(self, task: int, digest: bytes) -> list[str]:
         """Return the blob addresses of list_holders."""
-        return [self._registry.workers[name].hello.blob_address for name in self.list_holders(task, digest)]
+        return [worker.hello.blob_address for worker in self._select_holders(task, digest, MAX_LISTED_SOURCES)]
+
+    def _select_holders(self, task: int, digest: bytes, limit: int | None) -> list[Worker]:
+        states, workers = self._find_states(task, digest), self._registry.workers
+        holders = []
+        for name, state in states.items():
+            if state & _COMPLETE and (worker := workers.get(name)) and worker.is_responsive:
+                holders.append(worker)
+                if len(holders) == limit:
+                    break
+        if holders and len(states) > _MAX_SHARED_STATES:
+            states[holders[0].name] = states.pop(holders[0].name)
+        return holders
 
     def get_workers(self, task: int, digest: bytes) -> Collection[str]:
         """Return the workers that hold the output or have been sent an execution that fetches it."""
@@ -107,13 +179,13 @@ class ReplicaIndex:
         self._failed_holders.setdefault(task, []).append(holder.name)
 
     def remove_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
-        states = self._find_states(task, digest)
-        for worker in states.keys() & workers:
-            states[worker] &= ~_COMPLETE
+        for worker in workers:
+            if state := self._find_states(task, digest).get(worker):
+                self._get_set(task, digest).set_state(worker, state & ~_COMPLETE)
 
     def forget_content(self, worker: str) -> None:
         """Keep the worker's pins, but offer none of them until an inventory or a result shows it."""
-        for task, digest in self._pins_by_worker.get(worker, ()):
+        for task, digest in self.list_pins(worker):
             self.remove_holders(task, digest, [worker])
 
     def take_failed_holders(self, task: int) -> list[str]:
@@ -121,21 +193,23 @@ class ReplicaIndex:
         return self._failed_holders.pop(task, [])
 
     def release_worker_pins(self, worker: str, blobs: list[BlobOutput]) -> None:
-        for task, digest, _ in blobs:
-            del self._pins_by_worker[worker][task, digest], self._replicas[task][digest][worker]
+        for blob in blobs:
+            replicas = self._get_set(blob.task, blob.digest)
+            replicas.states = {name: state for name, state in replicas.states.items() if name != worker}
         if blobs:
-            self._outbox.queue_message(worker, Release(self._key, [(task, digest) for task, digest, _ in blobs]))
+            self._outbox.queue_message(worker, Release(self._key, [(blob.task, blob.digest) for blob in blobs]))
 
     def release_pins(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""
         released: dict[str, list[tuple[int, bytes]]] = {}
         for task in tasks if self._replicas else ():
-            if task in self._replicas:
+            if replicas := self._replicas.pop(task, None):
                 self._failed_readers.pop(task, None)
                 self._failed_holders.pop(task, None)
-                for digest, states in self._replicas.pop(task).items():
-                    for worker in [name for name, state in states.items() if state & _PINNED]:
-                        del self._pins_by_worker[worker][task, digest]
-                        released.setdefault(worker, []).append((task, digest))
-        for worker, replicas in released.items():
-            self._outbox.defer_message(worker, Release(self._key, replicas))
+            while replicas is not None:
+                for worker, state in replicas.states.items():
+                    if state & _PINNED:
+                        released.setdefault(worker, []).append((task, replicas.digest))
+                replicas = replicas.previous
+        for worker, pins in released.items():
+            self._outbox.defer_message(worker, Release(self._key, pins))

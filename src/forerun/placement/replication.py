@@ -5,6 +5,8 @@ from collections.abc import Mapping
 from itertools import count
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from forerun.net.messages import Drained, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.placement.registry import Worker
@@ -108,16 +110,15 @@ class Replicator:
         self, partition: Partition, task: int, digest: bytes, departing: Worker
     ) -> tuple[FileSet, list[str]] | None:
         """Return the output with its sources, and its holders, if it should be copied."""
-        found = partition.reactor.find_unique_output(task)
-        if found is None or found[0].digest != digest:
+        blob = partition.reactor.find_unique_output(task)
+        if blob is None or blob.digest != digest:
             return None
-        (_, _, size), files = found
         holders = partition.replicas.list_holders(task, digest, limit=None)
         staying_count = sum(not self._registry.workers[name].is_draining for name in holders)
         if departing.is_responsive:
             is_endangered = departing.name in holders and not staying_count
         else:
             duration_s = self._tables.loads.by_name[departing.name].mean_duration_s
-            is_endangered = staying_count == 1 and size / TRANSFER_BYTES_PER_S < duration_s
+            is_endangered = staying_count == 1 and blob.size / TRANSFER_BYTES_PER_S < duration_s
         sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
-        return (FileSet(files.files, files.task_id, files.synthetic, sources), holders) if is_endangered else None
+        return (replace(blob.decode_files(), sources=sources), holders) if is_endangered else None

@@ -1,12 +1,13 @@
 """The placement tables of one scheduler, and the partitions that they serve."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from heapq import nlargest
 from typing import NamedTuple
 
 from forerun.net.messages import ToWorker
 from forerun.partition.attempts import Attempt
 from forerun.partition.introspection import find_live_attempt
+from forerun.partition.outputs import BlobOutput
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.executions import ExecutionTable
 from forerun.placement.loads import LoadTable
@@ -37,16 +38,17 @@ class PlacementTables:
 
     def locate_inputs(self, partition: Partition, attempt: Attempt) -> list[InputLocation]:
         """Return where the attempt's largest inputs are."""
-        reactor, replicas = partition
+        reactor = partition.reactor
         blobs = reactor.list_blob_inputs(attempt) if reactor.has_blobs else []
         if len(blobs) > SAMPLE_SIZE:
             blobs = nlargest(SAMPLE_SIZE, blobs, key=lambda blob: blob.size)
-        locations = []
-        for task, digest, size in blobs:
-            workers = replicas.get_workers(task, digest)
-            if len(workers) < SAMPLE_SIZE and (producer := find_live_attempt(reactor, task)):
-                # Its auditor probably has the same bytes, although the result is not due yet.
-                auditor = self.executions.find_site(producer, is_audit=True)
-                workers = [*workers, auditor.worker] if auditor else workers
-            locations.append(InputLocation(size, workers))
-        return locations
+        return [InputLocation(blob.size, self.locate_output(partition, blob)) for blob in blobs]
+
+    def locate_output(self, partition: Partition, blob: BlobOutput) -> Collection[str]:
+        workers = partition.replicas.get_workers(blob.task, blob.digest)
+        if len(workers) < SAMPLE_SIZE and (producer := find_live_attempt(partition.reactor, blob.task)):
+            # Its auditor probably has the same bytes, although the result is not due yet.
+            auditor = self.executions.find_site(producer, is_audit=True)
+            if auditor and auditor.worker not in workers:
+                return [*workers, auditor.worker]
+        return workers

@@ -312,7 +312,7 @@ class Scheduler:
         # The answers to pings also keep the usage of a filling disk current.
         loads, is_busy = tables.loads.by_name, tables.executions.is_busy
         tables.registry.check_liveness(lambda name: is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE)
-        self._disks.relieve_disks(now)
+        self._disks.reduce_usage(now)
         for worker in tables.registry.expire_workers():
             tables.executions.remove_worker(worker.name)
             tables.loads.remove_worker(worker.name)
