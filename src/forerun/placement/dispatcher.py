@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from forerun.net.messages import AUDIT, PRIMARY, Dispatch, PartitionKey
 from forerun.partition.attempts import Attempt
 from forerun.partition.reactor import PartitionReactor
+from forerun.placement.affinity import take_local_batches
 from forerun.placement.disk import DiskPressure
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import Candidates
@@ -181,9 +182,12 @@ class Dispatcher:
         while first is not None:
             if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
                 return self._record_backlog(key, candidates) if key.priority == NEW else None
-            requirements, inputs = first.requirements, self._tables.locate_inputs(partition, first)
             if key.priority == NEW and self._congested_domains:
                 candidates = candidates._replace(blocked_domains=self._congested_domains)
+            requirements, inputs = first.requirements, self._tables.locate_inputs(partition, first)
+            if inputs and self._is_saturated and self._assign_local_batches(key, candidates):
+                first = waiting.find_first(key)
+                continue
             load = self._selector.choose_worker(
                 candidates, requirements.cpus, requirements.memory_mb, inputs, self._is_saturated
             )
@@ -193,12 +197,18 @@ class Dispatcher:
             self._assign_executions(load, key, attempts, requirements.urgent)
             first = waiting.find_first(key)
 
+    def _assign_local_batches(self, key: GroupKey, candidates: Candidates) -> bool:
+        batches = take_local_batches(self._tables, self._partitions[key.partition_key], key, candidates, self._now)
+        for load, attempts in batches.items():
+            self._assign_executions(load, key, attempts, is_urgent=False)
+        return bool(batches)
+
     def _record_backlog(self, key: GroupKey, candidates: Candidates) -> None:
         if key.priority == NEW:
-            self._lookahead_counts[key] = self._waiting.count_group(key)
+            self._lookahead_counts[key] = len(self._waiting.get_group(key))
         elif key.role == AUDIT and (domain := key.excluded_domain) and self._loads.spare:
             backlog = self._audit_backlogs.setdefault(domain, {})
-            backlog[key] = self._waiting.count_group(key)
+            backlog[key] = len(self._waiting.get_group(key))
             window = next(iter(self._loads.spare)).window * max(candidates.tier.domain_sizes[domain], 1)
             if sum(backlog.values()) > MAX_AUDIT_BACKLOG_WINDOWS * window:
                 self._congested_domains.add(domain)

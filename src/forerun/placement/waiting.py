@@ -1,6 +1,7 @@
 """The one queue of executions that are due and have no worker yet."""
 
 from collections import deque
+from collections.abc import Collection
 from itertools import chain, groupby
 from operator import attrgetter
 from typing import NamedTuple
@@ -40,8 +41,8 @@ class WaitingQueue:
         """Return the groups in order of priority, and then least recently served first."""
         return list(chain(*self._groups))
 
-    def count_group(self, key: GroupKey) -> int:
-        return len(self._groups[key.priority].get(key, ()))
+    def get_group(self, key: GroupKey) -> Collection[Attempt]:
+        return self._groups[key.priority].get(key, ())
 
     def add_executions(self, attempts: list[Attempt], role: int, excluded_domain: str) -> dict[GroupKey, None]:
         """Queue one execution for each of attempts, which are of one partition. Returns their groups."""
