@@ -104,7 +104,9 @@ MUTATIONS = {
     "apply-part-of-a-snapshot": edit_source("partition/imports", "if not part.is_last:", "if False:"),
     # Omissions
     "omit-any-failure": edit_source("partition/omissions", "elif is_omissible:", "elif True:"),
-    "omit-machine-faults": edit_source("partition/failures", "history.is_omissible(kind)", "True"),
+    "omit-machine-faults": edit_source(
+        "partition/failures", "error.message, False, error", "error.message, True, error"
+    ),
     "omit-one-too-many": edit_source("partition/omissions", ">= limit:", ">= limit + bool(limit):"),
     "omit-before-it-is-logged": edit_source(
         "partition/omissions",

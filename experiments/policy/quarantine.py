@@ -2,7 +2,7 @@
 
 import statistics
 
-from tests.unit.scheduler.test_health import VerdictSource
+from tests.unit.placement.test_health import VerdictSource
 
 SEED_COUNT = 21
 BACKGROUND_FAILURE_RATE = 0.005

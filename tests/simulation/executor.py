@@ -24,6 +24,7 @@ class Executor:
         self.is_disk_full = False
         self.is_unreachable = False  # Its blob port.
         self.error_kind = None  # If set, every execution ends with it.
+        self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
         self.mount_fingerprint = b"v1"
         self._cluster = cluster
@@ -75,6 +76,9 @@ class Executor:
         task = job.tasks[request.task]
         input_digests = list(map(compute_output_digest, request.inputs))
         has_corrupt_input = not job.correct_digests.issuperset(input_digests)
+        if task.program.version in self.missing_versions:
+            yield COLLECTION_DURATION_S
+            raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
         yield HANG_DURATION_S if hangs else task.program.duration_s * slowdown
         request.slot.release()

@@ -114,6 +114,15 @@ def test_nondeterministic_tasks_implicate_no_worker():
     assert not any(each.blame_count for each in cluster.nodes["scheduler-0"].get_status().workers)
 
 
+def test_workers_that_alone_can_run_a_job_with_many_failed_audits_stay_healthy():
+    cluster = start_cluster([*make_workers(4, memory_mb=8000), *make_workers(12, memory_mb=1000)[4:]])
+    cluster.submit_job(make_tasks("b", 300, sleep_ms=20, memory_mb=2000), audit_failure_rate=0.3)
+
+    finish_job(cluster, cluster.submit_job(make_tasks("a", 2000, sleep_ms=20)))
+
+    assert set(get_worker_states(cluster).values()) == {"healthy"}
+
+
 def test_job_uses_only_the_workers_whose_mount_most_domains_have():
     cluster = start_cluster(make_workers(6))
     for worker, fingerprint in zip(cluster.list_workers(), [b"v2", b"v2", b""], strict=False):

@@ -97,6 +97,74 @@ def test_task_that_two_of_three_hosts_corrupt_is_not_omitted():
     assert not any(failure.is_omissible for failure in job.list_failures())
 
 
+def start_cluster_without_library(worker_count, faulty_count):
+    cluster = start_cluster(make_workers(worker_count), tick_interval_s=0.1)
+    for worker in cluster.list_workers()[:faulty_count]:
+        worker.executor.missing_versions = {1}
+    return cluster
+
+
+def make_samples(count):
+    samples = [make_command(f"s{index}/call", [], Program(duration_s=20, version=1)) for index in range(count)]
+    return [*samples, make_synthetic("cohort", [each["id"] for each in samples], max_failed_inputs=count)]
+
+
+@pytest.mark.parametrize(("worker_count", "faulty_count", "sample_count"), [(4, 2, 1), (14, 12, 1), (14, 12, 8)])
+def test_sample_runs_on_the_few_hosts_that_have_its_library(worker_count, faulty_count, sample_count):
+    cluster = start_cluster_without_library(worker_count, faulty_count)
+
+    finish_job(cluster, cluster.submit_job(make_samples(sample_count)))
+
+
+def test_sample_runs_where_its_siblings_succeeded_although_other_steps_work_everywhere():
+    cluster = start_cluster_without_library(40, 36)
+    lines = [make_synthetic(f"s{index}/wait", sleep_ms=1 if index < 30 else 60_000) for index in range(32)]
+    lines += [make_command(f"s{n}/call", [f"s{n}/wait"], Program(duration_s=0.2, version=1)) for n in range(32)]
+
+    finish_job(cluster, cluster.submit_job(lines))
+
+
+def test_quick_errors_of_two_hosts_do_not_outvote_the_slow_success_of_the_third():
+    cluster = start_cluster_without_library(3, 2)
+    job = cluster.submit_job(make_samples(1))
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
+def test_restarting_hosts_are_awaited_before_an_omission():
+    cluster = start_cluster_without_library(4, 2)
+    for name in "worker-2", "worker-3":
+        cluster.kill_node(name)
+    job = cluster.submit_job(make_samples(1))
+    cluster.run_for(20)
+    for name in "worker-2", "worker-3":
+        cluster.restart_node(name)
+
+    finish_job(cluster, job)
+
+
+def test_host_that_never_returns_does_not_prevent_an_omission():
+    cluster = start_cluster(tick_interval_s=0.1)
+    cluster.kill_node("worker-3")
+    job = cluster.submit_job(make_cohort())
+
+    finish_job(cluster, job, "failed")
+
+    assert list_read_inputs(job["cohort"]) == ["good"]
+
+
+def test_probe_that_hangs_ends_in_a_failure_that_is_not_omitted():
+    cluster = start_cluster_without_library(3, 2)
+    sample = make_command("call", [], Program(duration_s=1e6, version=1))
+    job = cluster.submit_job([sample, make_synthetic("cohort", ["call"], max_failed_inputs=1)])
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
 def test_task_that_fails_for_a_lost_input_is_not_omitted():
     cluster = start_cluster()
     lines = [

@@ -26,6 +26,7 @@ from forerun.partition.replay import replay_log
 from forerun.partition.rollbacks import Rollbacks
 from forerun.partition.specs import SpecTable
 from forerun.partition.statistics import Statistics
+from forerun.partition.steps import StepTable
 from forerun.partition.throttle import ExposureEstimator
 from forerun.sink.records import CommitBatch, Counters
 
@@ -51,6 +52,7 @@ class Components:
         self.levels = graph.levels.copy()
         self.statistics = statistics = Statistics(counters)
         self.specs = specs = SpecTable(graph)
+        self.steps = steps = StepTable(graph)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
         self.outputs = outputs = OutputTable(graph, tasks, log, replicas)
@@ -70,7 +72,7 @@ class Components:
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.failures = failures = FailureHandler(
-            specs, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, replicas, instructions
+            specs, steps, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, replicas, instructions
         )
         self.frontier = Frontier(
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics

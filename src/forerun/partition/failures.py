@@ -15,14 +15,23 @@ from forerun.lineage.tasks import TaskTable
 from forerun.net.messages import COMPARE, PRIMARY, RECOMPUTE, ErrorKind, Failure
 from forerun.outputs import FileSet, Output
 from forerun.partition.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable
+from forerun.partition.attribution import attribute_errors
 from forerun.partition.commits import CommitPipeline
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.outputs import OutputTable
 from forerun.partition.policy import ReadyQueue
 from forerun.partition.recovery import Recovery
-from forerun.partition.retries import MAX_COMMAND_MISMATCHES, MAX_SYNTHETIC_MISMATCHES, Observation, Site
+from forerun.partition.retries import (
+    BLAMABLE_ERRORS,
+    MAX_COMMAND_MISMATCHES,
+    MAX_SYNTHETIC_MISMATCHES,
+    OMISSIBLE_ERRORS,
+    Observation,
+    Site,
+)
 from forerun.partition.rollbacks import Rollbacks
 from forerun.partition.specs import SpecTable
+from forerun.partition.steps import StepTable
 from forerun.sink.records import CommandRecord, TaskFailure
 
 MAX_REASON_LENGTH = 300
@@ -43,6 +52,7 @@ class FailureHandler:
     def __init__(
         self,
         specs: SpecTable,
+        steps: StepTable,
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
@@ -54,6 +64,7 @@ class FailureHandler:
         instructions: Instructions,
     ) -> None:
         self._specs = specs
+        self._steps = steps
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
@@ -81,7 +92,7 @@ class FailureHandler:
         history.add_note(attempt.id, [worker, auditor], "failed its audit")
         history.record_mismatch(observations, not self._tasks.unverified_counts[vertex])
         if is_one_domain_wrong := history.is_explained_by_one_domain():
-            self._instructions.record_mismatch(worker, auditor)
+            self._instructions.record_mismatch(worker, auditor, self._steps.get_verdicts(attempt))
         self._recheck_inputs(vertex, [worker, auditor])
         if attempt.phase == CLOSED:
             return
@@ -133,18 +144,21 @@ class FailureHandler:
     def assign_blame(self, verified: Attempt) -> None:
         """Now that the task's output is known, blame the domain that failed or computed others, unless several did."""
         history = self._attempts.pop_history(verified.vertex)
-        assert history and verified.worker
+        assert history and verified.worker and verified.auditor
         if verified.reused_from:
             return  # The task's executions read other inputs.
-        if len({site.domain for site in history.blamable_sites}) == 1:
-            for site in history.blamable_sites:
-                if site not in (verified.worker, verified.auditor):
-                    self._instructions.record_blame(site, verified.worker)
+        step, domains = self._steps.get_step(verified.vertex), {site.domain for site in history.blamable_sites}
+        step.add_faulty_domains(domains)
+        for site, role in history.blamable_sites.items() if len(domains) == 1 else ():
+            if site not in (verified.worker, verified.auditor):
+                self._instructions.record_blame(site, verified.auditor if role == PRIMARY else verified.worker, None)
         signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
         if history.is_explained_by_one_domain(Observation(verified.worker, verified.input_digest, signature)):
             for index, each in enumerate(history.observations):
                 if each.input_digest == verified.input_digest and each.signature != signature:
-                    self._instructions.record_blame(each.site, history.observations[index ^ 1].site)
+                    self._instructions.record_blame(
+                        each.site, history.observations[index ^ 1].site, step.first_attempts
+                    )
 
     def _recheck_inputs(self, vertex: int, sites: list[Site]) -> None:
         blob_inputs = self._outputs.list_blob_inputs(vertex)
@@ -171,7 +185,9 @@ class FailureHandler:
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
-        is_repeated = history.record_error(attempt.id, site, kind, failure.is_inconclusive or is_speculative)
+        if not is_speculative:
+            history.record_machine(site, failure.command.tools if failure.command else b"")
+        is_repeated = history.record_error(attempt.id, role, site, kind, failure.is_inconclusive or is_speculative)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")
@@ -200,12 +216,25 @@ class FailureHandler:
             self._reissue_execution(attempt, role)  # A signal casts no doubt on the other execution's result.
         elif may_retry:
             self._rollbacks.supersede_attempt(attempt)
-        elif attempt.role == PRIMARY:
-            self._fail_task(
-                attempt, _build_failure(attempt, site.worker, error.message, history.is_omissible(kind), error.command)
-            )
-        else:
+        elif attempt.role != PRIMARY:
             self._abandon_recomputation(attempt.vertex, error.message)
+        elif kind in BLAMABLE_ERRORS + OMISSIBLE_ERRORS:
+            self._probe_or_fail(attempt, role, site, kind, error)
+        else:
+            self._fail_task(attempt, _build_failure(attempt, site.worker, error.message, False, error.command))
+
+    def _probe_or_fail(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
+        """A probe continues the attempt, so that machines that fail quickly cannot cancel a slower success."""
+        history, step = self._attempts.histories[attempt.vertex], self._steps.get_step(attempt.vertex)
+        workers = self._instructions.list_capable_workers(attempt.requirements)
+        tools = self._steps.collect_tools(history.error_tools) | step.tools if history.error_tools else {}
+        probed_domains, is_at_fault = attribute_errors(history, step, workers, tools, history.is_omissible(kind))
+        if probed_domains:
+            history.start_probe([each.site for each in workers], probed_domains)
+            return self._reissue_execution(attempt, role)
+        if is_at_fault:
+            step.mark_failed_everywhere()
+        self._fail_task(attempt, _build_failure(attempt, site.worker, error.message, is_at_fault, error.command))
 
     def stop_speculation(self, attempt: Attempt, site: Site, description: str) -> None:
         """Roll back a speculative attempt. Its task runs again when its inputs are verified."""

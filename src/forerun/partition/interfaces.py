@@ -7,8 +7,10 @@ from msgspec import Struct
 
 from forerun.net.messages import Cause, Message, PartitionKey
 from forerun.net.peer_messages import EdgeMessage
-from forerun.partition.attempts import Attempt
+from forerun.partition.attempts import Attempt, Requirements
+from forerun.partition.attribution import CapableWorker
 from forerun.partition.retries import Site
+from forerun.partition.steps import StepVerdicts
 from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
 
 PublishedBlobs = dict[bytes, tuple[int, list[str]]]  # Blob digest -> (size, workers' blob addresses).
@@ -64,9 +66,12 @@ class Instructions(Protocol):
     def record_verdicts(self, attempts: list[Attempt]) -> None:
         """Count the compared attempts toward their workers' health."""
 
-    def record_mismatch(self, worker: Site, auditor: Site) -> None: ...
+    def record_mismatch(self, worker: Site, auditor: Site, step: StepVerdicts) -> None: ...
 
-    def record_blame(self, blamed: Site, partner: Site) -> None: ...
+    def record_blame(self, blamed: Site, partner: Site, step: StepVerdicts | None) -> None:
+        """step is that of the failed audit, or None if blamed had an error."""
+
+    def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]: ...
 
     def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None: ...
 

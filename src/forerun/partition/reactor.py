@@ -162,6 +162,7 @@ class PartitionReactor:
             elif attempt.phase != CLOSED:
                 failed.append(attempt)
         self._instructions.record_verdicts(attempts)
+        parts.steps.record_verdicts(attempts, failed)
         if passed or failed:
             parts.queue.estimates.record_verdicts(passed, failed, now)
         if failed:

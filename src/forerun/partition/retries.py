@@ -2,9 +2,11 @@
 
 Nothing that only one failure domain reported can fail a task. An attempt counts as failed once it has errors from two
 domains, and a task counts as nondeterministic only if its outputs still differ without those of any one domain.
+Once its retries are used, attribution.py can still have it probed on other machines.
 """
 
 from collections import Counter
+from collections.abc import Set
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -52,7 +54,11 @@ class TaskHistory:
     def __init__(self) -> None:
         self.notes: list[str] = []
         self.observations: list[Observation] = []  # Two for each failed audit.
-        self.blamable_sites: dict[Site, None] = {}  # Ordered set.
+        self.blamable_sites: dict[Site, int] = {}  # With the role in which each failed.
+        self.error_domains: set[str] = set()  # Those with any error on verified inputs.
+        self.error_tools: set[bytes] = set()  # CommandRecord.tools of those errors.
+        self.conclusive_domains: set[str] = set()  # Those with an error that points to the task or its data.
+        self.repeated_probe_count = 0
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not cure, and that use no retry.
         self.stall_reason = ""
@@ -61,7 +67,8 @@ class TaskHistory:
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
         self._errors_attempt_id = 0
         self._has_succeeded = False
-        self._accusing_domains: set[str] = set()  # Those with an error that shows a fault of the task or its data.
+        self._unprobed_sites: list[Site] = []
+        self._probed_domain_count = 0  # The size of error_domains when the latest probe began.
         self._unconfirmed_doubling_count = 0
 
     @property
@@ -73,8 +80,8 @@ class TaskHistory:
         return min(FIRST_RETRY_DELAY_S * (1 << min(self.stall_count, 32) >> 1), MAX_RETRY_DELAY_S)
 
     def is_omissible(self, kind: ErrorKind) -> bool:
-        """Return whether the task itself is at fault, now that it has exhausted the retries of kind."""
-        return kind in OMISSIBLE_ERRORS and len(self._accusing_domains) > 1 and not self._has_succeeded
+        """Return whether the errors point to the task itself, now that it has exhausted the retries of kind."""
+        return kind in OMISSIBLE_ERRORS and len(self.conclusive_domains) > 1 and not self._has_succeeded
 
     def are_outputs_distinct(self) -> bool:
         """Return False if some output was computed twice, so that the others may come from faulty machines."""
@@ -93,19 +100,36 @@ class TaskHistory:
         self.stall_reason = reason
 
     def list_avoided(self) -> tuple[Site, ...]:
-        """Return the sites of failures, apart from those whose output another domain has reproduced."""
+        """Return the sites outside a probe, then those of failures unless another domain has reproduced the output."""
         domain_counts = Counter(signature for _, signature in {(site.domain, s) for site, _, s in self.observations})
         confirmed = {each.site: domain_counts[each.signature] > 1 for each in self.observations}
-        return tuple(site for site in self._failed_sites if not confirmed.get(site))[-MAX_HISTORY_LENGTH:]
+        failed = [site for site in self._failed_sites if not confirmed.get(site)][-MAX_HISTORY_LENGTH:]
+        return (*(site for site in self._unprobed_sites if site not in self._failed_sites), *failed)
 
-    def record_error(self, attempt_id: int, site: Site, kind: ErrorKind, is_inconclusive: bool) -> bool:
+    def start_probe(self, sites: list[Site], domains: Set[str]) -> None:
+        """Direct the next executions to domains, by avoiding the rest of sites."""
+        self._unprobed_sites = [site for site in sites if site.domain not in domains]
+        self._failed_sites = {site: None for site in self._failed_sites if site.domain not in domains}
+        if self._probed_domain_count == len(self.error_domains):
+            self.repeated_probe_count += 1
+            self.stall_count = self.repeated_probe_count
+            self.stall_reason = f"it has failed in {len(self.error_domains)} failure domains, and awaits {min(domains)}"
+        self._probed_domain_count = len(self.error_domains)
+
+    def record_machine(self, site: Site, tools: bytes) -> None:
+        """Record where an error on verified inputs occurred."""
+        self.error_domains.add(site.domain)
+        if tools:
+            self.error_tools.add(tools)
+
+    def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind, is_inconclusive: bool) -> bool:
         """Returns whether the attempt already had an error in site's domain."""
         if attempt_id != self._errors_attempt_id:
             self._errors_attempt_id, self._errors = attempt_id, {}
         if kind in BLAMABLE_ERRORS:
-            self.blamable_sites[site] = None
+            self.blamable_sites[site] = role
         if kind in OMISSIBLE_ERRORS and not is_inconclusive:
-            self._accusing_domains.add(site.domain)
+            self.conclusive_domains.add(site.domain)
         is_repeated = site.domain in self._errors
         if is_repeated and kind is ErrorKind.OUT_OF_MEMORY:
             # No second domain may ever confirm it: the other execution can have had more memory in an earlier epoch.
@@ -125,9 +149,9 @@ class TaskHistory:
         self._errors = {}
         self.stall_count, self.stall_reason = 0, ""
         self._has_succeeded |= has_result
-        self._failed_attempt_counts[kind] += 1
-        factor = DISPUTED_LIMIT_FACTOR if self._has_succeeded else 1
-        return self._failed_attempt_counts[kind] < factor * ATTEMPT_LIMITS[kind]
+        limit = ATTEMPT_LIMITS[kind] * (DISPUTED_LIMIT_FACTOR if self._has_succeeded else 1)
+        self._failed_attempt_counts[kind] = min(self._failed_attempt_counts[kind] + 1, limit)  # Probes use no retry.
+        return self._failed_attempt_counts[kind] < limit
 
     def record_mismatch(self, observations: list[Observation], inputs_verified: bool) -> None:
         self.mismatch_count += inputs_verified

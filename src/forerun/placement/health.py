@@ -5,7 +5,8 @@ admit a whole audit delay of further failures, so workers are judged on mismatch
 
 For every window that starts at one of a worker's recent mismatches, a likelihood-ratio test compares the worker's
 mismatch rate with that of all other attempts in the same window. A failure rate that is high everywhere, or that
-changes from job to job, therefore implicates no worker.
+changes over time, therefore implicates no worker. A second test compares it with the other workers' attempts in the
+steps of its mismatches, so a worker that happens to run a job or a step with a high failure rate is not implicated.
 """
 
 import logging
@@ -16,6 +17,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from forerun.formats import StoredFormat
+from forerun.partition.steps import StepVerdicts
 
 logger = logging.getLogger(__name__)
 
@@ -28,6 +30,7 @@ PROBATION_THRESHOLD = 6.0
 # The attempts of a batch share one pair of workers, so this much must remain without the most frequent partner.
 INDEPENDENT_THRESHOLD = 8.0
 
+MIN_BASELINE_MISMATCHES = 4  # Fewer mismatches of the other workers do not show that a step fails everywhere.
 HISTORY_LENGTH = 48
 MIN_USABLE_WORKERS = 2  # An attempt needs a primary and an auditor.
 MAX_QUARANTINED_SHARE = 0.25
@@ -42,6 +45,7 @@ SWEEP_INTERVAL_S = 7 * 86_400.0  # Evidence against a worker that is absent at t
 class _Mismatch:
     """A failed audit, shared by the histories of its two workers."""
 
+    step: StepVerdicts
     blamed: str | None = None
 
 
@@ -65,14 +69,14 @@ class _WorkerRecord:
     blames: deque[bool] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
 
 
-class _Sanction(NamedTuple):
+class _Quarantine(NamedTuple):
     """A quarantine and the probation after it. The sink holds it, so it binds every scheduler and outlives them."""
 
     started_at: float  # Unix time.
     duration_s: float
 
 
-SANCTION_FORMAT = StoredFormat("quarantine", 1, _Sanction)
+QUARANTINE_FORMAT = StoredFormat("quarantine", 1, _Quarantine)
 
 
 def _compute_log_likelihood(failure_count: float, trial_count: float) -> float:
@@ -81,7 +85,7 @@ def _compute_log_likelihood(failure_count: float, trial_count: float) -> float:
     return sum(count * math.log(count / trial_count) for count in counts if count > 0)
 
 
-def _compute_outlier_score(failures: int, trials: int, other_failures: int, other_trials: int) -> float:
+def _compute_outlier_score(failures: int, trials: int, other_failures: float, other_trials: float) -> float:
     """Return the log-likelihood ratio of two failure rates against one, or 0 unless the first rate is higher."""
     if failures * other_trials <= other_failures * trials:
         return 0.0
@@ -92,13 +96,36 @@ def _compute_outlier_score(failures: int, trials: int, other_failures: int, othe
     )
 
 
+def _score_within_steps(worker: str, failure_counts: Counter[StepVerdicts], pass_count: int) -> float:
+    """Compare worker with the other workers' attempts in the steps of its failures.
+
+    The baseline is one sample whose rate is the mean of those steps' rates, weighted by failure_counts, and whose size
+    gives it the variance of that mean. Failures in a step that no other pair of workers has run are no evidence.
+    """
+    samples = [(count, *step.count_attempts_without(worker)) for step, count in failure_counts.items()]
+    samples = [(count, failures, trials) for count, failures, trials in samples if trials]
+    if not samples:
+        return 0.0
+    total = sum(count for count, _, _ in samples)
+    other_trials = total**2 / sum(count**2 / trials for count, _, trials in samples)
+    other_rate = sum(count * failures / trials for count, failures, trials in samples) / total
+    return _compute_outlier_score(total, total + pass_count, other_rate * other_trials, other_trials)
+
+
+def _mismatches_everywhere(step: StepVerdicts, worker: str) -> bool:
+    """Return whether the step's audits fail at least half as often without worker as with it."""
+    failures, trials = step.count_attempts_with(worker)
+    other_failures, other_trials = step.count_attempts_without(worker)
+    return other_failures >= MIN_BASELINE_MISMATCHES and 2 * other_failures * trials >= failures * other_trials
+
+
 class WorkerHealth:
     """Moves workers between healthy, quarantined and probation. A worker on probation is used but judged sooner."""
 
     def __init__(self) -> None:
         self.quarantined: set[str] = set()
         self._records: defaultdict[str, _WorkerRecord] = defaultdict(_WorkerRecord)
-        self._sanctions: dict[str, _Sanction] = {}
+        self._quarantines: dict[str, _Quarantine] = {}
         self._suspects: set[str] = set()  # Workers with evidence that update has not evaluated yet.
         self._total_verdict_count = 0  # Counts each attempt twice, once for each worker.
         self._total_mismatch_count = 0
@@ -116,25 +143,26 @@ class WorkerHealth:
         self._records[worker].probation_verdict_count += count
         self._total_verdict_count += count
 
-    def record_mismatch(self, worker: str, auditor: str) -> None:
+    def record_mismatch(self, worker: str, auditor: str, step: StepVerdicts) -> None:
         """Record a failed audit. The verdict counts of all workers must be current and include it."""
         self._total_mismatch_count += 1
         if worker in self.quarantined or auditor in self.quarantined:
             return
-        mismatch = _Mismatch()
+        mismatch = _Mismatch(step)
         totals = (self._total_verdict_count, self._total_mismatch_count)
         for name, partner in ((worker, auditor), (auditor, worker)):
             record = self._records[name]
             record.history.append(_HistoryEntry(mismatch, partner, record.verdict_count, *totals))
             self._suspects.add(name)
 
-    def record_blame(self, blamed: str, partner: str) -> None:
-        """Record that blamed reported the wrong digest in an earlier mismatch with partner."""
+    def record_blame(self, blamed: str, partner: str, step: StepVerdicts | None) -> None:
+        """Record that blamed had the wrong digest in a mismatch with partner in step or, without one, an error."""
         self._records[blamed].blame_count += 1
         if blamed not in self.quarantined and partner not in self.quarantined:
-            self._records[blamed].blames.append(True)
-            self._records[partner].blames.append(False)
             self._suspects.add(blamed)
+            if not (step and _mismatches_everywhere(step, blamed)):
+                self._records[blamed].blames.append(True)
+            self._records[partner].blames.append(False)
         # The busier worker's history may have dropped the mismatch already.
         for name, other in (blamed, partner), (partner, blamed):
             for entry in self._records[name].history:
@@ -142,16 +170,16 @@ class WorkerHealth:
                     entry.mismatch.blamed = blamed
                     return
 
-    def update_sanctions(
+    def update_quarantines(
         self, now: float, live_workers: Collection[str], stored_records: dict[str, bytes]
     ) -> dict[str, bytes | None]:
         """Apply the sink's records, expiry and new evidence. Returns the records to write, with None to delete one."""
         if stored_records != self._stored_records:
             self._apply_stored_records(stored_records)
-        changes: dict[str, bytes | None] = dict.fromkeys(self._expire_sanctions(now))
+        changes: dict[str, bytes | None] = dict.fromkeys(self._expire_quarantines(now))
         if now >= self._next_sweep_at:
             self._next_sweep_at = now + SWEEP_INTERVAL_S
-            absent = self._records.keys() - live_workers - self._sanctions.keys()
+            absent = self._records.keys() - live_workers - self._quarantines.keys()
             for worker in absent & self._absent_at_sweep:
                 del self._records[worker]
             self._absent_at_sweep = absent
@@ -163,16 +191,16 @@ class WorkerHealth:
             # Scored again, because a worker quarantined in this loop explains its partners' mismatches.
             if len(self.quarantined.intersection(live_workers)) < limit and self._score_worker(worker):
                 logger.warning("quarantined worker %s", worker)
-                previous = self._sanctions.get(worker)
+                previous = self._quarantines.get(worker)
                 duration_s = min(2 * previous.duration_s, MAX_QUARANTINE_S) if previous else FIRST_QUARANTINE_S
-                self._start_quarantine(worker, _Sanction(now, duration_s))
-                changes[worker] = SANCTION_FORMAT.encode(self._sanctions[worker])
+                self._start_quarantine(worker, _Quarantine(now, duration_s))
+                changes[worker] = QUARANTINE_FORMAT.encode(self._quarantines[worker])
         return changes
 
     def get_state(self, worker: str) -> HealthState:
         if worker in self.quarantined:
             return "quarantined"
-        return "probation" if worker in self._sanctions else "healthy"
+        return "probation" if worker in self._quarantines else "healthy"
 
     def get_blame_count(self, worker: str) -> int:
         record = self._records.get(worker)
@@ -180,7 +208,7 @@ class WorkerHealth:
 
     def _score_worker(self, worker: str) -> float:
         """Return the strongest evidence against worker, or 0 if it does not justify a quarantine."""
-        threshold = PROBATION_THRESHOLD if worker in self._sanctions else QUARANTINE_THRESHOLD
+        threshold = PROBATION_THRESHOLD if worker in self._quarantines else QUARANTINE_THRESHOLD
         score = max(self._score_mismatches(worker), self._score_blame(worker))
         return score if score >= threshold + math.log(len(self._records)) else 0.0
 
@@ -196,9 +224,10 @@ class WorkerHealth:
         return best_score
 
     def _score_mismatches(self, worker: str) -> float:
-        """Compare worker's attempts with all others, and return the highest score of any window."""
+        """Compare worker's attempts with both baselines, and return the highest score of any window."""
         record = self._records[worker]
         unresolved_by_partner: Counter[str] = Counter()
+        failures_by_step: Counter[StepVerdicts] = Counter()
         failures = later_verdict_count = 0
         best_score = 0.0
         # A window excludes the mismatch that starts it, which was selected for being a mismatch. Verdicts are counted
@@ -213,26 +242,26 @@ class WorkerHealth:
                 shared = max(unresolved_by_partner.values(), default=0)
                 independent = _compute_outlier_score(failures - shared, trials - shared, other_failures, other_trials)
                 if independent >= INDEPENDENT_THRESHOLD:
-                    best_score = score
+                    step_score = _score_within_steps(worker, failures_by_step, trials - failures)
+                    best_score = max(best_score, min(score, step_score))
             later_verdict_count = start.verdict_count
-            if start.mismatch.blamed == worker:
+            if start.mismatch.blamed in (worker, None):
                 failures += 1
-            elif start.mismatch.blamed is None:
-                failures += 1
-                unresolved_by_partner[start.partner] += 1
+                failures_by_step[start.mismatch.step] += 1
+                unresolved_by_partner[start.partner] += start.mismatch.blamed is None
         return best_score
 
     def _apply_stored_records(self, records: dict[str, bytes]) -> None:
         for worker in self._stored_records.keys() - records.keys() - self.quarantined:
-            self._sanctions.pop(worker, None)
+            self._quarantines.pop(worker, None)
         for worker, record in records.items():
-            sanction = SANCTION_FORMAT.decode(record)
-            if record != self._stored_records.get(worker) and sanction > self._sanctions.get(worker, ()):
-                self._start_quarantine(worker, sanction)
+            quarantine = QUARANTINE_FORMAT.decode(record)
+            if record != self._stored_records.get(worker) and quarantine > self._quarantines.get(worker, ()):
+                self._start_quarantine(worker, quarantine)
         self._stored_records = records
 
-    def _start_quarantine(self, worker: str, sanction: _Sanction) -> None:
-        self._sanctions[worker] = sanction
+    def _start_quarantine(self, worker: str, quarantine: _Quarantine) -> None:
+        self._quarantines[worker] = quarantine
         self.quarantined.add(worker)
         self._records[worker].history.clear()
         self._records[worker].blames.clear()
@@ -241,10 +270,10 @@ class WorkerHealth:
                 if entry.partner == worker and entry.mismatch.blamed is None:
                     entry.mismatch.blamed = worker
 
-    def _expire_sanctions(self, now: float) -> list[str]:
+    def _expire_quarantines(self, now: float) -> list[str]:
         """Returns the workers whose probation has ended."""
         ended = []
-        for worker, (started_at, duration_s) in self._sanctions.items():
+        for worker, (started_at, duration_s) in self._quarantines.items():
             record = self._records[worker]
             if worker in self.quarantined:
                 if now >= started_at + duration_s:
@@ -253,5 +282,5 @@ class WorkerHealth:
             elif now >= started_at + 2 * duration_s and record.probation_verdict_count >= PROBATION_VERDICT_COUNT:
                 ended.append(worker)
         for worker in ended:
-            del self._sanctions[worker]
+            del self._quarantines[worker]
         return ended

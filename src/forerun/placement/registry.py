@@ -9,7 +9,9 @@ from typing import Any, NamedTuple
 
 from forerun.job.spec import JobSettings
 from forerun.net.messages import GetMounts, Hello, Mounts, Ping, Pong
+from forerun.partition.attribution import CapableWorker
 from forerun.partition.retries import Site
+from forerun.partition.steps import StepVerdicts
 from forerun.placement.health import WorkerHealth
 from forerun.placement.mounts import JobMounts
 from forerun.placement.outbox import WorkerOutbox
@@ -19,7 +21,7 @@ logger = logging.getLogger(__name__)
 # Liveness counts checks instead of seconds, so that a pause of the scheduler itself expires no worker.
 LIVENESS_INTERVAL_S = 0.25
 BUSY_PING_CHECKS = 2
-DOUBT_CHECKS = 5
+SUSPECT_CHECKS = 5
 PERIODIC_PING_CHECKS = 20
 TIMEOUT_CHECKS = 10
 MAX_TIMEOUT_CHECKS = 80
@@ -70,7 +72,7 @@ class WorkerRegistry:
         self.mounts: dict[int, JobMounts] = {}  # By job key, for the jobs that have mounts.
         self.version = 0  # Grows whenever is_eligible or the quarantines may have changed.
         self.responsive_count = 0
-        self.erring_domains: set[str] = set()  # Their latest outcome was an error.
+        self.last_error_domains: set[str] = set()  # Their latest outcome was an error.
         self._outbox = outbox
         self._get_time = get_time
         self._get_wall_time = get_wall_time
@@ -93,6 +95,20 @@ class WorkerRegistry:
 
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_eligible(worker, job_key, size)]
+
+    def list_capable(self, job_key: int, size: Size) -> list[CapableWorker]:
+        """Like list_eligible, but with the workers that are absent, draining or in a backoff."""
+        now, mounts = self._get_time(), self.mounts.get(job_key)
+        return [
+            CapableWorker(
+                worker.site,
+                self.is_eligible(worker, job_key, size) and worker.name not in self.health.quarantined,
+                None if worker.is_responsive else now - worker.absent_since,
+            )
+            for worker in self.workers.values()
+            if worker.size.slots >= size.slots and worker.size.memory_mb >= size.memory_mb
+            if not (mounts and worker.is_connected) or mounts.matches_pins(worker.name, size.mounts)
+        ]
 
     def list_connected(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if worker.is_connected]
@@ -197,13 +213,13 @@ class WorkerRegistry:
         now, ping = self._get_time(), Ping(self._get_time())
         responsive = [worker for worker in self.workers.values() if worker.is_responsive]
         # An idle worker may be cut off together with a busy one, and must not be given that one's duplicates.
-        has_doubt = any([worker.silent_checks == DOUBT_CHECKS for worker in responsive])  # noqa: C419
+        has_suspect = any([worker.silent_checks == SUSPECT_CHECKS for worker in responsive])  # noqa: C419
         for index, worker in enumerate(responsive):
             if worker.fault and worker.backoff_until <= now:
                 worker.fault = ""
                 self.version += 1
             is_ping_due = (self._check_count + index) % PERIODIC_PING_CHECKS == 0
-            if worker.silent_checks or has_doubt or is_ping_due or is_busy(worker.name):
+            if worker.silent_checks or has_suspect or is_ping_due or is_busy(worker.name):
                 worker.silent_checks += 1
             if worker.silent_checks == BUSY_PING_CHECKS or is_ping_due:
                 self._outbox.queue_message(worker.name, ping)
@@ -211,8 +227,8 @@ class WorkerRegistry:
             self._query_mounts(responsive)
         timed_out = [worker for worker in responsive if worker.silent_checks > worker.timeout_checks]
         if timed_out:
-            doubted = (each for each in responsive if DOUBT_CHECKS < each.silent_checks <= each.timeout_checks)
-            timed_out += [worker for worker in doubted if not is_busy(worker.name)]
+            suspects = (each for each in responsive if SUSPECT_CHECKS < each.silent_checks <= each.timeout_checks)
+            timed_out += [worker for worker in suspects if not is_busy(worker.name)]
         for worker in timed_out:
             logger.warning("worker %s did not respond in %d checks", worker.name, worker.silent_checks)
             self._mark_absent(worker)
@@ -231,9 +247,9 @@ class WorkerRegistry:
 
     def record_outcome(self, worker: Worker, is_error: bool) -> None:
         if is_error:
-            self.erring_domains.add(worker.site.domain)
+            self.last_error_domains.add(worker.site.domain)
         else:
-            self.erring_domains.discard(worker.site.domain)
+            self.last_error_domains.discard(worker.site.domain)
 
     @contextmanager
     def ignore_verdicts(self) -> Iterator[None]:
@@ -252,11 +268,11 @@ class WorkerRegistry:
             counts[attempt.worker.worker] += 1
             counts[attempt.auditor.worker] += 1
 
-    def record_mismatch(self, worker: Site, auditor: Site) -> None:
+    def record_mismatch(self, worker: Site, auditor: Site, step: StepVerdicts) -> None:
         if self._ignores_verdicts:
             return
         self._report_verdicts()
-        self.health.record_mismatch(worker.worker, auditor.worker)
+        self.health.record_mismatch(worker.worker, auditor.worker, step)
 
     def _report_verdicts(self) -> None:
         for name, count in self._verdict_counts.items():
@@ -268,7 +284,7 @@ class WorkerRegistry:
         self._report_verdicts()
         previous = self.health.quarantined.copy()
         responsive_names = {name for name, worker in self.workers.items() if worker.is_responsive}
-        changes = self.health.update_sanctions(self._get_wall_time(), responsive_names, stored_records)
+        changes = self.health.update_quarantines(self._get_wall_time(), responsive_names, stored_records)
         self.version += self.health.quarantined != previous
         return changes
 
@@ -297,7 +313,7 @@ class WorkerRegistry:
             mounts.record_fingerprints(worker.site, reply.fingerprints)
             self.version += mounts.list_matching_paths(worker.name) != previous_paths
 
-    def doubt_mounts(self, worker: Worker, job_key: int) -> None:
+    def invalidate_mounts(self, worker: Worker, job_key: int) -> None:
         if mounts := self.mounts.get(job_key):
             mounts.forget_worker(worker.name)
             self.version += 1

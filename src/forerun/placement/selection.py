@@ -97,7 +97,7 @@ class WorkerSelector:
         domains = [site.domain for site in avoided]
         if domains:
             # A host that fails quickly is always idle, and would otherwise get every retry.
-            yield {excluded_domain, *domains, *self._registry.erring_domains}
+            yield {excluded_domain, *domains, *self._registry.last_error_domains}
         for start in range(len(domains)):
             yield {excluded_domain, *domains[start:]}
         yield {excluded_domain}

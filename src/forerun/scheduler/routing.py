@@ -3,10 +3,12 @@
 from forerun.lineage.tags import contains_hub, encode_hub
 from forerun.net.messages import Cancel, Cause, Message, Recheck, Revoke
 from forerun.net.peer_messages import EdgeMessage, Envelope, PeerMessage
-from forerun.partition.attempts import Attempt
+from forerun.partition.attempts import Attempt, Requirements
+from forerun.partition.attribution import CapableWorker
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.partition.retries import Site
-from forerun.placement.registry import Worker
+from forerun.partition.steps import StepVerdicts
+from forerun.placement.registry import Size, Worker
 from forerun.placement.tables import PlacementTables
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.sink.records import Ownership
@@ -89,11 +91,16 @@ class PartitionRouter:
     def record_verdicts(self, attempts: list[Attempt]) -> None:
         self._tables.registry.record_verdicts(attempts)
 
-    def record_mismatch(self, worker: Site, auditor: Site) -> None:
-        self._tables.registry.record_mismatch(worker, auditor)
+    def record_mismatch(self, worker: Site, auditor: Site, step: StepVerdicts) -> None:
+        self._tables.registry.record_mismatch(worker, auditor, step)
 
-    def record_blame(self, blamed: Site, partner: Site) -> None:
-        self._tables.registry.health.record_blame(blamed.worker, partner.worker)
+    def record_blame(self, blamed: Site, partner: Site, step: StepVerdicts | None) -> None:
+        self._tables.registry.health.record_blame(blamed.worker, partner.worker, step)
+
+    def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]:
+        memory_mb = self._tables.executions.waiting.size_classes.grant_memory(requirements)
+        size = Size(requirements.cpus, memory_mb, requirements.mounts)
+        return self._tables.registry.list_capable(self._key.job_key, size)
 
     def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None:
         for site in sites:

@@ -1,0 +1,65 @@
+"""Decides whether the errors of a task without retries are its own, or those of the machines (journal/omissions.md).
+
+An exit status does not tell: a missing library looks like a truncated input. So the task is first *probed* on the
+machines that differ from those on which it failed.
+"""
+
+from collections.abc import Set
+from typing import NamedTuple
+
+from forerun.partition.retries import Site, TaskHistory
+from forerun.partition.steps import Step
+
+MAX_FAILED_DOMAINS = 16
+MAX_ABSENCE_S = 30.0  # A worker that is restarting is awaited for this long.
+# Rounds of errors that came from no new domain. At the longest retry delay, these take about ten minutes.
+MAX_REPEATED_PROBES = 24
+
+
+class CapableWorker(NamedTuple):
+    """A known worker that is large enough for the task."""
+
+    site: Site
+    is_usable: bool  # It can get the task now.
+    absence_s: float | None = None
+
+
+class Attribution(NamedTuple):
+    probed_domains: Set[str]  # If there are any, the task runs there before it can fail.
+    is_task_at_fault: bool = False
+
+
+def attribute_errors(
+    history: TaskHistory, step: Step, workers: list[CapableWorker], tools: dict[str, bytes], is_omissible: bool
+) -> Attribution:
+    """tools has, by worker, what the task would run with there. is_omissible is the verdict of history alone."""
+    passing_domains = {each.site.domain for each in workers if step.has_passed_on(each.site.worker)}
+    failed_domains = history.error_domains
+    # Two machines on which the step works have failed this task.
+    is_controlled = len(passing_domains & (history.conclusive_domains if is_omissible else failed_domains)) > 1
+
+    def has_other_tools(worker: CapableWorker) -> bool:
+        return worker.site.worker in tools and tools[worker.site.worker] not in history.error_tools
+
+    untried = [each for each in workers if each.site.domain not in failed_domains]
+    usable = [each for each in untried if each.is_usable]
+    targets = [] if is_controlled else [each for each in usable if each.site.domain in passing_domains]
+    targets = targets or list(filter(has_other_tools, usable))
+    if not targets and is_omissible and not (is_controlled or step.has_failed_everywhere):
+        targets = [each for each in untried if each.site.worker not in tools and (each.is_usable or _may_return(each))]
+    if not targets and is_omissible:
+        targets = [each for each in untried if has_other_tools(each) and _may_return(each)]
+    if targets and len(failed_domains) < MAX_FAILED_DOMAINS:
+        is_stalled = history.repeated_probe_count >= MAX_REPEATED_PROBES
+        return Attribution(set() if is_stalled else {each.site.domain for each in targets})
+    if is_controlled or not is_omissible:
+        return Attribution(set(), is_omissible)
+
+    # The machines that could not be tried decide only if they differ from those that were.
+    others = [each for each in workers if each.site.domain not in history.conclusive_domains]
+    reliable_domains = history.conclusive_domains - (step.faulty_domains - passing_domains)
+    return Attribution(set(), not (others and (len(reliable_domains) < 2 or any(map(has_other_tools, others)))))
+
+
+def _may_return(worker: CapableWorker) -> bool:
+    return worker.absence_s is not None and worker.absence_s < MAX_ABSENCE_S
