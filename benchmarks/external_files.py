@@ -15,9 +15,13 @@ import resource
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
+
+import psutil
 
 from forerun import Client, start_local_cluster
 from forerun.client.api import prepare_job
@@ -71,12 +75,24 @@ def evict_from_page_cache(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def measure_cpu_times() -> Counter[str]:
+    """Return the CPU seconds of this process and of the stores. Each store's event loop runs in its main thread."""
+    times = Counter(client_cpu_s=time.process_time())
+    for process in psutil.Process().children(recursive=True):
+        with suppress(psutil.Error):
+            if "store" in process.cmdline():
+                times["stores_cpu_s"] += sum(process.cpu_times()[:2])
+                times["store_loops_cpu_s"] += sum(process.threads()[0][1:])
+    return times
+
+
 def time_job(client: Client, path: Path, expected_outputs: dict[str, str], arguments: argparse.Namespace) -> str:
     if arguments.cold:
         evict_from_page_cache(path.parent)
-    started_at, initial_cpu_s = time.perf_counter(), time.process_time()
+    initial_cpu_times, started_at = measure_cpu_times(), time.perf_counter()
     job_id = client.submit(path)
-    figures = f"submit_s={time.perf_counter() - started_at:.2f} client_cpu_s={time.process_time() - initial_cpu_s:.2f}"
+    figures = f"submit_s={time.perf_counter() - started_at:.2f}"
+    figures += "".join(f" {name}={cpu_s:.2f}" for name, cpu_s in (measure_cpu_times() - initial_cpu_times).items())
     if arguments.until == "submitted":
         client.cancel(job_id)
         return figures
