@@ -74,7 +74,7 @@ def print_steps(executions, worker_count):
 
 def print_references(traces, executions, start):
     for each in executions:
-        if "started" in each and not each["task"].startswith("s"):
+        if "started" in each and each["task"].startswith("ref/"):
             phases = (f"{each[name] - start:.1f}" for name in ("accepted", "started", "ended", "finished"))
             print(f"{each['task']}[{each['role']}]", *phases, end="; ")
     downloads = defaultdict(list)

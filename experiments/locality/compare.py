@@ -1,7 +1,7 @@
 """Model `lab` on separate machines: python -m experiments.locality.compare --samples 400 --workers 60.
 
 The real scheduler and worker state machines run in simulated time, without the simulator's checks. A command takes its
-drawn duration times COMMAND_FACTOR, and each worker's concurrent downloads share --bandwidth-mb-s.
+drawn duration plus COMMAND_OVERHEAD_S, and each worker's concurrent downloads share --bandwidth-mb-s.
 """
 
 import argparse
@@ -20,7 +20,8 @@ from tests.simulation.executor import Executor
 from tests.simulation.jobs import Program, make_command
 from tests.simulation.scenarios import make_workers, start_cluster
 
-COMMAND_FACTOR = 1.1
+COMMAND_OVERHEAD_S = 0.02
+OUTPUT_BYTES_PER_S = 80e6
 CONNECTION_S = 0.002
 STEP_BYTES = 1e6
 VARIANTS = {
@@ -84,7 +85,8 @@ def create_executor_type(bytes_per_s):
 def convert_task(task):
     task = task.copy()
     work = task.pop("synthetic")
-    program = Program(duration_s=COMMAND_FACTOR * work["sleep_ms"] / 1000, output_bytes=work["output_bytes"])
+    duration_s = COMMAND_OVERHEAD_S + max(work["sleep_ms"] / 1000, work["output_bytes"] / OUTPUT_BYTES_PER_S)
+    program = Program(duration_s=duration_s, output_bytes=work["output_bytes"])
     return make_command(task.pop("id"), task.pop("inputs"), program, memory_mb=512, **task)
 
 
@@ -118,7 +120,7 @@ def main():
     parser.add_argument("--samples", type=int, default=400)
     parser.add_argument("--workers", type=int, default=60)
     parser.add_argument("--schedulers", type=int, default=4)
-    parser.add_argument("--bandwidth-mb-s", type=float, default=50)
+    parser.add_argument("--bandwidth-mb-s", type=float, default=30)
     parser.add_argument("--seed", type=int, default=912)
     arguments = parser.parse_args()
     logging.disable()

@@ -193,6 +193,8 @@ class Dispatcher:
             )
             if load is None:
                 return self._record_backlog(key, candidates)
+            if inputs:
+                self._tables.record_missing_inputs(load.worker.name, inputs, self._now)
             attempts = waiting.take_attempts(key, 1 if inputs else self._get_batch_size(load))
             self._assign_executions(load, key, attempts, requirements.urgent)
             first = waiting.find_first(key)

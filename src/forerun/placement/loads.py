@@ -15,6 +15,10 @@ MAX_TRANSFER_PREFETCH_S = 10.0
 MAX_PREFETCH_COUNT = 2048
 MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
+# Slots that other schedulers leave idle are used only once they have been idle for this many times the duration of the
+# transfers that they would need. Otherwise the first of several references would go to every worker.
+SURPLUS_DELAY_FACTOR = 3
+MAX_SURPLUS_DELAY_S = 30.0
 FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker causes no launches and is chosen last.
 FULL_DISK_WAIT_S = 1e6
 UNKNOWN_DURATION_S = 60.0  # Assumed until an execution has ended.
@@ -73,6 +77,8 @@ class LoadTable:
         self.longest_duration_s = 0.0
         self.occupancy_version = 0
         self._shared: list[WorkerLoad] = []
+        self._surplus_delay_s = 0.0
+        self._surplus_delay_expires_at = -inf
 
     def add_worker(self, worker: Worker) -> None:
         """Also call this when a known worker reconnects."""
@@ -94,7 +100,8 @@ class LoadTable:
     def estimate_wait(self, load: WorkerLoad, cpus: int, memory_mb: int, now: float) -> float:
         """Return the seconds until the worker would start one more execution."""
         duration_s = self.mean_duration_s or UNKNOWN_DURATION_S
-        wait_s = 0.0 if load.share else PREFETCH_S + duration_s  # Another scheduler keeps it busy.
+        # Outside the share, another scheduler keeps its window full.
+        wait_s = 0.0 if load.share else PREFETCH_S + duration_s * (1 + TRANSFER_PREFETCH_COUNT)
         if load.disk_usage > FULL_DISK_USAGE:
             wait_s += FULL_DISK_WAIT_S * load.disk_usage
         if load.can_start(cpus, memory_mb):
@@ -131,6 +138,14 @@ class LoadTable:
 
     def record_transfer(self) -> None:
         self.has_transfers = True
+
+    def record_planned_transfer(self, duration_s: float, now: float) -> None:
+        delay_s = min(SURPLUS_DELAY_FACTOR * duration_s, MAX_SURPLUS_DELAY_S)
+        if now + delay_s > self._surplus_delay_expires_at:
+            self._surplus_delay_s, self._surplus_delay_expires_at = delay_s, now + delay_s
+
+    def get_surplus_delay(self, now: float) -> float:
+        return self._surplus_delay_s if now < self._surplus_delay_expires_at else 0.0
 
     def record_disk_usage(self, name: str, disk_usage: float) -> None:
         self.by_name[name].disk_usage = disk_usage

@@ -4,9 +4,15 @@ Every scheduler runs the same computation on gossiped demands. Views that differ
 worker that two schedulers use queues the work of both.
 """
 
-from bisect import bisect_right
 from collections import Counter
-from itertools import accumulate
+from collections.abc import Callable
+from functools import lru_cache
+from hashlib import sha256
+from heapq import nsmallest
+from itertools import accumulate, islice, pairwise
+from math import inf
+
+from msgspec.structs import replace
 
 from forerun.net.peer_messages import Demand
 from forerun.placement.loads import LoadTable
@@ -60,28 +66,63 @@ def divide_slots(demands: dict[str, Demand], slot_count: int, job_weights: dict[
     return {name: share + free_slots / len(shares) for name, share in shares.items()}
 
 
+def round_shares(shares: dict[str, float], slot_count: int) -> dict[str, int]:
+    """Scale shares to integers that add up to slot_count."""
+    names, scale = sorted(shares), slot_count / (sum(shares.values()) or 1)
+    bounds = [0, *(round(bound * scale) for bound in accumulate(shares[name] for name in names))]
+    return {name: stop - start for name, (start, stop) in zip(names, pairwise(bounds), strict=True)}
+
+
+@lru_cache(maxsize=4096)
+def _rank_schedulers(worker: str, schedulers: tuple[str, ...]) -> list[str]:
+    return sorted(schedulers, key=lambda scheduler: sha256(f"{worker}\0{scheduler}".encode()).digest())
+
+
+def select_slots(scheduler: str, counts: dict[str, int], slots: dict[str, int]) -> dict[str, int]:
+    """Return the scheduler's part of slots, by worker, if every scheduler gets as many as counts says.
+
+    This is rendezvous hashing with bounded loads: in round n, each worker offers its remaining slots to its nth
+    scheduler. So most workers, and the files on them, stay with their scheduler when counts or other workers change.
+    """
+    schedulers, missing_counts, selected = tuple(counts), dict(counts), {}
+    offers = [(worker, count, _rank_schedulers(worker, schedulers)) for worker, count in slots.items()]
+    if not counts[scheduler]:  # It has work, so it shares a slot with another scheduler.
+        return {offer[0]: 1 for offer in nsmallest(1, offers, key=lambda offer: offer[2].index(scheduler))}
+    for rank in range(len(schedulers)):
+        remaining_offers = []
+        for worker, count, ranking in offers if missing_counts[scheduler] else ():
+            taken_count = min(count, missing_counts[ranking[rank]])
+            missing_counts[ranking[rank]] -= taken_count
+            if taken_count and ranking[rank] == scheduler:
+                selected[worker] = taken_count
+            if taken_count < count:
+                remaining_offers.append((worker, count - taken_count, ranking))
+        offers = remaining_offers
+    return selected
+
+
 class ShareAllocator:
     """Turns this scheduler's share into particular slots of particular workers.
 
-    The slots form a line, ordered by failure domain. A share is one interval in each half of the line, so it spans two
-    domains whenever no domain has most of the slots.
+    The slots are ordered by failure domain and split into two halves. A share has as many slots in one as in the other,
+    so it spans two domains whenever no domain has most of the slots.
     """
 
-    def __init__(self, name: str, registry: WorkerRegistry, loads: LoadTable) -> None:
+    def __init__(self, name: str, registry: WorkerRegistry, loads: LoadTable, get_time: Callable[[], float]) -> None:
         self.demands: dict[str, Demand] = {}
         self.job_weights: dict[int, float] = {}
+        self.slot_count = 0
         self._name = name
         self._registry = registry
         self._loads = loads
+        self._get_time = get_time
         self._registry_version = -1
         self._occupancy_version = -1
         self._workers: list[Worker] = []
-        self._first_slots = [0]
-        self._interval = (0, 0)
-
-    @property
-    def slot_count(self) -> int:
-        return self._first_slots[-1]
+        self._halves: list[dict[str, int]] = []  # The slots of each, by worker.
+        self._counts: list[dict[str, int]] = []  # The slots of each half, by scheduler.
+        self._selected: Counter[Worker] = Counter()
+        self._surplus_since = inf
 
     def set_jobs(self, jobs: list[JobRecord]) -> None:
         self.job_weights = compute_job_weights(jobs)
@@ -97,39 +138,45 @@ class ShareAllocator:
             self.update_shares()
 
     def update_shares(self) -> None:
-        registry = self._registry
-        if has_new_members := self._registry_version != registry.version:
-            self._registry_version = registry.version
-            eligible = registry.list_eligible()
-            healthy = [worker for worker in eligible if worker.name not in registry.health.quarantined] or eligible
-            self._workers = sorted(healthy, key=lambda worker: (worker.site.domain, worker.name))
-            self._first_slots = [0, *accumulate(worker.size.slots for worker in self._workers)]
-        half_count = (self.slot_count + 1) // 2
-        interval = self._find_interval(half_count)
-        if interval != self._interval or has_new_members or self._occupancy_version != self._loads.occupancy_version:
+        if has_changed := self._registry_version != self._registry.version:
+            self._split_workers()
+        counts = self._count_slots()
+        if has_changed := has_changed or counts != self._counts:
+            self._counts, self._selected = counts, Counter()
+            for half_counts, half in zip(counts, self._halves, strict=False):
+                for name, count in select_slots(self._name, half_counts, half).items():
+                    self._selected[self._registry.workers[name]] += count
+        if has_changed or self._occupancy_version != self._loads.occupancy_version:
             self._occupancy_version = self._loads.occupancy_version
-            self._interval = start, stop = interval
-            shares = self._collect_slots(start, stop) + self._collect_slots(half_count + start, half_count + stop)
+            shares = self._selected.copy()
             self._replace_occupied_slots(shares)
             self._add_independent_worker(shares)
             self._loads.set_shares(shares)
 
-    def _find_interval(self, half_count: int) -> tuple[int, int]:
-        shares = divide_slots(self.demands, 2 * half_count, self.job_weights)
-        if self._name not in shares or not self._workers:
-            return 0, 0
-        offset = sum(share for name, share in shares.items() if name < self._name)
-        start = min(round(offset / 2), half_count - 1)
-        return start, max(round((offset + shares[self._name]) / 2), start + 1)
+    def _split_workers(self) -> None:
+        registry = self._registry
+        self._registry_version = registry.version
+        eligible = registry.list_eligible()
+        healthy = [worker for worker in eligible if worker.name not in registry.health.quarantined] or eligible
+        self._workers = sorted(healthy, key=lambda worker: (worker.site.domain, worker.name))
+        slots = Counter({worker.name: worker.size.slots for worker in self._workers})
+        self.slot_count = slots.total()
+        first_half = Counter(islice(slots.elements(), (self.slot_count + 1) // 2))
+        self._halves = [first_half, slots - first_half]
 
-    def _collect_slots(self, start: int, stop: int) -> Counter[Worker]:
-        slots: Counter[Worker] = Counter()
-        workers, first_slots = self._workers, self._first_slots
-        index = bisect_right(first_slots, start) - 1
-        while index < len(workers) and first_slots[index] < stop:
-            slots[workers[index]] = min(stop, first_slots[index + 1]) - max(start, first_slots[index])
-            index += 1
-        return slots
+    def _count_slots(self) -> list[dict[str, int]]:
+        """Return how many slots of each half each scheduler gets, or [] if this one gets none."""
+        shares = divide_slots(self.demands, self.slot_count, self.job_weights)
+        if self._name not in shares or not self._workers:
+            return []
+        now, surplus_since, self._surplus_since = self._get_time(), self._surplus_since, inf
+        if delay_s := self._loads.get_surplus_delay(now):
+            saturated = {name: replace(each, slot_count=self.slot_count) for name, each in self.demands.items()}
+            guaranteed = divide_slots(saturated, self.slot_count, self.job_weights)
+            if shares[self._name] > guaranteed[self._name]:
+                self._surplus_since = min(surplus_since, now)
+                shares = guaranteed if now < self._surplus_since + delay_s else shares
+        return [round_shares(shares, count) for count in ((self.slot_count + 1) // 2, self.slot_count // 2)]
 
     def _replace_occupied_slots(self, shares: Counter[Worker]) -> None:
         """Exchange the slots on which another scheduler still runs a long execution for slots that have none."""
@@ -150,5 +197,5 @@ class ShareAllocator:
         """Make sure that a share that is not empty can run both executions of an attempt, if any share can."""
         domains = {worker.site.domain for worker in shares}
         if len(domains) == 1 and (others := [each for each in self._workers if each.site.domain not in domains]):
-            other = others[self._interval[0] % len(others)]
+            other = others[self._workers.index(next(iter(shares))) % len(others)]
             shares[other] = min(other.size.slots, shares.total())

@@ -14,7 +14,7 @@ from forerun.placement.loads import LoadTable
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import WorkerRegistry
 from forerun.placement.replicas import ReplicaIndex
-from forerun.placement.selection import SAMPLE_SIZE, InputLocation, WorkerSelector
+from forerun.placement.selection import SAMPLE_SIZE, TRANSFER_BYTES_PER_S, InputLocation, WorkerSelector
 
 
 class Partition(NamedTuple):
@@ -43,6 +43,11 @@ class PlacementTables:
         if len(blobs) > SAMPLE_SIZE:
             blobs = nlargest(SAMPLE_SIZE, blobs, key=lambda blob: blob.size)
         return [InputLocation(blob.size, self.locate_output(partition, blob)) for blob in blobs]
+
+    def record_missing_inputs(self, worker: str, inputs: list[InputLocation], now: float) -> None:
+        """Call this when an execution with these inputs is assigned to worker."""
+        if missing_bytes := sum([size for size, workers in inputs if worker not in workers]):
+            self.loads.record_planned_transfer(missing_bytes / TRANSFER_BYTES_PER_S, now)
 
     def locate_output(self, partition: Partition, blob: BlobOutput) -> Collection[str]:
         workers = partition.replicas.get_workers(blob.task, blob.digest)

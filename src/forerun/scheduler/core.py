@@ -63,7 +63,7 @@ class Scheduler:
         self._active = active = self.partitions.active
         self._disks = DiskPressure(tables, active)
         self._dispatcher = Dispatcher(tables, self._disks, active)
-        self._shares = ShareAllocator(name, tables.registry, tables.loads)
+        self._shares = ShareAllocator(name, tables.registry, tables.loads, effects.get_time)
         self._rebalancer = Rebalancer(tables, active)
         self._replicator = Replicator(tables, active)
         self._preemptor = Preemptor(tables, self._dispatcher, active)
