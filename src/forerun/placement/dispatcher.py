@@ -8,6 +8,7 @@ from forerun.partition.attempts import Attempt
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.affinity import take_local_batches
 from forerun.placement.disk import DiskPressure
+from forerun.placement.hubs import find_idle_worker, is_hub
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import Candidates
 from forerun.placement.tables import Partition, PlacementTables
@@ -193,8 +194,10 @@ class Dispatcher:
             )
             if load is None:
                 return self._record_backlog(key, candidates)
-            if inputs:
-                self._tables.record_missing_inputs(load.worker.name, inputs, self._now)
+            if inputs and is_hub(partition, first):
+                load = find_idle_worker(self._loads, candidates, first, inputs, load) or load
+            elif inputs:
+                self._tables.record_missing_inputs(load, inputs, self._now)
             attempts = waiting.take_attempts(key, 1 if inputs else self._get_batch_size(load))
             self._assign_executions(load, key, attempts, requirements.urgent)
             first = waiting.find_first(key)

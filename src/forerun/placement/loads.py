@@ -39,6 +39,7 @@ class WorkerLoad:
         self.window = 0  # share plus prefetch.
         self.mean_duration_s = inf
         self.progress_at = 0.0  # When it last ended an execution, or was given one while it had none.
+        self.transfer_ends_at = 0.0  # An estimate, for the inputs that were assigned since it last ended an execution.
 
     @property
     def free_slots(self) -> int:
@@ -71,6 +72,7 @@ class LoadTable:
         self.idle: dict[WorkerLoad, None] = {}  # Ordered set of the workers with a free slot in this scheduler's share.
         self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with room in their window.
         self.has_transfers = False
+        self.are_peers_idle = False  # The other schedulers leave most of their slots unused.
         self.shared_slot_count = 0
         self.share_version = 0
         self.mean_duration_s = 0.0  # This and the next are over all workers.
@@ -108,7 +110,11 @@ class LoadTable:
             return wait_s
         # An execution that has run for long is expected to run for as long again.
         queued_share = max(cpus - load.free_slots, 1) / load.worker.size.slots
-        return wait_s + queued_share * duration_s + (now - load.progress_at if load.cpus else 0)
+        return (
+            wait_s
+            + queued_share * duration_s
+            + (max(now - load.progress_at, load.transfer_ends_at - now) if load.cpus else 0)
+        )
 
     def add_load(self, load: WorkerLoad, cpus: int, memory_mb: int, now: float) -> None:
         """The worker goes last in `idle` and `spare`, so that pairs keep changing."""
@@ -128,7 +134,7 @@ class LoadTable:
 
     def record_durations(self, load: WorkerLoad, count: int, total_s: float, now: float) -> None:
         load.execution_count += count
-        load.progress_at = now
+        load.progress_at, load.transfer_ends_at = now, 0.0
         mean_s = max(total_s / count, 1e-6)
         self.longest_duration_s = max(self.longest_duration_s, mean_s)
         self.mean_duration_s += (mean_s - self.mean_duration_s) * (count / (count + 64) if self.mean_duration_s else 1)
@@ -139,7 +145,8 @@ class LoadTable:
     def record_transfer(self) -> None:
         self.has_transfers = True
 
-    def record_planned_transfer(self, duration_s: float, now: float) -> None:
+    def record_planned_transfer(self, load: WorkerLoad, duration_s: float, now: float) -> None:
+        load.transfer_ends_at = max(load.transfer_ends_at, now + duration_s)
         delay_s = min(SURPLUS_DELAY_FACTOR * duration_s, MAX_SURPLUS_DELAY_S)
         if now + delay_s > self._surplus_delay_expires_at:
             self._surplus_delay_s, self._surplus_delay_expires_at = delay_s, now + delay_s

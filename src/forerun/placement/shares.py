@@ -20,6 +20,7 @@ from forerun.placement.registry import Worker, WorkerRegistry
 from forerun.sink.records import JobRecord
 
 PRIORITY_WEIGHT = 1e6  # A job weighs this much more than one of the next lower priority.
+MAX_IDLE_DEMAND_FRACTION = 0.25
 MAX_PRIORITY_LEVELS = 32  # Lower priorities weigh the same.
 
 
@@ -140,6 +141,8 @@ class ShareAllocator:
     def update_shares(self) -> None:
         if has_changed := self._registry_version != self._registry.version:
             self._split_workers()
+        peer_demand = sum([demand.slot_count for name, demand in self.demands.items() if name != self._name])
+        self._loads.are_peers_idle = peer_demand <= MAX_IDLE_DEMAND_FRACTION * self.slot_count
         counts = self._count_slots()
         if has_changed := has_changed or counts != self._counts:
             self._counts, self._selected = counts, Counter()

@@ -10,7 +10,7 @@ from forerun.partition.introspection import find_live_attempt
 from forerun.partition.outputs import BlobOutput
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.executions import ExecutionTable
-from forerun.placement.loads import LoadTable
+from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import WorkerRegistry
 from forerun.placement.replicas import ReplicaIndex
@@ -44,10 +44,10 @@ class PlacementTables:
             blobs = nlargest(SAMPLE_SIZE, blobs, key=lambda blob: blob.size)
         return [InputLocation(blob.size, self.locate_output(partition, blob)) for blob in blobs]
 
-    def record_missing_inputs(self, worker: str, inputs: list[InputLocation], now: float) -> None:
-        """Call this when an execution with these inputs is assigned to worker."""
-        if missing_bytes := sum([size for size, workers in inputs if worker not in workers]):
-            self.loads.record_planned_transfer(missing_bytes / TRANSFER_BYTES_PER_S, now)
+    def record_missing_inputs(self, load: WorkerLoad, inputs: list[InputLocation], now: float) -> None:
+        """Call this when an execution with these inputs is assigned to load's worker."""
+        if missing_bytes := sum([size for size, workers in inputs if load.worker.name not in workers]):
+            self.loads.record_planned_transfer(load, missing_bytes / TRANSFER_BYTES_PER_S, now)
 
     def locate_output(self, partition: Partition, blob: BlobOutput) -> Collection[str]:
         workers = partition.replicas.get_workers(blob.task, blob.digest)
