@@ -100,6 +100,12 @@ def test_signal_during_an_intercepted_call_does_not_change_the_result(harness, w
     assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "1"
 
 
+def test_last_call_of_a_process_cannot_hide_an_interruption(harness, worker):
+    script = "$SIG{ALRM} = sub {}; ualarm 500, 500; $n++ while $n < 20000 && open F, q(>>x); ualarm 0; print $n"
+    command = f"perl -MTime::HiRes=ualarm -e '{script}'"
+    assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "20000"
+
+
 def test_only_the_changed_file_is_copied(harness, worker):
     files = [harness.share_file(name, LARGE_DATA) for name in "ab"]
     inode = worker.read_stdout("echo x >> a; stat -c %i b", files=files)

@@ -1,7 +1,5 @@
 """The blocking steps of one start of a command: staging before it, and collection after it."""
 
-import errno
-import os
 from contextlib import ExitStack
 
 from forerun.job.paths import INPUTS_DIRECTORY
@@ -9,7 +7,7 @@ from forerun.job.spec import CommandSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet, OutputFile
 from forerun.worker.command.collection import collect_outputs
-from forerun.worker.command.directory import ExecutionDirectory
+from forerun.worker.command.directory import ExecutionDirectory, remove_tree
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.external_files import ExternalLayout
 from forerun.worker.command.failure import classify_failure
@@ -102,19 +100,17 @@ class CommandExecution:
             ),
         )
 
-    def needs_restart(self, staged: StagedFiles, result: ProcessResult) -> bool:
-        """Return whether the command must start again with fewer mounts. Being confined, it has had no side effect."""
-        # A signal can interrupt an intercepted call, which a program may not expect of a local file.
-        was_interrupted = bool(staged.mounts and result.exit_status) and os.strerror(errno.EINTR) in result.stderr_text
-        return result.outcome == "blocked" or (result.outcome == "exited" and was_interrupted)
-
-    def reduce_mounts(self, staged: StagedFiles, result: ProcessResult) -> None:
-        if file := staged.find_mounted_file(result.blocked_file):
+    def prepare_restart(self, staged: StagedFiles, result: ProcessResult) -> None:
+        """Adapt the staging to a command that was blocked or interrupted. Being confined, it has had no side effect."""
+        if result.outcome == "interrupted":
+            self._policy.record_interruption(result.duration_s, staged.mounted_bytes)
+        elif file := staged.find_mounted_file(result.blocked_file):
             self._policy.copy_file(file)
         elif staged.has_directory_mounts and result.blocked_file != UNKNOWN_FILE:
             self._policy.expand_directories()
         else:
             self._policy.copy_everything()
+        remove_tree(self._directory.root)
 
     def collect_result(self, staged: StagedFiles, launch: Launch, result: ProcessResult) -> list[OutputFile]:
         files = TaskFiles(self._map_visible_paths(), staged.mount_sources)

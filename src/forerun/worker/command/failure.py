@@ -53,7 +53,7 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
                 f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
-        case "exited" | "blocked":
+        case "exited" | "blocked" | "interrupted":
             return _classify_exit_status(result, launch, scratch_directory)
 
 

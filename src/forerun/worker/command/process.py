@@ -15,8 +15,10 @@ from pathlib import Path
 import forerun
 from forerun.blocking import run_blocking, wait_for_completion
 from forerun.worker.command.launcher.protocol import (
+    FORK_MESSAGE,
     INTERCEPTING_MESSAGE,
     READY_MESSAGE,
+    REFRESH_AND_FORK_MESSAGE,
     START_MESSAGE,
     Launch,
     ProcessResult,
@@ -117,6 +119,11 @@ class Launcher:
                 self._idle_timer.cancel()
             self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self._stop_if_idle)
 
+    def request_refresh(self) -> None:
+        """Make the next command see the host's current /etc."""
+        if self._process is not None:
+            self._process.request_refresh()
+
     async def close(self) -> None:
         self._retire_process()
         await asyncio.gather(*self._stops)
@@ -158,6 +165,7 @@ class _LauncherProcess:
     def __init__(self, command: list[str]) -> None:
         """Block until the launcher is ready, or raise LauncherError."""
         self._mount_table = open("/proc/self/mounts", "rb", buffering=0)  # noqa: SIM115
+        self._next_message = FORK_MESSAGE
         self._socket, launcher_end = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with launcher_end:
             self._process = subprocess.Popen(
@@ -185,10 +193,14 @@ class _LauncherProcess:
         poller.register(self._mount_table, select.POLLPRI)
         return bool(poller.poll(0))
 
+    def request_refresh(self) -> None:
+        self._next_message = REFRESH_AND_FORK_MESSAGE
+
     async def pass_descriptors(self, fds: list[int]) -> None:
         while True:
             try:
-                socket.send_fds(self._socket, [b"\0"], fds)
+                socket.send_fds(self._socket, [self._next_message], fds)
+                self._next_message = FORK_MESSAGE
                 return
             except BlockingIOError:
                 await asyncio.sleep(_FULL_QUEUE_DELAY_S)

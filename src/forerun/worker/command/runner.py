@@ -9,7 +9,7 @@ from forerun.job.spec import SANDBOX_VERSION, CommandSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import OutputFile
 from forerun.sink.records import CommandRecord
-from forerun.worker.command.directory import ExecutionDirectory, remove_tree
+from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.execution import CommandExecution
 from forerun.worker.command.external_files import ExternalFileResolver
 from forerun.worker.command.failure import format_failure
@@ -28,6 +28,7 @@ class CommandRunner:
     def __init__(self, shared_files: SharedFiles, host_programs: HostPrograms, private_paths: list[Path]) -> None:
         self._shared_files = shared_files
         self._host_programs = host_programs
+        self._host_scan: asyncio.Future[bytes] | None = None
         self._resolver = ExternalFileResolver()
         self._sandbox = Sandbox(private_paths)
         self._confined_launcher = Launcher(self._sandbox.build_launcher_command)
@@ -42,6 +43,9 @@ class CommandRunner:
         tools: bytes | asyncio.Future[bytes] = b""
         if not isinstance(request, ShellRequest):
             tools = image.digest if image else self._host_programs.get_current_scan()
+        if isinstance(tools, asyncio.Future) and tools is not self._host_scan:  # /etc must not be older than the scan.
+            self._host_scan = tools
+            self._confined_launcher.request_refresh()
         results: list[ProcessResult] = []
         try:
             files = await self._produce_files(request, spec, directory, results)
@@ -83,10 +87,9 @@ class CommandRunner:
                     await supervisor.send_launch(shell.replace_script(launch) if shell else launch)
                     await request.slot.acquire()
                     results.append(result := await supervisor.run_command())
-                if not execution.needs_restart(staged, result):
+                if result.outcome not in ("blocked", "interrupted"):
                     break
-                await run_blocking(execution.reduce_mounts, staged, result)
-                await run_blocking(remove_tree, directory.root)
+                await run_blocking(execution.prepare_restart, staged, result)
             request.slot.release()
             if shell and result.outcome == "exited" and result.exit_status is not None:
                 shell.exit_status = result.exit_status

@@ -32,6 +32,8 @@ MAX_FILE_MOUNT_COUNT = 50_000  # Further files are copies. Linux allows 100,000 
 
 _MAX_SINGLE_COPY_COUNT = 2
 _COPIED_SIZE_FACTOR = 16
+_MAX_INTERRUPTION_COUNT = 8
+_COPY_BYTES_PER_S = 200e6
 
 
 @dataclass
@@ -41,6 +43,7 @@ class StagingPolicy:
     mounts_directories: bool = True
     max_copied_bytes: float = 0
     copied_names: set[str] = field(default_factory=set)
+    interrupted_durations_s: list[float] = field(default_factory=list)
 
     def mounts_file(self, file: StagedFile) -> bool:
         return not (file.is_small or file.size <= self.max_copied_bytes or file.name in self.copied_names)
@@ -50,6 +53,12 @@ class StagingPolicy:
         self.copied_names.add(file.name)
         if len(self.copied_names) > _MAX_SINGLE_COPY_COUNT:
             self.max_copied_bytes = file.size * _COPIED_SIZE_FACTOR
+
+    def record_interruption(self, duration_s: float, mounted_bytes: int) -> None:
+        """Without mounts, no open is intercepted. Give them up once restarts have taken longer than copies would."""
+        (durations_s := self.interrupted_durations_s).append(duration_s)
+        if len(durations_s) >= _MAX_INTERRUPTION_COUNT or sum(durations_s) > mounted_bytes / _COPY_BYTES_PER_S:
+            self.copy_everything()
 
     def expand_directories(self) -> None:
         self.mounts_directories = False
@@ -64,6 +73,7 @@ class StagedFiles:
 
     mounts: dict[str, str] = field(default_factory=dict)  # Name in the working directory -> source.
     mounted_files: list[StagedFile] = field(default_factory=list)  # The other mounts are directories.
+    mounted_bytes: int = 0  # Without the small files of stored directories.
     # The command may have renamed a mount point, so its source is looked up by its identity.
     mount_sources: dict[FileIdentity, str] = field(default_factory=dict)
     # Name of an external file or empty directory -> the version of its entry in the working directory.
@@ -105,6 +115,7 @@ class Stager:
     def stage_files(self, inputs: list[FileSet], layout: ExternalLayout) -> StagedFiles:
         for name, directory in layout.in_place_directories.items():
             self._mount_directory(name, directory.source)
+            self._staged.mounted_bytes += sum(file.size for file in directory.entries)
         for name, entries in layout.stored_directories.items():
             layout.stored_trees[name] = self._hold_tree(entries, layout.anchor_rank)
         for name, tree in layout.stored_trees.items():
@@ -164,6 +175,7 @@ class Stager:
             return self._tree.copy_file(file)
         self._mounted_sources.add(source)
         self._staged.mounted_files.append(file)
+        self._staged.mounted_bytes += file.size
         self._add_mount(file.name, source)
 
     def _add_mount(self, name: str, source: str) -> None:

@@ -39,6 +39,9 @@ class ConfigurationCopy:
         self._change_times: dict[str, int] | None = None
         self._next_scan_at = 0.0
 
+    def expire_copy(self) -> None:
+        self._next_scan_at = 0.0
+
     def refresh_copy(self) -> None:
         """Replace the tmpfs if source has changed. The running commands keep the old one."""
         if time.monotonic() < self._next_scan_at:

@@ -43,12 +43,12 @@ class Confinement:
         for name in ("root", "dev", "etc"):
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
-        self._configuration = ConfigurationCopy(configuration_directory, CONFIGURATION_COPY, private_paths)
-        self._configuration.refresh_copy()
+        self.configuration = ConfigurationCopy(configuration_directory, CONFIGURATION_COPY, private_paths)
+        self.configuration.refresh_copy()
 
     def fork_supervisor(self) -> int:
         """Like os.fork, but the child is PID 1 of a new PID namespace."""
-        self._configuration.refresh_copy()
+        self.configuration.refresh_copy()
         linux.enter_namespace(self._pid_namespace_fd)  # Undoes the previous unshare, without which this one fails.
         linux.unshare_namespaces(linux.CLONE_NEWPID)
         return os.fork()

@@ -4,9 +4,11 @@ Confinement does not depend on this module: an intercepted call meets the same r
 See journal/command-interception.md.
 """
 
+import _thread
 import errno
 import fcntl
 import os
+import select
 import struct
 from contextlib import suppress
 
@@ -20,7 +22,7 @@ _NOTIFICATION = struct.Struct("QI4xiI8x6Q")  # Id, thread id, call number, archi
 _RESPONSE = struct.Struct("QqiI")  # Id, return value, negative errno, flags.
 _SYSTEM_INFORMATION = struct.Struct("32x2Q56xI4x")  # struct sysinfo: totalram, freeram, mem_unit.
 _MAX_PATH_BYTES = 4096
-_RESTARTING_PROGRAMS = (b"bash", b"dash", b"sh")  # They repeat an open that SIGCHLD interrupts.
+_PROBE_TIMEOUT_S = 10
 _AT_FDCWD = 0xFFFF_FF9C  # As an unsigned argument.
 
 _FILTERS: dict[tuple[int, bool], bytes] = {
@@ -58,17 +60,29 @@ class Interceptor:
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
-        self._last_call_id = self._last_pid = 0
+        self._last_call_id: int | None = None  # Of the last call that got its answer.
+        # A signal can end a call before it is received, and the program may take that EINTR for the call's result.
+        self.has_lost_call = False
         self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[launch.guard, launch.memory_mb > 0])
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
+        self.detect_lost_calls()
+
+    def detect_lost_calls(self) -> None:
+        """Update has_lost_call while no child exists. Ids are consecutive, so a call of another thread shows a gap."""
+        if self._launch.guard:
+            previous_id = self._last_call_id
+            _thread.start_new_thread(os.access, ("/", os.W_OK))
+            if select.select([self.fd], [], [], _PROBE_TIMEOUT_S)[0]:
+                self.handle_call()
+            self.has_lost_call |= self._last_call_id == previous_id
 
     def handle_call(self) -> FileIdentity | None:
         """Answer the pending call. If it would change a mounted input, leave it blocked and return that input."""
         with suppress(FileNotFoundError, ProcessLookupError, InterruptedError):  # A signal has ended the call.
             notification = fcntl.ioctl(self.fd, _RECEIVE, bytes(_NOTIFICATION.size))
             call_id, pid, number, architecture, *arguments = _NOTIFICATION.unpack(notification)
-            if self._detect_interruption(call_id, pid) or not seccomp.is_native(architecture):
+            if not seccomp.is_native(architecture):
                 return UNKNOWN_FILE
             call = seccomp.CALLS_BY_NUMBER[number]
             result = None
@@ -84,16 +98,9 @@ class Interceptor:
                     return UNKNOWN_FILE
             fields = (0, 0, _CONTINUE) if result is None else (result, min(result, 0), 0)
             fcntl.ioctl(self.fd, _SEND, _RESPONSE.pack(call_id, *fields))
+            self.has_lost_call |= bool(self._launch.guard) and self._last_call_id not in (None, call_id - 1)
+            self._last_call_id = call_id
         return None
-
-    def _detect_interruption(self, call_id: int, pid: int) -> bool:
-        """Return whether a call of pid may have failed with EINTR, which leaves a gap in the consecutive ids."""
-        has_gap = pid == self._last_pid and call_id != self._last_call_id + 1
-        self._last_call_id, self._last_pid = call_id, pid
-        if not (has_gap and self._launch.guard):
-            return False
-        with open(f"/proc/{pid}/comm", "rb") as file:
-            return file.read().strip() not in _RESTARTING_PROGRAMS
 
     def _report_resources(self, name: str, pid: int, arguments: list[int]) -> int:
         if name == "sysinfo":

@@ -12,6 +12,8 @@ from typing import Literal, NamedTuple
 READY_MESSAGE = b"ready"
 INTERCEPTING_MESSAGE = b"intercepting"  # Replaces READY_MESSAGE if the supervisors intercept system calls.
 START_MESSAGE = b"s"
+# The worker sends one of these with the descriptors. After the second, the launcher compares its /etc with the host's.
+FORK_MESSAGE, REFRESH_AND_FORK_MESSAGE = b"f", b"r"
 
 SANDBOX_USER_NAME = "forerun"
 SANDBOX_USER_ID = 1000
@@ -41,6 +43,7 @@ Outcome = Literal[
     "memory",
     "idle",  # The script succeeded, but left processes that made no progress.
     "blocked",  # The command was about to change a mounted input.
+    "interrupted",  # A signal may have made an intercepted call fail.
     "no-sandbox",  # The host does not allow confinement.
     "not-started",
     "lost",  # The supervisor itself was killed.

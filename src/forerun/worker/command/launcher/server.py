@@ -14,6 +14,7 @@ from forerun.worker.command.launcher.interception import Interceptor, can_interc
 from forerun.worker.command.launcher.protocol import (
     INTERCEPTING_MESSAGE,
     READY_MESSAGE,
+    REFRESH_AND_FORK_MESSAGE,
     START_MESSAGE,
     Guard,
     Launch,
@@ -45,7 +46,10 @@ def serve_worker(arguments: list[str]) -> None:
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
         worker_socket.send(INTERCEPTING_MESSAGE if intercepts else READY_MESSAGE)
-        while fds := socket.recv_fds(worker_socket, 1, 4)[1]:
+        while (request := socket.recv_fds(worker_socket, 1, 4))[1]:
+            message, fds, _, _ = request
+            if confinement and message == REFRESH_AND_FORK_MESSAGE:
+                confinement.configuration.expire_copy()
             with socket.socket(fileno=fds[0]) as connection:
                 if _fork_supervisor(connection, confinement):
                     try:

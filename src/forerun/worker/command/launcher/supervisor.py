@@ -74,6 +74,9 @@ class Supervisor:
             self._kill_descendants()
         duration_s = time.monotonic() - self._started_at
         self._handle_events(timeout_s=0)
+        if outcome == "exited" and self._interceptor is not None and self._blocked_file is None:
+            self._interceptor.detect_lost_calls()
+            outcome = "interrupted" if self._interceptor.has_lost_call else outcome
         usage = resource.getrusage(resource.RUSAGE_CHILDREN)
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
@@ -95,6 +98,8 @@ class Supervisor:
         limit_kb = launch.memory_mb * 1024 or math.inf
         detector = None
         while self._reap_children() and self._blocked_file is None:
+            if self._interceptor is not None and self._interceptor.has_lost_call:
+                return "interrupted"
             now = time.monotonic()
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
