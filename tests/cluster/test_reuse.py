@@ -175,20 +175,18 @@ def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_
     job = Job("night", mounts=[mount])
     job.add_command("read", "od -An -j 100000 -N 1 -c {path}/genome > base", path=str(mount), outputs="base")
     with (mount / "genome").open("wb") as genome:
-        genome.truncate(3 << 30)  # Sparse, and large enough to be sampled.
+        genome.truncate(3 << 30)  # Sparse, and too large for the fingerprint.
         first, _ = run_job(client, job)
-        (mount / "index").touch()
         assert client.preview_reuse(job, first).run_count == 0
         os.pwrite(genome.fileno(), b"N", 100_000)
 
-    second, _ = run_job(client, job, first)
-    assert [each.read_text().strip() for each in client.iterate_results(second)] == ["N"]
-    (mount / "empty").mkdir()
-    assert [each.reason for each in client.preview_reuse(job, second).reasons] == ["mounts"]
-    (mount / "empty").rmdir()
-    assert client.preview_reuse(job, second).run_count == 0
-    (mount / ".git/refs/tags/v2").touch()
-    assert client.preview_reuse(job, second).run_count == 1
+    latest, _ = run_job(client, job, first)
+    assert [each.read_text().strip() for each in client.iterate_results(latest)] == ["N"]
+    for change in ((mount / "index").touch, (mount / "empty").mkdir, (mount / ".git/refs/tags/v2").touch):
+        assert client.preview_reuse(job, latest).run_count == 0
+        change()
+        assert [each.reason for each in client.preview_reuse(job, latest).reasons] == ["mounts"]
+        latest, _ = run_job(client, job, latest)
 
 
 def test_command_line_previews_and_reuses_a_job_of_several_partitions(client, shared_cluster, tmp_path):

@@ -1,5 +1,6 @@
 """A job uses one version of each mount. Each host sees its own directory at the same path."""
 
+import os
 import shutil
 import time
 
@@ -7,8 +8,10 @@ import pytest
 
 from tests.faults.cluster import build_bind_prefix
 from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_suspected_workers, release_executions
+from tests.harness.support import wait_until
 
 TASK_IDS = [f"task-{index}" for index in range(20)]
+VERSION_OFFSET = 123_456_789_012
 
 
 class ToolHosts:
@@ -16,6 +19,7 @@ class ToolHosts:
 
     def __init__(self, cluster):
         self.cluster = cluster
+        self.has_large_file = False  # If set, versions differ only in the middle of a sparse terabyte.
         self.mount = cluster.directory / "opt" / "tool"
         self.mount.parent.mkdir()
 
@@ -34,7 +38,14 @@ class ToolHosts:
         """Versions have equal sizes. Installations differ in inodes and timestamps."""
         program = self.get_installation(host) / "bin" / "tool"
         program.parent.mkdir(parents=True, exist_ok=True)
-        program.write_text(f"#!/bin/sh\nprintf {version}\n")
+        script = f"printf {version}"
+        if self.has_large_file:
+            script = f"dd if='{self.mount}/genome' bs=1 skip={VERSION_OFFSET} count=2 status=none"
+            with open(os.open(self.get_installation(host) / "genome", os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
+                file.truncate(1 << 40)
+                os.pwrite(file.fileno(), version.encode(), VERSION_OFFSET)
+        if not (self.has_large_file and program.exists()):
+            program.write_text(f"#!/bin/sh\n{script}\n")
         program.chmod(0o755)
 
     def submit_job(self, blocked_ids, unblocked_ids=()):
@@ -46,7 +57,16 @@ class ToolHosts:
         return SubmittedJob(self.cluster, tasks, mounts=[str(self.mount)])
 
     def read_fingerprints(self, job):
-        return {task_id: record["tools"]["mounts"][str(self.mount)] for task_id, record in job.read_ledger().items()}
+        field = "large_files" if self.has_large_file else "mounts"
+        return {task_id: record["tools"][field][str(self.mount)] for task_id, record in job.read_ledger().items()}
+
+
+def release_until_refused(job):
+    def is_refused_on_two_workers(report):
+        release_executions(job.list_blocked_executions())
+        return any("genome" in reason and reason.count("worker-") == 2 for reason in report.wait_reasons)
+
+    job.wait_while_running(is_refused_on_two_workers)
 
 
 @pytest.fixture
@@ -55,17 +75,22 @@ def hosts(open_cluster, require_mount_namespaces):
         yield ToolHosts(cluster)
 
 
-def test_job_uses_one_of_two_installed_versions(hosts):
+@pytest.fixture(params=["program", "large file"])
+def differing_file(request, hosts):
+    hosts.has_large_file = request.param == "large file"
+
+
+def test_job_uses_one_of_two_installed_versions(hosts, differing_file):
     versions = {}
     for host, version in zip("abcde", ["v1", "v2", "v1", "v2", "v1"], strict=True):
         (worker,) = hosts.add_host(host, version)
         versions[worker] = version
     job = hosts.submit_job(["last"], TASK_IDS)
     job.wait_for_commits(len(TASK_IDS))
-    assert job.get_report().audit_failure_count == 0
+    assert hosts.has_large_file or job.get_report().audit_failure_count == 0
     pinned_version = job.read_outputs()[TASK_IDS[0]]
     for worker, version in versions.items():
-        if version != pinned_version:
+        if version != pinned_version and not hosts.has_large_file:  # Or else it may not have read the file.
             job.wait_for_status_line(worker, hosts.mount)
     job.run_to_end()
     assert set(job.read_outputs().values()) == {pinned_version}
@@ -73,14 +98,47 @@ def test_job_uses_one_of_two_installed_versions(hosts):
     assert list_suspected_workers(hosts.cluster) == []
 
 
-def test_version_of_a_single_domain_is_not_pinned(hosts):
+def test_version_of_a_single_domain_is_not_pinned(hosts, differing_file):
     hosts.add_host("a", "v2", worker_count=2)
     hosts.add_host("b", "v1")
     job = hosts.submit_job([], TASK_IDS)
     job.wait_for_reason(hosts.mount)
     hosts.add_host("c", "v1")
-    assert job.run_to_end().audit_failure_count == 0
+    assert job.run_to_end().audit_failure_count == 0 or hosts.has_large_file
+    assert list_suspected_workers(hosts.cluster) == []
     assert job.read_outputs() == dict.fromkeys(TASK_IDS, "v1")
+
+
+@pytest.mark.parametrize("repaired_host", "ab")
+def test_job_resumes_when_either_of_two_large_files_is_repaired(hosts, repaired_host):
+    hosts.has_large_file = True
+    for host in "ab":
+        hosts.add_host(host, "v2" if host == repaired_host else "v1")
+    job = hosts.submit_job([], ["task"])
+    job.wait_for_reason("genome")
+    hosts.install_tool(repaired_host, "v1")
+    job.run_to_end()
+    assert job.read_outputs() == {"task": "v1"}
+
+
+def test_job_keeps_to_the_large_files_of_the_results_that_it_reuses(hosts):
+    hosts.has_large_file = True
+    for host in "ab":
+        hosts.add_host(host, "v1")
+    job = hosts.submit_job(["second"], ["first"])
+    job.wait_for_commits(1)
+    job.run_command("cancel", job.id)
+    wait_until(lambda: not job.list_blocked_executions())
+    job.id = hosts.cluster.observer.submit(hosts.cluster.directory / "job.jsonl", reuse=["job"])
+    hosts.cluster.observer.delete("job")
+    job.wait_for_commits(1)
+    for host in "ab":
+        hosts.install_tool(host, "v2")
+    release_until_refused(job)
+    for host in "ab":
+        hosts.install_tool(host, "v1")
+    assert job.run_to_end().reused_count == 1
+    assert job.read_outputs() == {"first": "v1", "second": "v1"}
 
 
 @pytest.mark.parametrize("fault", ["missing", "empty", "lost in mid-job"])
@@ -103,7 +161,7 @@ def test_host_without_the_mount_fails_no_task(hosts, fault):
     assert list_suspected_workers(hosts.cluster) == []
 
 
-def test_upgrade_under_running_executions_commits_no_result_of_the_new_version(hosts):
+def test_upgrade_under_running_executions_commits_no_result_of_the_new_version(hosts, differing_file):
     upgraded_workers = hosts.add_host("a", "v1") + hosts.add_host("b", "v1")
     job = hosts.submit_job(["second"], ["first"])
     job.wait_for_commits(1)
@@ -111,6 +169,8 @@ def test_upgrade_under_running_executions_commits_no_result_of_the_new_version(h
     for host in "ab":
         hosts.install_tool(host, "v2")
     release_executions(executions)
+    if hosts.has_large_file:  # Its change is found only by an execution that read it from start to end.
+        release_until_refused(job)
     for worker in upgraded_workers:
         job.wait_for_status_line(worker, hosts.mount)
     for host in "cd":
@@ -121,7 +181,7 @@ def test_upgrade_under_running_executions_commits_no_result_of_the_new_version(h
 
 
 @pytest.mark.parametrize("interruption", ["cancel", "restart"])
-def test_job_continues_with_a_changed_mount_only_on_request(hosts, interruption):
+def test_job_continues_with_a_changed_mount_only_on_request(hosts, differing_file, interruption):
     cluster = hosts.cluster
     for host in "ab":
         hosts.add_host(host, "v1")

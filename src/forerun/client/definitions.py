@@ -28,6 +28,7 @@ def describe_command(
 ) -> Definition:
     """fingerprints, by mount path, and record come from the task's commit. A mount without one has the value ""."""
     settings = get_task_settings(job_settings, spec)
+    pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)
     tools = Tools(
         image=settings.image.digest.hex() if settings.image else None,
         host_programs=record.tools.hex() if record and record.tools and not settings.image else None,
@@ -35,6 +36,7 @@ def describe_command(
         environment=sorted(settings.environment),
         sandbox_version=record.sandbox_version if record else None,
         confined=settings.confined,
+        large_files={path: pin_set.hex() for path, pin_set in pin_sets if pin_set},
     )
     files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}
     return Definition(spec.command, files, tools)

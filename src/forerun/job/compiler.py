@@ -30,6 +30,7 @@ from forerun.job.schema import ParsedHeader
 from forerun.job.spec import ExternalFile, JobSettings, encode_settings
 from forerun.job.table import TaskTable, build_table
 from forerun.machine import get_core_count
+from forerun.sink.records import PinSet
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -52,6 +53,7 @@ class CompiledJob:
     max_memory_mb: int
     # Computes the content digest of job-manifest 1, which covers a directory's files once for each task.
     compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
+    pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses, by mount path.
 
     def has_content(self, content_digest: bytes) -> bool:
         """Return whether a stored job with content_digest, of any release, is this job."""

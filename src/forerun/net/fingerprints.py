@@ -2,6 +2,9 @@
 
 from msgspec import Struct
 
+# Replaces a mount's fingerprint, followed by the path below it of a large file that differs from the job's version.
+DIFFERING_FILE_PREFIX = b"differing file "
+
 
 class GetFingerprints(Struct, tag=True):
     """Answered by a list of WorkerFingerprints, once every responsive worker has reported."""

@@ -68,6 +68,7 @@ class Attempt(Struct, gc=False, eq=False):
     input_digest: bytes = b""  # Empty if the two executions read different inputs.
     audit_files: FileSet | None = None
     command: CommandRecord | None = None
+    audit_command: CommandRecord | None = None  # Only if it read large mounted files.
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
 
     def awaits_result(self, role: int) -> bool:
@@ -153,6 +154,8 @@ class AttemptTable:
             attempt.audit_digest = attempt.digest if is_equal else compute_output_digest(output)
             if isinstance(output, FileSet):
                 attempt.audit_files = output
+                if result.command and result.command.file_checksums:
+                    attempt.audit_command = result.command
         else:
             attempt.phase -= AWAITS_PRIMARY
             attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command

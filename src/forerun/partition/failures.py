@@ -84,6 +84,9 @@ class FailureHandler:
         """Roll back an attempt whose executions disagree, and retry or diagnose it."""
         vertex, worker, auditor = attempt.vertex, attempt.worker, attempt.auditor
         assert worker and auditor
+        if attempt.command and attempt.audit_command and attempt.command.has_other_files(attempt.audit_command):
+            # One was accepted before the other's version was pinned. Neither machine has erred, nor has the task.
+            return self._rollbacks.supersede_attempt(attempt) if attempt.phase != CLOSED else None
         observations = [
             Observation(worker, attempt.input_digest, _compute_signature(attempt.digest, primary_output)),
             Observation(auditor, attempt.input_digest, _compute_signature(attempt.audit_digest, attempt.audit_files)),

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from hashlib import sha256
 
 from forerun.job.spec import JobSettings
+from forerun.net.fingerprints import DIFFERING_FILE_PREFIX
 from forerun.partition.retries import Site
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
@@ -69,7 +70,8 @@ class JobMounts:
         domains: defaultdict[bytes, set[str]] = defaultdict(set)
         pinned_common_paths = self.pinned.keys() & self._common_paths
         for name, (site, fingerprints) in self.reported.items():
-            if fingerprints.get(path) and self.list_matching_paths(name) >= pinned_common_paths:
+            is_candidate = fingerprints.get(path) and not fingerprints[path].startswith(DIFFERING_FILE_PREFIX)
+            if is_candidate and self.list_matching_paths(name) >= pinned_common_paths:
                 domains[fingerprints[path]].add(site.domain)
         best = max(domains, key=lambda each: (each != EMPTY_FINGERPRINT, len(domains[each])), default=b"")
         return best if len(domains[best]) > 1 else None
@@ -78,13 +80,15 @@ class JobMounts:
         if unpinned := [path for path in self.paths if path not in self.pinned]:
             yield f"Tasks wait until two failure domains agree on the content of the mounts {join_names(unpinned)}."
         for path in self.paths:
-            found = {name: fingerprints.get(path) for name, (_, fingerprints) in self.reported.items()}
+            found = {name: fingerprints.get(path, b"") for name, (_, fingerprints) in self.reported.items()}
             if lacking := [name for name, fingerprint in found.items() if not fingerprint]:
                 yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
             if differing := [name for name, each in found.items() if each and each != self.pinned.get(path, each)]:
+                files = [found[name].partition(DIFFERING_FILE_PREFIX)[2] for name in differing]
+                detail = f" (file {max(files)[1:].decode(errors='replace')!r})" if any(files) else ""
                 yield (
-                    f"The mount {path} differs from the job's pinned version on {join_names(differing)}, so its "
-                    "tasks do not run there. Restore it, or run `forerun retry --accept-changed-mounts`."
+                    f"The mount {path}{detail} differs from the job's pinned version on {join_names(differing)}, so "
+                    "its tasks do not run there. Restore it, or run `forerun retry --accept-changed-mounts`."
                 )
 
 

@@ -71,7 +71,7 @@ class SinkClient:
         def build_request(staged: BlobSet, deletion_revision: int) -> protocol.SubmitJob:
             draft = _build_job_record(job_id, compiled, speculation, time.time() - started_at)
             return protocol.SubmitJob(
-                replace(draft, priority=priority, upload_key=upload_key), staged, deletion_revision
+                replace(draft, priority=priority, upload_key=upload_key), staged, deletion_revision, compiled.pin_sets
             )
 
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs}

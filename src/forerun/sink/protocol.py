@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from forerun.blobs.protocol import Digest
 from forerun.net.status import SchedulerStatus
 from forerun.sink.blob_protocol import BlobSet
-from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, Ownership, PartitionSummary, PinSet
 
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
@@ -68,6 +68,7 @@ class JobImage(Struct, frozen=True):
     summaries: list[PartitionSummary]
     log_lengths: list[int]
     history: bytes = b""
+    pin_sets: dict[str, PinSet] = {}  # By mount path.
 
 
 class GetJobImage(Struct, tag=True):
@@ -101,6 +102,7 @@ class SubmitJob(Struct, tag=True):
     job: JobRecord  # The store sets key and submitted_at, and adds its own time to submit_s.
     blobs: BlobSet
     deletion_revision: int  # Keeps a delayed copy of this request from restoring a deleted job.
+    pin_sets: dict[str, PinSet] = {}  # Of the results that the job reuses, by mount path.
 
 
 class CancelJob(Struct, tag=True):

@@ -49,6 +49,19 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     tools: bytes  # The image's digest, or the fingerprint of the host's programs. Empty if that changed meanwhile.
     sandbox_version: int
     mount_stamps: tuple[bytes, ...] = ()  # MountState.stamp of each of the task's mounts, in the order of their paths.
+    # The rest is empty unless the command may have opened large files of its mounts. See sink/file_pins.py.
+    pin_sets: tuple[bytes, ...] = ()  # In the same order: the id of the mount's pin set, or b"" if it opened none.
+    file_checksums: tuple[tuple[bytes, bytes], ...] = ()  # Prefixes of the key and the digest of some of those files.
+
+    def has_other_files(self, other: "CommandRecord") -> bool:
+        """Return whether the two executions read different versions of a large mounted file."""
+        checksums = dict(other.file_checksums)
+        return any(checksums.get(key, checksum) != checksum for key, checksum in self.file_checksums)
+
+
+class PinSet(Struct, frozen=True):
+    id: bytes
+    digests: dict[bytes, bytes] | None  # By file key. None if they are too many for a message.
 
 
 class TaskFailure(Struct, frozen=True):
@@ -106,6 +119,7 @@ class PartitionSummary(Struct):
     omitting_entries: list[int] = []  # The log indices of the entries that have omitted_inputs.
     released_group_count: int = 0  # Of the groups that have no task in another partition.
     shared_groups: bytes = b""  # See partition/groups.py.
+    committed_tasks: bytes = b""  # A zlib-compressed bitmap by vertex, if it is small and the partition has failed.
 
 
 class JobRecord(Struct, frozen=True):

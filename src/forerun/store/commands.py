@@ -15,6 +15,7 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary
 from forerun.store import tables
+from forerun.store.file_pins import RecordVotes, attach_pin_sets, detach_pin_sets
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
 
@@ -49,6 +50,7 @@ class CreateJob(Struct, tag=True):
             )
             put_log_state(transaction, job, partition, LogState(length, length, summary))
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
+        attach_pin_sets(transaction, job.key, self.image.pin_sets)
         put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
         return job
 
@@ -76,6 +78,8 @@ class RetryJob(Struct, tag=True):
         for partition, log in enumerate(tables.list_log_states(transaction, job)):
             summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
             put_log_state(transaction, job, partition, replace(log, summary=summary))
+        if self.accept_changed_mounts:
+            detach_pin_sets(transaction, job.key)
         fingerprints = {} if self.accept_changed_mounts else current.mount_fingerprints
         put_assignment(transaction, Assignment(job, _release_partitions(current.owners), fingerprints))
         return job
@@ -94,6 +98,7 @@ class DeleteJob(Struct, tag=True):
             log_key = format_log_key(job.key, partition)
             _delete_entries(transaction, log_key, log.sealed_length, log.length)
             transaction.delete_records(log_key, tables.LOG_STATES, tables.SEGMENTS, tables.SEALABLE_LOGS)
+        detach_pin_sets(transaction, job.key)
         transaction.delete_records(job.id, tables.JOB_KEYS)
         transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS, tables.HISTORIES)
         transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
@@ -258,7 +263,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinMounts | PutHistory
+_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinMounts | RecordVotes | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

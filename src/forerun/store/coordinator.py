@@ -29,7 +29,7 @@ class Coordinator:
         acknowledgements = await self._blobs.replicate_submission(request.job, request.blobs)
         submit_s = request.job.submit_s + time.monotonic() - started_at
         job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=time.time())
-        return await self._metadata.create_job(job, request.deletion_revision, acknowledgements)
+        return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
 
     async def restore_job(self, request: RestoreJob) -> JobRecord | None:
         image = request.image

@@ -9,10 +9,11 @@ from msgspec import msgpack
 
 from forerun.errors import InvalidInputError
 from forerun.sink.protocol import AppendBatch, JobImage, LogEntry, Segment
-from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary
+from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.sink.schema import SEGMENT_FORMAT, check_job_id
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
+from forerun.store.file_pins import export_pin_sets
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 
@@ -52,13 +53,14 @@ class Metadata:
             digests[tables.parse_log_key(log_key)[0]] += (segment.digest for segment in segments)
         return dict(digests)
 
-    async def get_job_image(self, job_id: str) -> JobImage:
+    async def get_job_image(self, job_id: str, has_pin_sets: bool = False) -> JobImage:
         records = await self._records.read_records()
         if (assignment := tables.find_assignment(records, job_id)) is None:
             raise UnknownJobError(f"no job has the id {job_id!r}")
         logs = tables.list_log_states(records, assignment.job)
         history = tables.get_history(records, assignment.job.key)
-        return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs], history)
+        pin_sets = export_pin_sets(records, assignment.job.key) if has_pin_sets else {}
+        return JobImage(assignment, [log.summary for log in logs], [log.length for log in logs], history, pin_sets)
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
         """See Catalog.read_logs."""
@@ -92,11 +94,13 @@ class Metadata:
         return assignment.job if assignment else tables.get_counter(records, tables.JOB_DELETION_REVISION)
 
     async def create_job(
-        self, job: JobRecord, deletion_revision: int, acknowledgements: Acknowledgements
+        self, job: JobRecord, pin_sets: dict[str, PinSet], deletion_revision: int, acknowledgements: Acknowledgements
     ) -> JobRecord | None:
         """Return the job that has job.id, or None if deletion_revision or an acknowledgement is outdated."""
         count = job.partition_count
-        image = JobImage(Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count)
+        image = JobImage(
+            Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=pin_sets
+        )
         return await self.restore_job(image, [[]] * count, deletion_revision, acknowledgements)
 
     async def restore_job(

@@ -18,6 +18,7 @@ from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink import protocol
+from forerun.sink.file_pins import VoteDigests
 from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
 from forerun.sink.records import StoreState, StoreStatus
@@ -28,6 +29,7 @@ from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import find_etcd
+from forerun.store.file_pins import RecordVotes
 from forerun.store.histories import HistoryService
 from forerun.store.metadata import Metadata
 from forerun.store.ordering.service import OrderingService
@@ -79,6 +81,9 @@ class _Store:
         self._register_node_handlers()
         self._register_client_handlers()
         self._register_scheduler_handlers()
+        self._register_sink_handler(
+            VoteDigests, lambda vote: self._records.run_command(RecordVotes(**asdict(vote))), [Role.WORKER]
+        )
 
     def close(self) -> None:
         self.server.close()
@@ -124,7 +129,7 @@ class _Store:
         register(protocol.ListJobs, lambda page: metadata.read_job_page(page.after_key, page.deleted), _SINK_USERS)
         register(protocol.GetJob, self._get_job, _SINK_USERS)
         register(protocol.ReadLogs, lambda page: metadata.read_log_page(page.job, page.start_indices), _SINK_USERS)
-        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id), _CLIENTS)
+        register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), _CLIENTS)
         register(protocol.GetHistory, self.histories.get_history, _CLIENTS)
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(request.job_id), _CLIENTS)
         register(protocol.SubmitJob, self._coordinator.submit_job, _CLIENTS)

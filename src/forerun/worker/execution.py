@@ -93,6 +93,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             memory_mb=self.dispatch.memory_mb,
             corruption=self.draw_corruption(),
             mount_fingerprints=self.partition.definition.mount_fingerprints,
+            run=self.partition.definition.run,
         )
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:

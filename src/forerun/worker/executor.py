@@ -72,7 +72,7 @@ class Executor:
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address)
         self.small_tasks = SmallTaskRunner(self._cache, self._pins, self._fetcher, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
-        self._mounts = MountTable(self._root / "mounts", private_paths)
+        self._mounts = MountTable(self._config, self._node, self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(self._cache, self._mounts.host_programs, private_paths, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._start_background_task(self._pins.maintain_log())
@@ -98,27 +98,25 @@ class Executor:
     async def _execute_request(self, request: ExecutionRequest, other_files: list[ExternalFile]) -> ExecutionResult:
         spec = request.spec
         runner: TaskRunner = self._command_runner if isinstance(spec, CommandSpec) else self._synthetic_runner
-        files, fingerprints = [], {}
+        files = []
         if isinstance(spec, CommandSpec):
             settings = request.settings = get_task_settings(request.settings, spec)
             files = [file for file in (*spec.files, *other_files, settings.image) if file and file.is_stored]
-            fingerprints = {path: each for path, each in request.mount_fingerprints.items() if path in settings.mounts}
         plan = await self._pin_inputs(request, files)
         plan.accepts_packs = isinstance(spec, SyntheticSpec)
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
-            self._mounts.guard_mounts(fingerprints) as mount_states,
+            self._mounts.guard_mounts(request) as mount_guard,
         ):
             started_at = time.monotonic()
             async with runner.run_task(request) as produced:
-                await self._mounts.check_mounts(mount_states)
+                await mount_guard.check_mounts()
                 await self._fetcher.check_inputs(plan, copies)
                 output = await self._pin_output(request, produced)
         if time.monotonic() - max(started_at, request.slot.acquired_at) >= MIN_SYNCED_DURATION_S:
             self._pins.schedule_sync(produced.blob_paths)
-        if (record := produced.command) and mount_states:
-            record = replace(record, mount_stamps=tuple(mount_states[path].stamp for path in sorted(mount_states)))
+        record = mount_guard.complete_record(produced.command)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
     async def replicate(self, request: ExecutionRequest) -> None:
@@ -174,6 +172,7 @@ class Executor:
     def release_job(self, job_key: int) -> None:
         """Unpin every output and external file of the job."""
         self._pins.release_job(job_key)
+        self._mounts.release_job(job_key)
         self._manifests.clear()
         for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
             self.take_transferred_bytes(key)
@@ -194,9 +193,9 @@ class Executor:
         """Return the size of the blobs that were fetched for the partition since the last call."""
         return self._fetcher.transferred_bytes.pop(key, 0)
 
-    async def get_mount_fingerprints(self, paths: list[str]) -> dict[str, bytes]:
+    async def get_mount_fingerprints(self, paths: list[str], job_key: int = 0) -> dict[str, bytes]:
         """Return the current fingerprint of each path, or b"" if it is missing, unreadable or hanging."""
-        return await self._mounts.get_fingerprints(paths)
+        return await self._mounts.get_fingerprints(paths, job_key)
 
     async def close(self) -> None:
         """Stop serving and save the pins. The caller has ended its executions."""

@@ -65,4 +65,5 @@ class FileRequests:
         self._send_reply(scheduler, Replicated(message.partition_key, replicas))
 
     async def _report_mounts(self, scheduler: str, message: GetMounts) -> None:
-        self._send_reply(scheduler, Mounts(message.job_key, await self._executor.get_mount_fingerprints(message.paths)))
+        fingerprints = await self._executor.get_mount_fingerprints(message.paths, message.job_key)
+        self._send_reply(scheduler, Mounts(message.job_key, fingerprints))

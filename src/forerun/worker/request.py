@@ -59,6 +59,7 @@ class ExecutionRequest(Struct):
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
     mount_fingerprints: dict[str, bytes] = {}  # What each path of settings.mounts must hold.
     slot: Slot = Slot()
+    run: int = 0  # JobRecord.run.
 
     @property
     def partition_key(self) -> PartitionKey:

@@ -16,7 +16,7 @@ def hashed_paths(monkeypatch):
     paths = []
     hash_file = in_place.hash_file
     monkeypatch.setattr(in_place, "hash_file", lambda path: paths.append(path) or hash_file(path))
-    monkeypatch.setattr(in_place, "TIMESTAMP_RESOLUTION_S", 0)
+    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     return paths
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from forerun.net.messages import ErrorKind
 from forerun.programs import find_program
-from forerun.worker.mounts import content, scanner, table, watcher
+from forerun.worker.mounts import monitor, scanner, snapshot, tree, watcher
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
 
@@ -93,7 +93,9 @@ def root(tmp_path):
 
 @pytest.fixture(params=["local", "network", "no_watches_left"])
 def filesystem(request, monkeypatch):
-    monkeypatch.setattr(scanner, "_list_filesystems", lambda _: {"nfs4" if request.param == "network" else "ext4"})
+    monkeypatch.setattr(
+        scanner, "_list_filesystems", lambda root: {root: "nfs4" if request.param == "network" else "ext4"}
+    )
     if request.param == "no_watches_left":
         monkeypatch.setattr(watcher, "MAX_WATCHED_FILES", 0)
         monkeypatch.setattr(watcher, "MAX_WATCHED_DIRECTORIES", 1)
@@ -104,7 +106,7 @@ def read_sizes(monkeypatch):
     sizes = []
     pread = os.pread
     monkeypatch.setattr(os, "pread", lambda file, size, offset: sizes.append(size) or pread(file, size, offset))
-    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0)
+    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     return sizes
 
 
@@ -121,7 +123,7 @@ def walk_gate(monkeypatch):
         gate.wait()
 
     monkeypatch.setattr(scanner, "walk_mount", walk_and_wait)
-    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0)
+    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     gate.set()
     yield gate
     gate.set()
@@ -129,9 +131,9 @@ def walk_gate(monkeypatch):
 
 def test_equal_installations_agree(worker, peer, root, tmp_path):
     other = install_tool(tmp_path / "other")
-    for tree in (root, other):
-        write_file(tree / "lib" / "module.py")
-        write_file(tree / os.fsdecode(b"latin-\xe9"))
+    for directory in (root, other):
+        write_file(directory / "lib" / "module.py")
+        write_file(directory / os.fsdecode(b"latin-\xe9"))
     os.utime(other / "bin" / "tool", (1, 1))
     (other / "bin" / "tool").chmod(0o775)
     for name in ("lib/__pycache__/a.pyc", "lib/module.pyc", "old/__pycache__/a.pyc", "conda-meta/history", ".nfs00a1"):
@@ -180,15 +182,40 @@ def test_change_during_the_execution_replaces_its_result_or_error(harness, worke
     assert worker.executor.list_job_keys() == []
 
 
-def test_reverted_upgrade_is_refused_but_repeated_writes_cannot_stop_every_task(harness, worker, root, filesystem):
+def edit_and_revert(root):
+    rewrite_file(root / "bin" / "tool", "v1", "v2")
+    rewrite_file(root / "bin" / "tool", "v2", "v1")
+
+
+def add_and_remove(root):
+    write_file(root / "bin" / "plugin")
+    (root / "bin" / "plugin").unlink()
+
+
+@pytest.mark.parametrize(
+    "change", [edit_and_revert, add_and_remove, lambda root: root.rename(root.with_name("old")).rename(root)]
+)
+def test_undone_change_is_refused_and_uses_retries_if_it_keeps_recurring(harness, worker, root, filesystem, change):
     request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    errors = [run_during_change(harness, worker, request, lambda: change(root)).exception() for _ in range(4)]
+    assert [error and error.kind for error in errors] == [ErrorKind.MOUNT_CHANGED] * 3 + [ErrorKind.TASK_FAILED]
 
-    def upgrade_and_revert():
-        for version in (2, 1):
-            write_file(root / "bin" / "tool", f"#!/bin/sh\necho v{version}\n")
 
-    errors = [run_during_change(harness, worker, request, upgrade_and_revert).exception() for _ in range(4)]
-    assert [error and error.kind for error in errors] == [ErrorKind.MOUNT_CHANGED] * 3 + [None]
+@pytest.mark.parametrize("filesystem", ["local"], indirect=True)
+def test_repeated_touch_cannot_stop_every_task(harness, worker, root, filesystem):
+    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    errors = [run_during_change(harness, worker, request, (root / "bin" / "tool").touch).exception() for _ in range(4)]
+    assert errors[-1] is None
+
+
+@pytest.mark.parametrize("filesystem", ["local"], indirect=True)
+def test_write_through_a_hard_link_to_an_unwatched_file_is_refused(worker, root, filesystem, monkeypatch):
+    monkeypatch.setattr(watcher, "MAX_WATCHED_FILES", 0)
+    request = create_pinned_command(worker, root, f"{root}/bin/tool > out")
+    worker.run(request)
+    write_through_hard_link(root)
+    with pytest.raises(ExecutionError, match="has fingerprint"):
+        worker.run(request)
 
 
 def test_use_of_a_tool_is_no_change(harness, worker, root, filesystem):
@@ -213,21 +240,17 @@ def test_mount_that_the_sandbox_refuses_keeps_its_error(harness, worker):
         assert caught.value.kind == ErrorKind.PERMANENT
 
 
-def test_terabyte_mount_is_sampled_and_its_programs_are_hashed_in_full(worker, root, read_sizes, monkeypatch):
-    monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 1 << 20)
+def test_fingerprint_of_a_terabyte_covers_its_programs_and_the_sizes_of_its_data(worker, root, read_sizes):
     for index in range(16):
         with open(root / f"{index}.bam", "wb") as file:
             file.truncate(1 << 36)
     write_file(root / "lib" / "libtool.so.1", "x" * 1_234_567 + "v1" + "x" * 9_000_000)
     fingerprints = {get_fingerprint(worker, root)}
-    assert sum(read_sizes) < 32 << 20
+    assert sum(read_sizes) < 11_000_000
     rewrite_file(root / "lib" / "libtool.so.1", "v1", "v2")
     fingerprints.add(get_fingerprint(worker, root))
-    for offset in (0, (1 << 36) - 1):
-        with open(root / "3.bam", "r+b") as file:
-            os.pwrite(file.fileno(), b"x", offset)
-        fingerprints.add(get_fingerprint(worker, root))
-    assert len(fingerprints) == 4
+    os.truncate(root / "3.bam", (1 << 36) + 1)
+    assert len({*fingerprints, get_fingerprint(worker, root)}) == 3
 
 
 def test_restarted_worker_reads_only_changed_directories(harness, worker, root, read_sizes):
@@ -274,7 +297,7 @@ def test_callers_share_a_scan_that_starts_after_their_calls(harness, worker, roo
 @pytest.mark.parametrize("filesystem", ["network"], indirect=True)
 def test_hanging_mount_is_unreadable_and_blocks_one_thread(harness, worker, root, filesystem, walk_gate, monkeypatch):
     fingerprint = get_fingerprint(worker, root)
-    monkeypatch.setattr(table, "STALL_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(monitor, "STALL_TIMEOUT_S", 0.05)
     walk_gate.clear()
     walk_gate.walk_count = 0
     assert [get_fingerprint(worker, root) for _ in range(100)] == [b""] * 100
@@ -290,14 +313,9 @@ def test_large_file_is_revalidated_despite_cached_attributes(worker, root, files
     write_file(path, "A" * (2 << 20))
     fingerprint = get_fingerprint(worker, root)
     cached_statuses = {bytes(path): path.lstat()}
-    lstat, open_file = os.lstat, os.open
-
-    def open_and_revalidate(path, *arguments, **options):
-        cached_statuses.pop(path, None)
-        return open_file(path, *arguments, **options)
-
+    lstat = os.lstat
     monkeypatch.setattr(os, "lstat", lambda path, **options: cached_statuses.get(path) or lstat(path, **options))
-    monkeypatch.setattr(os, "open", open_and_revalidate)
+    monkeypatch.setattr(tree, "revalidate_attributes", lambda path: cached_statuses.pop(path, None))
     write_file(path, "T" * (3 << 20))
     assert get_fingerprint(worker, root) != fingerprint
 
@@ -319,12 +337,12 @@ def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
 
 
 def test_misread_digest_is_replaced_while_the_scheduler_keeps_asking(harness, tmp_path, monkeypatch):
-    monkeypatch.setattr(scanner, "TIMESTAMP_RESOLUTION_S", 0)
-    monkeypatch.setattr(table, "MIN_REHASH_DELAY_S", 0)
+    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
+    monkeypatch.setattr(monitor, "MIN_REHASH_DELAY_S", 0)
     root, worker = install_tool(tmp_path / "tools"), harness.start_worker()
     pinned = get_fingerprint(harness.start_worker(), root)
     with monkeypatch.context() as patch:
-        patch.setattr(scanner, "hash_entry", lambda *_: b"misread")
+        patch.setattr(snapshot, "hash_entry", lambda *_: b"misread")
         assert get_fingerprint(worker, root) != pinned
     assert [get_fingerprint(worker, root) == pinned for _ in range(3)] == [False, False, True]
     (root / "share" / "tool" / "data").touch()  # The digests of bin now come from the saved file.

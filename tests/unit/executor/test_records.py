@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from forerun.job.spec import HOST_PROGRAMS, SANDBOX_VERSION
-from forerun.worker.mounts import host_scan
+from forerun.worker.mounts import host_cache, host_scan
 from tests.unit.executor.harness import create_command
 
 PACKAGE_MTIME_S = 1_600_000_000
@@ -16,7 +16,7 @@ PACKAGE_MTIME_S = 1_600_000_000
 def host_root(tmp_path, monkeypatch):
     """A stand-in for the system directories, which only the fingerprint reads."""
     monkeypatch.setattr(host_scan, "HOST_ROOT", str(tmp_path / "host"))
-    monkeypatch.setattr(host_scan, "user_cache_path", lambda *_, **__: tmp_path)
+    monkeypatch.setattr(host_cache, "user_cache_path", lambda *_, **__: tmp_path)
     install_programs(tmp_path / "host")
     return tmp_path / "host"
 
@@ -58,7 +58,7 @@ def test_failure_has_a_record(worker):
 def test_equal_installations_have_equal_fingerprints(worker, peer, host_root):
     fingerprint = record_fingerprint(worker)
     shutil.rmtree(host_root)
-    next(host_root.parent.glob("host-programs-*")).unlink()  # Another host has no history of this one.
+    shutil.rmtree(host_root.parent / "hosts")  # Another host has no history of this one.
     install_programs(host_root)
     (host_root / "etc/machine-id").write_text("other")
     assert query_fingerprint(peer) == record_fingerprint(peer) == fingerprint != b""
@@ -85,6 +85,33 @@ def test_undone_edit_does_not_restore_the_fingerprint_that_a_command_recorded_me
     fingerprint = record_fingerprint(worker)
     (host_root / "usr/lib/a/b/module").write_text("v1")
     assert fingerprint != query_fingerprint(worker) == query_fingerprint(peer)
+
+
+@pytest.mark.parametrize("is_scanned", [False, True])
+def test_file_that_is_added_and_removed_does_not_restore_the_fingerprint(worker, host_root, is_scanned):
+    record_fingerprint(worker)
+    (host_root / "usr/lib/a/b/plugin").touch()
+    fingerprint = record_fingerprint(worker)
+    if is_scanned:
+        query_fingerprint(worker)
+    (host_root / "usr/lib/a/b/plugin").unlink()
+    assert query_fingerprint(worker) != fingerprint
+
+
+def test_bytecode_cache_keeps_the_fingerprint(worker, host_root):
+    fingerprint = query_fingerprint(worker)
+    (cache := host_root / "usr/lib/a/b/__pycache__").mkdir()
+    assert query_fingerprint(worker) == fingerprint
+    (cache / "module.pyc").touch()
+    assert query_fingerprint(worker) == fingerprint
+
+
+def test_command_sees_the_configuration_that_its_fingerprint_covers(harness, host_root, monkeypatch):
+    monkeypatch.setattr("forerun.worker.command.sandbox.CONFIGURATION_DIRECTORY", str(host_root / "etc"))
+    worker = harness.start_worker()
+    for version in ("v2", "v3"):
+        (host_root / "etc/tool.conf").write_text(version)
+        assert worker.read_stdout("cat /etc/tool.conf") == version
 
 
 def test_change_during_the_command_leaves_its_tools_unknown(harness, worker, host_root):

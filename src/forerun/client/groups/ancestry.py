@@ -106,6 +106,7 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
     entry.tools = replace(
         entry.tools,
         mounts={f"{MASK}/{index}" if other_names.occur_in(path) else path: value for index, (path, value) in mounts},
+        large_files={path: each for path, each in entry.tools.large_files.items() if not other_names.occur_in(path)},
         environment=[name for name in entry.tools.environment if not other_names.occur_in(name)],
     )
 

@@ -29,6 +29,7 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == len(job):
         return compiled
+    compiled = replace_fields(compiled, pin_sets=tools.pin_sets)
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))

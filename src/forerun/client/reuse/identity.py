@@ -13,7 +13,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.spec import SANDBOX_VERSION, JobSettings
 from forerun.job.strings import StringColumn
-from forerun.sink.records import CommandRecord
+from forerun.sink.records import CommandRecord, PinSet
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
 FIELD_REASONS = {
@@ -41,6 +41,7 @@ class ClusterTools:
     mount_fingerprints: dict[str, bytes] = field(default_factory=dict)
     host_fingerprints: frozenset[bytes] = frozenset()  # One for each distinct set of programs.
     mount_stamps: dict[str, frozenset[bytes]] = field(default_factory=dict)  # One for each distinct copy.
+    pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Those that the new job takes over, by mount path.
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,18 @@ class Comparison:
 
     rows: Array  # The source's result for the task with the same id, or -1.
     reasons: Array  # Reason.NONE if that result is a candidate.
+
+
+def select_pin_sets(sources: list[SourceJob], tools: ClusterTools) -> dict[str, PinSet]:
+    """For each mount, take the pin set of the first source that read its large files from a copy that is unchanged."""
+    selected: dict[str, PinSet] = {}
+    for source in sources:
+        records = filter(None, source.commands.tolist() if source.pin_sets else ())
+        used = {pair for record in records for pair in zip(record.pin_sets, record.mount_stamps, strict=False)}
+        for path, pin_set in source.pin_sets.items():
+            if any((pin_set.id, stamp) in used for stamp in tools.mount_stamps.get(path, ())):
+                selected.setdefault(path, pin_set)
+    return selected
 
 
 def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Comparison:
@@ -123,7 +136,9 @@ def _compare_tools(job: JobGraph, tasks: Array, source: SourceJob, rows: Array, 
     def compare_result(settings: JobSettings, record: CommandRecord | None, mounts: dict[str, bytes]) -> Reason:
         if record is None or record.sandbox_version != SANDBOX_VERSION:
             return Reason.SANDBOX
-        for path, stamp in zip_longest(sorted(set(settings.mounts)), record.mount_stamps):
+        for path, stamp, pin_set in zip_longest(sorted(set(settings.mounts)), record.mount_stamps, record.pin_sets):
+            if pin_set and not (path in tools.pin_sets and tools.pin_sets[path].id == pin_set):
+                return Reason.MOUNTS
             if stamp not in tools.mount_stamps.get(path, ()):
                 return Reason.MOUNTS
             if not mounts.get(path) or mounts[path] != tools.mount_fingerprints.get(path):

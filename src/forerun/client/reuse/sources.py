@@ -6,6 +6,7 @@ from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, SHORT_OUTPUT_BYTES, LogColumns
 from forerun.job.graph import PUBLISH_FLAG
 from forerun.outputs import DIGEST_BYTES
+from forerun.sink.records import PinSet
 
 DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
 
@@ -13,9 +14,10 @@ DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
 class SourceJob:
     """Only the log is read, so a superseded or unverified result is never seen. A *row* is one commit record."""
 
-    def __init__(self, graph: JobGraph, parts: list[LogColumns]) -> None:
+    def __init__(self, graph: JobGraph, parts: list[LogColumns], pin_sets: dict[str, PinSet] | None = None) -> None:
         tasks = np.concatenate([part.tasks for part in parts])
         self.graph = graph
+        self.pin_sets = pin_sets or {}  # By mount path.
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.
         self.rows[tasks] = np.arange(len(tasks))
         self.attempts = np.concatenate([part.attempts for part in parts])

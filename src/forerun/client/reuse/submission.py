@@ -4,12 +4,13 @@ import asyncio
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 
 from forerun.client.loop_thread import LoopThread
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.identity import ClusterTools
+from forerun.client.reuse.identity import ClusterTools, select_pin_sets
 from forerun.client.reuse.log_columns import LogColumns, read_columns
 from forerun.client.reuse.log_process import read_columns_in_process
 from forerun.client.reuse.planner import select_candidates
@@ -54,6 +55,7 @@ def start_planning(loop: LoopThread, monitor: ClusterMonitor, source_ids: str | 
     def plan_job(compiled: CompiledJob) -> tuple[CompiledJob, ReusePreview]:
         job = JobGraph(compiled.manifest, compiled.blobs)
         sources, tools = loop.run(wait_for_sources(job))
+        tools = replace(tools, pin_sets=select_pin_sets(sources, tools))
         selection = select_candidates(job, sources, tools)
         return attach_plans(compiled, job, sources, tools, selection), selection.preview
 
@@ -81,7 +83,8 @@ async def _load_source(sink: SinkClient, job_id: str) -> SourceJob:
         return await asyncio.gather(*parts)
 
     graph, columns = await asyncio.gather(load_graph(), load_columns())
-    return await asyncio.to_thread(SourceJob, graph, columns)
+    image = await sink.get_job_image(job_id)  # After the logs, so that it has the pins of all their results.
+    return await asyncio.to_thread(SourceJob, graph, columns, image.pin_sets)
 
 
 async def _query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[SourceJob]) -> ClusterTools:

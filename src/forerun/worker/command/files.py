@@ -1,11 +1,14 @@
 """File operations that staging, collection and the check of in-place files share. All of them block."""
 
 import os
+import time
 from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.blocking import raise_if_cancelled
 
+# Two writes this close together may leave equal timestamps. Lustre's resolution, the coarsest in use, is 1 s.
+TIMESTAMP_RESOLUTION_S = 1.0
 _COPY_CHUNK_BYTES = 8 << 20
 
 
@@ -20,6 +23,11 @@ class FileVersion(NamedTuple):
 
 def get_version(status: os.stat_result) -> FileVersion:
     return FileVersion(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
+def is_recently_changed(ctime_ns: int) -> bool:
+    """Return whether a write at this moment could keep the file's version."""
+    return abs(time.time() - ctime_ns / 1e9) < TIMESTAMP_RESOLUTION_S
 
 
 def read_version(path: str) -> FileVersion | None:

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import stat
-import time
 from collections import OrderedDict
 from collections.abc import Sequence
 from pathlib import Path
@@ -14,11 +13,9 @@ from forerun.blobs.files import hash_file
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import ExternalFile
 from forerun.net.messages import ErrorKind
-from forerun.worker.command.files import FileVersion, drop_cached_pages, get_version
+from forerun.worker.command.files import FileVersion, drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.request import ExecutionError
 
-# Two writes this close together may leave equal timestamps. Lustre's resolution, the coarsest in use, is 1 s.
-TIMESTAMP_RESOLUTION_S = 1.0
 _MAX_VERIFIED_FILE_COUNT = 200_000
 
 
@@ -68,11 +65,9 @@ class InPlaceVerifier:
         return is_verified
 
     async def _hash_files(self, files: list[InPlaceFile]) -> None:
-        started_at = time.time()
+        settled_files = [file for file in files if not is_recently_changed(file.version.ctime_ns)]
         await run_blocking(_check_digests, files)
-        for file in files:
-            if abs(started_at - file.version.ctime_ns / 1e9) >= TIMESTAMP_RESOLUTION_S:
-                self._verified[file] = None
+        self._verified.update(dict.fromkeys(settled_files))
         while len(self._verified) > _MAX_VERIFIED_FILE_COUNT:
             self._verified.popitem(last=False)
 

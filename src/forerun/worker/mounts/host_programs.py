@@ -6,7 +6,6 @@ import math
 import os
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 from forerun.worker.mounts.host_scan import HostScanner, Scan
@@ -30,6 +29,7 @@ class HostPrograms:
         self._threads = DaemonThreadPool()
         self._current: asyncio.Future[bytes] | None = None
         self._latest: asyncio.Future[bytes] | None = None  # The scan that started last.
+        self._last_scan: Scan | None = None
         self._watch_set = WatchSet()
         self._finished_at = self._expires_at = 0.0
 
@@ -66,19 +66,18 @@ class HostPrograms:
         timer = loop.call_later(_SCAN_TIMEOUT_S, self._finish_scan, future, None, WatchSet())
         future.add_done_callback(lambda _: timer.cancel())
 
-        def scan_host() -> None:
-            scan = None
+        def watch_directory(path: str) -> None:
+            watcher.add_watch(watch_set, os.fsencode(path), True)
+
+        def scan_host() -> Scan | None:
             try:
-                scanner = HostScanner(self._private_paths)
-                scan = scanner.scan_host(
-                    earliest_start, lambda path: watcher.add_watch(watch_set, os.fsencode(path), True)
-                )
+                return HostScanner(self._private_paths).scan_host(earliest_start, watch_directory, self._last_scan)
             except OSError as error:
                 logger.warning("cannot fingerprint the host's programs, so results will not be reused: %s", error)
-            with suppress(RuntimeError):  # The event loop has closed.
-                loop.call_soon_threadsafe(self._finish_scan, future, scan, watch_set)
+                return None
 
-        self._threads.start_call(scan_host)
+        call = self._threads.start_call(scan_host)
+        call.add_done_callback(lambda _: self._finish_scan(future, call.result(), watch_set))
         return future
 
     def _finish_scan(self, future: asyncio.Future[bytes], scan: Scan | None, watch_set: WatchSet) -> None:
@@ -88,6 +87,7 @@ class HostPrograms:
         if not future.done():
             future.set_result(scan.fingerprint if scan else b"")
             if future is self._latest:
+                self._last_scan = scan or self._last_scan
                 self._current, self._finished_at = future, time.monotonic()
                 self._expires_at = scan.expires_at if scan else self._finished_at + _RETRY_DELAY_S
                 self._watch_set, watch_set = watch_set, self._watch_set

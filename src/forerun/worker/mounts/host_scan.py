@@ -1,6 +1,5 @@
 """Fingerprints the system directories that commands see. All methods block. See journal/host-programs.md."""
 
-import fcntl
 import glob
 import os
 import re
@@ -11,15 +10,14 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
-from typing import BinaryIO
+from zlib import crc32
 
 from msgspec import Struct
-from platformdirs import user_cache_path
 
-from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.worker.command.launcher.configuration import scan_configuration
 from forerun.worker.mounts.content import hash_entry
+from forerun.worker.mounts.host_cache import update_cached_value
 
 HOST_ROOT = ""  # The prefix of every path below.
 
@@ -36,17 +34,14 @@ _IGNORED_PATHS = (
     *(f"{prefix}/lib/{name}" for prefix in ("", "/usr") for name in ("modules", "firmware", "sysimage")),
 )
 _IGNORED_NAMES = ("__pycache__", "*.jsa", ".uuid", ".git")  # Caches that differ between equal installations.
+# A line has what identifies the entry, two NULs, and its ctime. That of a file or a link starts with its path.
+_DIRECTORY_MARK, _IGNORED_MARK = b"d", b"i"
 _LISTING_EXPRESSION = (
-    "-type",
-    "f",
-    "-printf",
-    r"%p\0%s %m %T@\0\0%C@\n",
-    "-o",
-    "-type",
-    "l",
-    "-printf",
-    r"%p\0->%l\0\0%C@\n",
+    *("-type", "f", "-printf", r"%p\0%s %m %T@\0\0%C@\n", "-o"),
+    *("-type", "l", "-printf", r"%p\0->%l\0\0%C@\n", "-o"),
+    *("-type", "d", "-printf", r"d%p\0\0%C@\n"),
 )
+_IGNORING_ACTIONS = ("-prune", "-printf", r"i%h\0\0%f %i\n", "-o")
 _FILE_LINE = re.compile(rb"([^\0]*)\0(\d+) \d+ -?\d+\.(\d+)\n")
 
 # The smallest files are identified by content up to this total, each counting a block more; the rest by mtime.
@@ -54,21 +49,37 @@ _CONTENT_BUDGET_BYTES = 64 << 20
 _BLOCK_BYTES = 16 << 10
 _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
-_LOCK_TIMEOUT_S = 5.0  # The holder may be a stopped process.
-_LOCK_POLL_INTERVAL_S = 0.02
+_LOCK_TIMEOUT_S = 5.0
 _MAX_HISTORY_LENGTH = 64
+
+
+class Listing(Struct):
+    """One scan's view of the system directories. Only programs_digest is equal on equal hosts."""
+
+    programs_digest: bytes
+    ctime_digest: bytes  # Of the files and links.
+    # Checksums, by the checksum of a directory's path.
+    directory_ctimes: dict[int, int]
+    ignored_entries: dict[int, int]
+
+    def shows_change(self, earlier: "Listing") -> bool:
+        """Return whether a command may have seen another state since earlier, even one that was undone."""
+        changed_directories = dict(self.directory_ctimes.items() - earlier.directory_ctimes.items())
+        return (self.programs_digest, self.ctime_digest) != (earlier.programs_digest, earlier.ctime_digest) or any(
+            self.ignored_entries.get(key) == earlier.ignored_entries.get(key) for key in changed_directories
+        )
 
 
 class Scan(Struct):
     fingerprint: bytes
     started_at: float  # Monotonic, like expires_at.
     expires_at: float
-    watched_digest: bytes = b""  # Of this boot, and of the stat data of the watched paths before the scan.
-    # By the digest of a state of the programs: the digest of its latest ctimes, and how often those have changed.
-    history: dict[bytes, tuple[bytes, int]] = {}
+    watched_digest: bytes  # Of this boot, and of the stat data of the watched paths before the scan.
+    listing: Listing
+    change_counts: dict[bytes, int]  # By programs_digest: how often a change has followed that state.
 
 
-_SCAN_FORMAT = StoredFormat("host-programs", 1, Scan)
+_SCAN_FORMAT = StoredFormat("host-programs", 2, Scan)
 
 
 class HostScanner:
@@ -81,29 +92,27 @@ class HostScanner:
         self._private_paths = sorted(path for path in map(os.path.realpath, private_paths) if path.startswith(prefixes))
         self._program_directories = sorted({os.path.realpath(HOST_ROOT + name) for name in _PROGRAM_DIRECTORIES})
 
-    def scan_host(self, earliest_start: float, watch_directory: Callable[[str], None]) -> Scan:
-        """Return an unexpired scan that began after earliest_start, and after the last change to a watched path."""
+    def scan_host(self, earliest_start: float, watch_directory: Callable[[str], None], own_scan: Scan | None) -> Scan:
+        """Return an unexpired scan that began after earliest_start, and after the last change to a watched path.
+
+        own_scan, the caller's previous one, stands in for a shared scan that is missing.
+        """
         watched_digest = self._watch_paths(watch_directory)
-        try:
-            path = user_cache_path("forerun", ensure_exists=True) / f"host-programs-{os.uname().nodename}"
-            file = open(path, "a+b", buffering=0)  # noqa: SIM115
-        except OSError:
-            return self._compute_scan(watched_digest, {})
-        with file:
-            _wait_for_lock(file)
-            history = {}
-            with suppress(InvalidInputError, OSError):
-                file.seek(0)
-                scan = _SCAN_FORMAT.decode(file.read())
-                history = scan.history
-                is_recent = earliest_start <= scan.started_at <= time.monotonic() < scan.expires_at
-                if is_recent and scan.watched_digest == watched_digest:
-                    return scan
-            scan = self._compute_scan(watched_digest, history)
-            with suppress(OSError):
-                file.truncate(0)
-                file.write(_SCAN_FORMAT.encode(scan))
-            return scan
+
+        def update_scan(scan: Scan | None) -> Scan:
+            is_recent = scan and earliest_start <= scan.started_at <= time.monotonic() < scan.expires_at
+            if scan and is_recent and scan.watched_digest == watched_digest:
+                return scan
+            return self._compute_scan(watched_digest, scan or own_scan)
+
+        # A worker in a container or a user namespace may share the directory, but see other files.
+        view = (
+            self._private_paths,
+            [os.stat(path).st_ino for path in self._roots],
+            Path("/proc/self/uid_map").read_text(),
+        )
+        name = f"programs-{crc32(ascii(view).encode()):08x}"
+        return update_cached_value(name, _SCAN_FORMAT, update_scan, _LOCK_TIMEOUT_S)
 
     def _watch_paths(self, watch_directory: Callable[[str], None]) -> bytes:
         configuration = scan_configuration(self._configuration_directory, self._private_paths)
@@ -115,20 +124,35 @@ class HostScanner:
         paths += sorted(configuration)
         for directory in filter(os.path.isdir, self._program_directories):
             paths += sorted(f"{directory}/{name}" for name in os.listdir(directory))
-        hasher = sha256(Path("/proc/sys/kernel/random/boot_id").read_bytes() + ascii(self._private_paths).encode())
+        hasher = sha256(Path("/proc/sys/kernel/random/boot_id").read_bytes())
         for path in paths:
             with suppress(OSError):
                 status = os.lstat(path)  # The target of /etc/mtab differs in every process.
                 hasher.update(b"%d %d %d\n" % (status.st_dev, status.st_ino, status.st_ctime_ns))
         return hasher.digest()
 
-    def _compute_scan(self, watched_digest: bytes, history: dict[bytes, tuple[bytes, int]]) -> Scan:
+    def _compute_scan(self, watched_digest: bytes, previous: Scan | None) -> Scan:
         started_at = time.monotonic()
+        listing, change_counts = self._read_listing(), dict(previous.change_counts) if previous else {}
+        # A state that returns gets a new fingerprint: commands may have seen the undone change before any scan did.
+        if previous and listing.shows_change(previous.listing):
+            change_counts[previous.listing.programs_digest] = change_counts.pop(previous.listing.programs_digest, 0) + 1
+            change_counts = dict(list(change_counts.items())[-_MAX_HISTORY_LENGTH:])
+        fingerprint = sha256(listing.programs_digest + b"%d" % change_counts.get(listing.programs_digest, 0)).digest()
+        interval_s = max(_MIN_SCAN_INTERVAL_S, (time.monotonic() - started_at) / _MAX_SCAN_TIME_SHARE)
+        return Scan(fingerprint, started_at, time.monotonic() + interval_s, watched_digest, listing, change_counts)
+
+    def _read_listing(self) -> Listing:
         hasher, ctime_hasher = sha256(), sha256()
+        checksums: dict[bytes, dict[int, int]] = {_DIRECTORY_MARK: {}, _IGNORED_MARK: {}}
         program_directories = set(map(os.fsencode, self._program_directories))
         candidates = []
         for entry in self._list_files():
             line, _, ctime = entry.partition(b"\0\0")
+            if (table := checksums.get(line[:1])) is not None:
+                key = crc32(line[1:])
+                table[key] = crc32(ctime, table.get(key, 0))
+                continue
             line += b"\n"
             ctime_hasher.update(ctime)
             # A package dates its files in whole seconds, equally on every host. Other times are this host's own.
@@ -144,22 +168,16 @@ class HostScanner:
         for name, status in sorted(scan_configuration(self._configuration_directory, self._private_paths).items()):
             if not stat.S_ISDIR(status.st_mode):
                 hasher.update(_hash_content(os.fsencode(name)))
-        # A state that returns gets a new fingerprint: commands may have seen the undone edit before any scan did.
-        ctime_digest = ctime_hasher.digest()
-        earlier_digest, rewrite_count = history.pop(hasher.digest(), (ctime_digest, 0))
-        rewrite_count += earlier_digest != ctime_digest
-        history = dict([*history.items(), (hasher.digest(), (ctime_digest, rewrite_count))][-_MAX_HISTORY_LENGTH:])
-        hasher.update(b"%d" % rewrite_count)
-        interval_s = max(_MIN_SCAN_INTERVAL_S, (time.monotonic() - started_at) / _MAX_SCAN_TIME_SHARE)
-        return Scan(hasher.digest(), started_at, time.monotonic() + interval_s, watched_digest, history)
+                ctime_hasher.update(b"%d\n" % status.st_ctime_ns)
+        return Listing(hasher.digest(), ctime_hasher.digest(), checksums[_DIRECTORY_MARK], checksums[_IGNORED_MARK])
 
     def _list_files(self) -> Iterator[bytes]:
-        """Yield a line for each file and link, sorted. Other processes do that without holding this one's GIL."""
+        """Yield a line for each entry, sorted. Other processes do that without holding this one's GIL."""
         arguments = ["find", *self._roots]
         for path in (*(HOST_ROOT + name for name in _IGNORED_PATHS), *self._private_paths):
-            arguments += ["-path", glob.escape(path), "-prune", "-o"]
+            arguments += ["-path", glob.escape(path), *_IGNORING_ACTIONS]
         for name in _IGNORED_NAMES:
-            arguments += ["-name", name, "-prune", "-o"]
+            arguments += ["-name", name, *_IGNORING_ACTIONS]
         environment = {"PATH": os.defpath, "LC_ALL": "C"}
         with (
             subprocess.Popen(
@@ -179,16 +197,6 @@ class HostScanner:
 
 def _hash_content(path: bytes) -> bytes:
     try:
-        return path + b"\0" + hash_entry(path, os.lstat(path), 0, lambda: None)
+        return path + b"\0" + hash_entry(path, os.lstat(path), False, lambda: None)
     except (FileNotFoundError, PermissionError):
         return path
-
-
-def _wait_for_lock(file: BinaryIO) -> None:
-    """The lock only saves duplicate scans, so the caller proceeds without it after a timeout or an error."""
-    deadline = time.monotonic() + _LOCK_TIMEOUT_S
-    with suppress(OSError):
-        while time.monotonic() < deadline:
-            with suppress(BlockingIOError):
-                return fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            time.sleep(_LOCK_POLL_INTERVAL_S)

@@ -1,57 +1,58 @@
-"""Computes the fingerprint of one mount, reading only what may have changed."""
+"""Detects the changes of one mount, scanning it only if inotify cannot rule them out."""
 
 import logging
 import os
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from functools import partial
 from hashlib import sha256
-from itertools import compress
 from pathlib import Path
 from typing import NamedTuple
 
-from forerun.errors import InvalidInputError
-from forerun.formats import StoredFormat
-from forerun.outputs import DIGEST_BYTES
-from forerun.worker.command.files import drop_cached_pages
-from forerun.worker.command.in_place import TIMESTAMP_RESOLUTION_S
 from forerun.worker.command.sandbox import is_reserved_mount
-from forerun.worker.mounts.content import HashBudget, hash_entry
-from forerun.worker.mounts.tree import FileGroup, walk_mount
+from forerun.worker.mounts.open_recorder import OpenRecorder
+from forerun.worker.mounts.snapshot import MountSnapshot, SnapshotBuilder
+from forerun.worker.mounts.tree import Directory, FileGroup, is_ignored_name, walk_mount
 from forerun.worker.mounts.watcher import ChangeWatcher, WatchSet
 
 logger = logging.getLogger(__name__)
 
-EMPTY_FINGERPRINT = sha256().digest()  # Of a mount without files, such as the mount point of a lost filesystem.
 # Only this kernel writes to these filesystems, so inotify sees their changes.
 LOCAL_FILESYSTEMS = frozenset(
     ("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "bcachefs", "tmpfs", "ramfs", "overlay")
 )
-# Reproducible images give different files equal inodes and timestamps, so their digests are never reused.
+# Reproducible images give different files equal inodes and timestamps, so a digest lasts only until an event.
 IMAGE_FILESYSTEMS = frozenset(("squashfs", "erofs", "iso9660"))
 
 # A watched mount is still scanned now and then, for the writes that inotify misses.
 _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
-# After this many changes in a row that kept the fingerprint, something is touching files and not swapping them.
 _MAX_REWRITE_COUNT = 3
 _REWRITE_EXPIRY_S = 86_400.0
-_STAMP_BYTES = 8
-# A commit or a tag changes one of these, and so what `git describe` prints.
-_GIT_ENTRIES = (b"HEAD", b"logs/HEAD", b"packed-refs", b"refs/heads", b"refs/tags")
 
-_DIGESTS_FORMAT = StoredFormat("mount-digests", 1, dict[bytes, bytes])
-
-_Walk = Callable[[Callable[[bytes, bool], None]], Iterator[FileGroup]]
+_Walk = Callable[[Callable[[bytes, bool], None]], Iterator[Directory | FileGroup]]
 
 
 class MountState(NamedTuple):
-    fingerprint: bytes  # Empty if the mount is missing or unreadable.
+    snapshot: MountSnapshot = MountSnapshot(b"")
     generation: int = 0  # Grows when files are written, also if their content is restored before the next scan.
     error: str = ""
-    # Covers what may differ between equal copies: directories, and the times of sampled files and of git's references.
     stamp: bytes = b""
+    keeps_changing: bool = False  # Whether several changes in a row have kept the fingerprint.
+
+    @property
+    def fingerprint(self) -> bytes:
+        """Empty if the mount is missing or unreadable."""
+        return self.snapshot.fingerprint
+
+
+class _StatDigests(NamedTuple):
+    writes: bytes = b""  # Of the files' paths, inodes, sizes and mtimes.
+    ctimes: bytes = b""  # Of the modes and ctimes, also of directories.
+    links: bytes = b""  # Of the link counts and the ignored names, which change ctimes but nothing that matters.
+
+    def shows_write(self, earlier: "_StatDigests") -> bool:
+        return self.writes != earlier.writes or (self.ctimes != earlier.ctimes and self.links == earlier.links)
 
 
 class MountScanner:
@@ -59,191 +60,155 @@ class MountScanner:
 
     def __init__(self, path: str, private_paths: list[Path], digests_path: Path, watcher: ChangeWatcher) -> None:
         self.progress_count = 0  # Grows while a scan is not hanging.
+        self.large_file_opens = OpenRecorder()
         self._path = Path(path)
         self._private_paths = private_paths
-        self._digests_path = digests_path
+        self._builder = SnapshotBuilder(digests_path, self._record_progress)
         self._watcher = watcher
         self._watch_set = WatchSet()
+        self._unwatched_file_opens = OpenRecorder()
+        self._checked_position = 0  # In _unwatched_file_opens.
         self._next_scan_at = 0.0
-        self._state = MountState(b"")
-        self._identity: list[tuple[int, int]] = []
-        self._stat_digest = b""  # Of the stat data for which _state is valid.
-        self._write_digest = b""  # The same without ctimes, which a new hard link changes too.
+        self._state = MountState()
+        self._identity: list[int] = []
+        self._stat_digests = _StatDigests()  # For which _state is valid.
         self._rewrite_count = 0
         self._rewritten_at = 0.0
-        self._needs_rehash = False
-        self._git_paths: list[bytes] = []
+        self._needs_scan = self._needs_rehash = False
 
     @property
     def is_watched(self) -> bool:
         return bool(self._watch_set.descriptors)
 
-    def request_rehash(self) -> None:
-        """Make the next scan read the files from the disk again. Any thread may call this, and it does not block."""
-        self._needs_rehash = True
+    def request_scan(self, needs_rehash: bool = False) -> None:
+        """Make read_state scan, and with needs_rehash read every file. Any thread may call this; it does not block."""
+        self._needs_rehash |= needs_rehash
+        self._needs_scan = True
 
     def read_state(self) -> MountState:
         """Return a state that reflects every change made before this call."""
         try:
             identity = self._read_identity()
-            is_current = identity == self._identity and time.monotonic() < self._next_scan_at
-            if self._needs_rehash or not (self._watcher.is_unchanged(self._watch_set) and is_current):
-                self._identity = identity
-                self._scan_mount()
+            is_unchanged = self._watcher.is_unchanged(self._watch_set) and identity == self._identity
+            is_due = self._needs_scan or time.monotonic() >= self._next_scan_at
+            if is_due or not (is_unchanged and self._are_opened_files_unchanged()):
+                self._identity, self._needs_scan = identity, False
+                self._scan_mount(is_unchanged)
         except OSError as error:
             self.close()
-            self._stat_digest = b""
+            self._stat_digests = _StatDigests()
             if str(error) != self._state.error:
                 logger.warning("cannot read mount %s: %s", self._path, error)
-            self._state = MountState(b"", self._state.generation + 1, str(error))
-        hasher = sha256(self._state.stamp)
-        for path in self._git_paths:  # They have no watches.
-            with suppress(OSError):
-                hasher.update(b"%s\0%d\0" % (path, os.stat(path).st_ctime_ns))
-        return self._state._replace(stamp=hasher.digest()[:_STAMP_BYTES])
+            self._state = MountState(generation=self._state.generation + 1, error=str(error))
+        return self._state._replace(stamp=self._state.snapshot.read_stamp())
 
     def close(self) -> None:
         self._watcher.remove_watches(self._watch_set)
+        self._unwatched_file_opens.close()
+        self.large_file_opens.close()
 
-    def _read_identity(self) -> list[tuple[int, int]]:
+    def _read_identity(self) -> list[int]:
         """Return what changes when the path comes to name another directory, which has no watches."""
-        return [(status.st_dev, status.st_ino) for status in (os.lstat(self._path), os.stat(self._path))]
+        link, target = os.lstat(self._path), os.stat(self._path)
+        return [target.st_dev, target.st_ino, link.st_ino, 0 if os.path.samestat(link, target) else link.st_ctime_ns]
 
     def _record_progress(self, *_: object) -> None:
         self.progress_count += 1
 
-    def _scan_mount(self) -> None:
+    def _are_opened_files_unchanged(self) -> bool:
+        """A file without a watch may have been written through a hard link. That matters once it is opened here."""
+        position, self._checked_position = self._checked_position, self._unwatched_file_opens.read_events()
+        if (paths := self._unwatched_file_opens.list_opened_files(position)) is None:
+            return False
+        paths = [path for path in paths if not (path.endswith(b".pyc") or is_ignored_name(os.path.basename(path)))]
+        try:
+            return all(self._state.snapshot.has_version(path, os.lstat(path)) for path in paths)
+        except OSError:
+            return False
+
+    def _scan_mount(self, has_no_events: bool) -> None:
         root = Path(os.path.realpath(self._path))
         private_paths = [Path(os.path.realpath(path)) for path in self._private_paths]
         if is_reserved_mount(root) or any(map(root.is_relative_to, [Path("/sys"), *private_paths])):
-            self._state = MountState(EMPTY_FINGERPRINT)  # These never stop changing, and hold no tools.
+            self._state = MountState(MountSnapshot())  # These never stop changing, and hold no tools.
             return
         walk = partial(walk_mount, bytes(root), set(map(bytes, private_paths)))
         filesystems = _list_filesystems(root)
-        is_local = filesystems <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS
+        types = set(filesystems.values())
         previous_watch_set, self._watch_set = self._watch_set, WatchSet()
         started_at = time.monotonic()
         try:
-            write_digest, stat_digest = self._hash_stat_data(walk, is_local)
+            stat_digests = self._hash_stat_data(walk, types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS)
         finally:
             self._watcher.remove_watches(previous_watch_set)
         if not self._watch_set.is_complete:
-            self.close()
+            self._watcher.remove_watches(self._watch_set)
             if previous_watch_set.is_complete:
                 logger.warning("no inotify watches are left for mount %s, so it is scanned after executions", root)
         scan_s = time.monotonic() - started_at
-        fingerprint, stamp = self._state.fingerprint, self._state.stamp
+        snapshot = self._state.snapshot
         is_rehash, self._needs_rehash = self._needs_rehash, False
-        if is_rehash or stat_digest != self._stat_digest:
-            has_image = not filesystems.isdisjoint(IMAGE_FILESYSTEMS)
-            fingerprint, stamp, is_reusable = self._hash_content(walk, has_image, is_rehash)
-            self._stat_digest = stat_digest if is_reusable else b""
-            scan_s = time.monotonic() - started_at if has_image else scan_s
+        is_trusted = snapshot.is_settled or (bool(snapshot.image_id) and has_no_events)
+        if is_rehash or stat_digests != self._stat_digests or not is_trusted:
+            has_image = not types.isdisjoint(IMAGE_FILESYSTEMS)
+            snapshot = self._builder.build_snapshot(
+                bytes(root), partial(walk, self._record_progress), has_image, is_rehash
+            )
+        # The opens of a file that is a mount point do not reach the watch of its directory.
+        paths = {*snapshot.large_file_parents, *(bytes(path) for path in filesystems if path.is_file())}
+        has_watches = self.large_file_opens.set_paths(sorted(paths) if snapshot.large_file_parents else ())
+        if not has_watches and snapshot is not self._state.snapshot:
+            logger.warning("no inotify watches are left for mount %s, so all its files will be hashed", root)
         self._next_scan_at = time.monotonic() + max(_MIN_SCAN_INTERVAL_S, scan_s / _MAX_SCAN_TIME_SHARE)
-        self._update_state(fingerprint, stamp, write_digest)
+        self._update_state(snapshot, stat_digests, previous_watch_set)
 
-    def _hash_stat_data(self, walk: _Walk, is_local: bool) -> tuple[bytes, bytes]:
-        """Add the watches, and return the digests of all stat data without and with ctimes."""
-        write_hasher, ctime_hasher = sha256(repr(self._identity).encode()), sha256()
+    def _hash_stat_data(self, walk: _Walk, is_local: bool) -> _StatDigests:
+        """Also add the watches."""
+        write_hasher, ctime_hasher, link_hasher = sha256(repr(self._identity).encode()), sha256(), sha256()
+        unwatched_parents: dict[bytes, None] = {}
+        directory = b""
 
         def visit_path(path: bytes, is_directory: bool) -> None:
             self.progress_count += 1
-            if is_directory:
-                ctime_hasher.update(path + b"\0")
             if is_local:
                 self._watcher.add_watch(self._watch_set, path, is_directory)
 
         for group in walk(visit_path):
-            writes, ctimes = _encode_stat_data(group)
+            if isinstance(group, Directory):
+                directory = group.path
+                ctime_hasher.update(b"%s\0%d\0" % (directory, group.status.st_ctime_ns))
+                link_hasher.update(b"".join(group.ignored_names))
+                continue
+            writes, ctimes = group.encode_stat_data()
             write_hasher.update(writes)
             ctime_hasher.update(ctimes)
-        return write_hasher.digest(), write_hasher.digest() + ctime_hasher.digest()
+            link_hasher.update(b"%d\0" % sum(status.st_nlink for _, status in group.files))
+            if self._watch_set.has_unwatched_files:
+                unwatched_parents[directory] = None
+        self._unwatched_file_opens.set_paths(unwatched_parents if self._watch_set.is_complete else ())
+        return _StatDigests(write_hasher.digest(), ctime_hasher.digest(), link_hasher.digest())
 
-    def _hash_content(self, walk: _Walk, has_image: bool, is_rehash: bool) -> tuple[bytes, bytes, bool]:
-        """Return the fingerprint, the stamp, and whether equal stat data will imply equal content."""
-        budget, stamp_hasher = HashBudget(), sha256()
-        self._git_paths = []
-
-        def visit_path(path: bytes, is_directory: bool) -> None:
-            self.progress_count += 1
-            if is_directory:
-                stamp_hasher.update(path + b"\0")
-                if os.path.isdir(path + b"/.git"):
-                    self._git_paths += (path + b"/.git/" + name for name in _GIT_ENTRIES)
-
-        for group in walk(visit_path):
-            for path, status in group.files:
-                budget.add_file(path, status)
-        budget.allocate()
-        saved_digests = {} if has_image or is_rehash else self._load_digests()
-        digests = {}
-        hasher = sha256()
-        is_reusable = not has_image
-        for group in walk(self._record_progress):
-            block_counts = [budget.get_block_count(path, status) for path, status in group.files]
-            for _, status in compress(group.files, block_counts):
-                stamp_hasher.update(b"%d %d\0" % (status.st_mtime_ns, status.st_ctime_ns))
-            key = sha256(b"".join(_encode_stat_data(group)) + repr(block_counts).encode()).digest()
-            now = time.time()
-            for path, _ in group.files if is_rehash else ():
-                drop_cached_pages(group.root + path)
-            digest = saved_digests.get(key) or self._hash_group(group, block_counts)
-            hasher.update(digest)
-            if any(abs(now - status.st_ctime) < TIMESTAMP_RESOLUTION_S for _, status in group.files):
-                is_reusable = False
-            else:
-                digests[key] = digest
-        if is_rehash or digests != saved_digests:
-            self._save_digests(digests)
-        return hasher.digest(), stamp_hasher.digest(), is_reusable
-
-    def _hash_group(self, group: FileGroup, block_counts: list[int]) -> bytes:
-        hasher = sha256()
-        for (path, status), block_count in zip(group.files, block_counts, strict=True):
-            hasher.update(path + b"\0" + hash_entry(group.root + path, status, block_count, self._record_progress))
-        return hasher.digest()
-
-    def _update_state(self, fingerprint: bytes, stamp: bytes, write_digest: bytes) -> None:
+    def _update_state(self, snapshot: MountSnapshot, stat_digests: _StatDigests, watch_set: WatchSet) -> None:
+        """watch_set has the events since the previous scan."""
         generation = self._state.generation
-        if fingerprint != self._state.fingerprint:
-            logger.info("mount %s has fingerprint %s", self._path, fingerprint.hex())
+        if snapshot.fingerprint != self._state.fingerprint:
+            logger.info("mount %s has fingerprint %s", self._path, snapshot.fingerprint.hex())
             self._rewrite_count = 0
             generation += 1
-        elif write_digest != self._write_digest:
+        elif watch_set.has_writes or stat_digests.shows_write(self._stat_digests):
             is_repeated = time.monotonic() - self._rewritten_at < _REWRITE_EXPIRY_S
             self._rewrite_count = self._rewrite_count + 1 if is_repeated else 1
             self._rewritten_at = time.monotonic()
-            generation += self._rewrite_count <= _MAX_REWRITE_COUNT
-        self._write_digest = write_digest
-        self._state = MountState(fingerprint, generation, stamp=stamp)
-
-    def _load_digests(self) -> dict[bytes, bytes]:
-        """Return the saved digest of each group of files, by the digest of its stat data."""
-        with suppress(OSError, InvalidInputError):
-            data = self._digests_path.read_bytes()
-            if sha256(data[DIGEST_BYTES:]).digest() == data[:DIGEST_BYTES]:
-                return _DIGESTS_FORMAT.decode(data[DIGEST_BYTES:])
-        return {}
-
-    def _save_digests(self, digests: dict[bytes, bytes]) -> None:
-        data = _DIGESTS_FORMAT.encode(digests)
-        try:
-            self._digests_path.parent.mkdir(exist_ok=True)
-            self._digests_path.write_bytes(sha256(data).digest() + data)
-        except OSError as error:
-            logger.warning("cannot save the digests of mount %s: %s", self._path, error)
+            is_touched = watch_set.has_events and not watch_set.has_writes
+            generation += self._rewrite_count <= _MAX_REWRITE_COUNT or not is_touched
+        self._stat_digests = stat_digests
+        self._state = MountState(snapshot, generation, keeps_changing=self._rewrite_count > _MAX_REWRITE_COUNT)
 
 
-def _encode_stat_data(group: FileGroup) -> tuple[bytes, bytes]:
-    """Return the paths, inodes, sizes and mtimes of the files, and their modes and ctimes."""
-    writes = (b"%s\0%d %d %d\0" % (path, each.st_ino, each.st_size, each.st_mtime_ns) for path, each in group.files)
-    return b"".join(writes), b"".join(b"%d %d\0" % (each.st_mode, each.st_ctime_ns) for _, each in group.files)
-
-
-def _list_filesystems(root: Path) -> set[str]:
-    """Return the types of the filesystem that holds root and of those mounted below it."""
+def _list_filesystems(root: Path) -> dict[Path, str]:
+    """Return the type of the filesystem that holds root, and of each that is mounted below it."""
     import psutil  # Most workers never see a mount, and 600 of them may share a machine.
 
     types = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
     root_type = next((types[path] for path in (root, *root.parents) if path in types), "unknown")
-    return {root_type, *(name for path, name in types.items() if path.is_relative_to(root))}
+    return {root: root_type} | {path: name for path, name in types.items() if path.is_relative_to(root)}

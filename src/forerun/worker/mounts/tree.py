@@ -1,11 +1,11 @@
 """Lists the files of a mount that are part of its fingerprint, in an order that is equal on every machine."""
 
+import ctypes
 import os
 import re
 import stat
 from collections import deque
 from collections.abc import Callable, Collection, Iterator
-from contextlib import suppress
 from typing import NamedTuple
 
 # A directory with this entry is the cache of a worker, perhaps of another worker or cluster.
@@ -23,21 +23,42 @@ _IGNORED_NAME_PATTERN = re.compile(
 )
 _FONT_CACHE_SUFFIX = b"cache/fontconfig"
 
+_AT_FDCWD = -100
+_STATX_FLAGS = 0x100 | 0x2000  # AT_SYMLINK_NOFOLLOW, AT_STATX_FORCE_SYNC.
+_STATX_BASIC_STATS = 0x7FF
+_STATX_BYTES = 256
+_LIBC = ctypes.CDLL(None)
+
+
+class Directory(NamedTuple):
+    """No part of a fingerprint, because one that holds only ignored or excluded files may exist on one host alone."""
+
+    path: bytes  # Absolute.
+    status: os.stat_result
+    ignored_names: list[bytes]
+
 
 class FileGroup(NamedTuple):
     """Some regular files and symbolic links of one directory."""
 
-    root: bytes  # The mount's resolved path.
-    files: list[tuple[bytes, os.stat_result]]  # Each path is a suffix for root: empty, or with a leading slash.
+    files: list[tuple[bytes, os.stat_result]]  # Each path is a suffix for the root: empty, or with a leading slash.
+
+    def encode_stat_data(self) -> tuple[bytes, bytes]:
+        """Return the paths, inodes, sizes and mtimes of the files, and their modes and ctimes."""
+        writes = (b"%s\0%d %d %d\0" % (path, each.st_ino, each.st_size, each.st_mtime_ns) for path, each in self.files)
+        return b"".join(writes), b"".join(b"%d %d\0" % (each.st_mode, each.st_ctime_ns) for _, each in self.files)
+
+
+def is_ignored_name(name: bytes) -> bool:
+    return bool(_IGNORED_NAME_PATTERN.fullmatch(name))
 
 
 def walk_mount(
     root: bytes, excluded_paths: Collection[bytes], on_visit: Callable[[bytes, bool], None]
-) -> Iterator[FileGroup]:
-    """Yield the files at or below the resolved path root, breadth first. Raises OSError.
+) -> Iterator[Directory | FileGroup]:
+    """Yield each directory at or below the resolved path root, breadth first, and then its files. Raises OSError.
 
-    on_visit gets each path before it is read, and whether it is a directory. Directories themselves are left out,
-    because one that holds only ignored or excluded files may exist on one machine alone.
+    on_visit gets each path before it is read, and whether it is a directory.
     """
     if not stat.S_ISDIR(os.stat(root).st_mode):
         on_visit(root, False)
@@ -49,23 +70,26 @@ def walk_mount(
         directory = pending.popleft()
         try:
             on_visit(root + directory, True)
+            status = os.stat(root + directory)
             with os.scandir(root + directory) as iterator:
                 entries = {entry.name: entry.is_dir(follow_symlinks=False) for entry in iterator}
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             if not directory:
                 raise
             continue
-        paths = []
+        paths, ignored_names = [], []
         for name in () if marker in entries else sorted(entries):
             path = directory + b"/" + name
             is_bytecode = name.endswith(b".pyc") and name[:-1] in entries  # Python 2 keeps it beside the source.
-            is_ignored = is_bytecode or _IGNORED_NAME_PATTERN.fullmatch(name) or path.endswith(_FONT_CACHE_SUFFIX)
+            is_ignored = is_bytecode or is_ignored_name(name) or path.endswith(_FONT_CACHE_SUFFIX)
             if is_ignored or root + path in excluded_paths:
-                continue
-            if entries[name]:
+                ignored_names.append(name)
+            elif entries[name]:
                 pending.append(path)
             else:
                 paths.append(path)
+        if marker not in entries:
+            yield Directory(root + directory, status, ignored_names)
         for start in range(0, len(paths), _MAX_GROUP_FILES):
             group_paths = paths[start : start + _MAX_GROUP_FILES]
             for path in group_paths:
@@ -83,13 +107,17 @@ def _group_files(root: bytes, paths: list[bytes]) -> Iterator[FileGroup]:
         if stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
             files.append((path, status))
     if files:
-        yield FileGroup(root, files)
+        yield FileGroup(files)
 
 
 def read_status(path: bytes) -> os.stat_result:
     status = os.lstat(path)
     if status.st_size < MIN_REVALIDATED_BYTES or not stat.S_ISREG(status.st_mode):
         return status
-    with suppress(PermissionError):
-        os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+    revalidate_attributes(path)
     return os.lstat(path)
+
+
+def revalidate_attributes(path: bytes) -> None:
+    """Unlike an open, this does not count as a read of a large file."""
+    _LIBC.statx(_AT_FDCWD, path, _STATX_FLAGS, _STATX_BASIC_STATS, ctypes.create_string_buffer(_STATX_BYTES))

@@ -1,0 +1,111 @@
+"""The records of the pin sets that sink/file_pins.py describes. Performs no I/O."""
+
+from hashlib import sha256
+from itertools import groupby, islice
+
+from msgspec import Struct, msgpack
+
+from forerun.errors import InvalidInputError
+from forerun.sink.file_pins import BUCKET_COUNT, FILE_KEY_BYTES, MAX_VOTE_COUNT, MountKey, VoteOutcome
+from forerun.sink.records import PinSet
+from forerun.store.ordering.table import RecordReader, Table, Transaction
+from forerun.store.tables import format_job_key, get_assignment
+
+_PIN_SET_ID_BYTES = 8
+_MAX_EXPORTED_PIN_COUNT = 32_768  # Of one job. They must fit into the command that restores it.
+
+_Vote = tuple[list[str], bytes]  # The names of a domain, and its digest.
+_Bucket = dict[bytes, bytes | list[_Vote]]  # By file key: the pin, or the votes so far.
+
+_JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each mount's pin set.
+_REFERENCE_COUNTS = Table("pin-set-references", int)  # By the id in hexadecimal.
+_BUCKETS = Table("pin-set-buckets", _Bucket)
+
+
+class RecordVotes(Struct, tag=True):
+    """Of the two executions of an attempt, the later one is accepted only if their common files are pinned."""
+
+    mount: MountKey
+    domain_names: list[str]
+    digests: dict[bytes, bytes]
+
+    def execute(self, transaction: Transaction) -> VoteOutcome | None:
+        sizes = {len(value) for item in self.digests.items() for value in item}
+        if len(self.digests) > MAX_VOTE_COUNT or sizes - {FILE_KEY_BYTES}:
+            raise InvalidInputError(f"digests may have {MAX_VOTE_COUNT} keys and values of {FILE_KEY_BYTES} bytes each")
+        current = get_assignment(transaction, self.mount.job_key)
+        if current is None or (current.job.run, current.job.state) != (self.mount.run, "running"):
+            return None
+        job, path = current.job, self.mount.path
+        if (pin_set := _get_pin_set_ids(transaction, job.key).get(path)) is None:
+            pin_set = sha256(msgpack.encode((job.id, job.submitted_at, job.run, path))).digest()[:_PIN_SET_ID_BYTES]
+            attach_pin_sets(transaction, job.key, {path: PinSet(pin_set, {})})
+        outcome = VoteOutcome(pin_set, set(), set())
+        buckets = {index: _read_bucket(transaction, pin_set, index) for index in {key[0] for key in self.digests}}
+        for key, digest in self.digests.items():
+            entry = buckets[key[0]][key] = self._add_vote(buckets[key[0]].get(key, []), digest)
+            if entry != digest:
+                is_only_vote = isinstance(entry, list) and len(entry) == 1
+                (outcome.unpinned_keys if is_only_vote else outcome.refused_keys).add(key)
+        for index, bucket in buckets.items():
+            transaction.put_record(_BUCKETS, _format_bucket_key(pin_set, index), bucket)
+        return outcome
+
+    def _add_vote(self, entry: bytes | list[_Vote], digest: bytes) -> bytes | list[_Vote]:
+        if isinstance(entry, bytes):
+            return entry
+        others = [(names, each) for names, each in entry if set(names).isdisjoint(self.domain_names)]
+        return digest if any(each == digest for _, each in others) else sorted([*others, (self.domain_names, digest)])
+
+
+def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
+    """Return the job's pin sets by mount path."""
+    pin_sets, remaining_count = {}, _MAX_EXPORTED_PIN_COUNT
+    for path, pin_set in _get_pin_set_ids(records, job_key).items():
+        entries = (item for index in range(BUCKET_COUNT) for item in _read_bucket(records, pin_set, index).items())
+        digests = dict(islice(((key, each) for key, each in entries if isinstance(each, bytes)), remaining_count + 1))
+        if is_complete := len(digests) <= remaining_count:
+            remaining_count -= len(digests)
+        pin_sets[path] = PinSet(pin_set, digests if is_complete else None)
+    return pin_sets
+
+
+def attach_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
+    """Give the job pin_sets, by mount path. Those that do not exist are created, if they come with their digests."""
+    for path, pin_set in pin_sets.items():
+        if transaction.get_record(_REFERENCE_COUNTS, pin_set.id.hex()) is None:
+            if pin_set.digests is None:
+                continue
+            for index, pins in groupby(sorted(pin_set.digests.items()), lambda pin: pin[0][0]):
+                bucket: _Bucket = dict(pins)
+                transaction.put_record(_BUCKETS, _format_bucket_key(pin_set.id, index), bucket)
+        _add_references(transaction, pin_set.id, 1)
+        ids = _get_pin_set_ids(transaction, job_key) | {path: pin_set.id}
+        transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), ids)
+
+
+def detach_pin_sets(transaction: Transaction, job_key: int) -> None:
+    """Also delete those that no other job has."""
+    for pin_set in _get_pin_set_ids(transaction, job_key).values():
+        if not _add_references(transaction, pin_set, -1):
+            for index in range(BUCKET_COUNT):
+                transaction.delete_records(_format_bucket_key(pin_set, index), _BUCKETS)
+    transaction.delete_records(format_job_key(job_key), _JOB_PIN_SETS)
+
+
+def _get_pin_set_ids(records: RecordReader, job_key: int) -> dict[str, bytes]:
+    return records.get_record(_JOB_PIN_SETS, format_job_key(job_key)) or {}
+
+
+def _add_references(transaction: Transaction, pin_set: bytes, count: int) -> int:
+    count += transaction.get_record(_REFERENCE_COUNTS, pin_set.hex()) or 0
+    transaction.put_record(_REFERENCE_COUNTS, pin_set.hex(), count or None)
+    return count
+
+
+def _read_bucket(records: RecordReader, pin_set: bytes, index: int) -> _Bucket:
+    return records.get_record(_BUCKETS, _format_bucket_key(pin_set, index)) or {}
+
+
+def _format_bucket_key(pin_set: bytes, index: int) -> str:
+    return f"{pin_set.hex()}/{index}"

@@ -1,0 +1,52 @@
+"""Files in the user's cache directory, through which the workers of one host share what they have hashed."""
+
+import fcntl
+import os
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import BinaryIO, TypeVar
+
+from platformdirs import user_cache_path
+
+from forerun.errors import InvalidInputError
+from forerun.formats import StoredFormat
+
+T = TypeVar("T")
+
+_LOCK_POLL_INTERVAL_S = 0.02
+
+
+def update_cached_value(
+    name: str, stored_format: StoredFormat[T], update: Callable[[T | None], T], lock_timeout_s: float
+) -> T:
+    """Return and save update(the saved value, if any). Blocks while another worker updates it.
+
+    The lock only saves duplicate work, and its holder may be a stopped process, so update is called in any case.
+    """
+    try:
+        directory = user_cache_path("forerun") / "hosts" / os.uname().nodename
+        directory.mkdir(parents=True, exist_ok=True)
+        file = open(directory / name, "a+b", buffering=0)  # noqa: SIM115
+    except OSError:
+        return update(None)
+    with file:
+        _wait_for_lock(file, lock_timeout_s)
+        saved_value = None
+        with suppress(InvalidInputError, OSError):
+            file.seek(0)
+            saved_value = stored_format.decode(file.read())
+        if (value := update(saved_value)) is not saved_value:
+            with suppress(OSError):
+                file.truncate(0)
+                file.write(stored_format.encode(value))
+        return value
+
+
+def _wait_for_lock(file: BinaryIO, timeout_s: float) -> None:
+    deadline = time.monotonic() + timeout_s
+    with suppress(OSError):
+        while time.monotonic() < deadline:
+            with suppress(BlockingIOError):
+                return fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            time.sleep(_LOCK_POLL_INTERVAL_S)

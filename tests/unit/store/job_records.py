@@ -1,0 +1,30 @@
+"""The sink's records without stores."""
+
+from msgspec import msgpack
+
+from forerun.job.compiler import compile_tasks
+from forerun.sink.client import _build_job_record
+from forerun.sink.file_pins import MountKey
+from forerun.sink.protocol import JobImage
+from forerun.sink.records import Assignment, Ownership, PartitionSummary
+from forerun.store.commands import CreateJob, execute_command
+from forerun.store.file_pins import RecordVotes
+from forerun.store.ordering.position import Head
+from forerun.store.ordering.table import Transaction
+
+
+class JobRecords:
+    def __init__(self):
+        self.transaction = Transaction(Head(1), {}, {})
+
+    def run_command(self, command):
+        self.transaction.revision += 1
+        return execute_command(self.transaction, msgpack.encode(command))
+
+    def create_job(self, job_id, pin_sets=None):
+        job = _build_job_record(job_id, compile_tasks([{"id": "task", "synthetic": {}}], 1, 1, {}), True, 0)
+        image = JobImage(Assignment(job, [Ownership()]), [PartitionSummary()], [0], pin_sets=pin_sets or {})
+        return self.run_command(CreateJob(image, [[]], 0, {}))
+
+    def cast_votes(self, job, path, domain_names, digests):
+        return self.run_command(RecordVotes(MountKey(job.key, job.run, path), domain_names, digests))
