@@ -4,9 +4,13 @@ import heapq
 import math
 from collections.abc import Callable
 
+import numpy as np
+
 from experiments.policy.model import Simulation
-from experiments.policy.orders import ORDERS
+from experiments.policy.orders import ORDERS, WIDE_JOIN_FAN_IN
 from experiments.policy.scenarios import TIME_SCALE
+from forerun.partition.level_window import LevelWindow, measure_ancestry_widths
+from forerun.partition.policy import MIN_WINDOW_REMOTE_SHARE
 from forerun.workloads.generate import MAX_AUDIT_MS, MIN_AUDIT_MS
 
 INFINITY = float("inf")
@@ -264,7 +268,42 @@ class UntimedPolicy(InferencePolicy):
         pass
 
 
+class WindowPolicy(InferencePolicy):
+    """Also admits the tasks within the LevelWindow of a partition that has many remote inputs."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        inputs = self.graph.inputs
+        self.levels = [0] * self.graph.task_count
+        for task in reversed(self.graph.reverse_order):
+            self.levels[task] = max([self.levels[source] + 1 for source in inputs[task]], default=0)
+        self.windows, self.last_levels = {}, dict.fromkeys(self.partitions, -1)
+        for partition in self.last_levels:
+            tasks = np.flatnonzero(np.equal(self.partitions, partition))
+            own = set(tasks.tolist())
+            if len({source for task in own for source in inputs[task]} - own) >= MIN_WINDOW_REMOTE_SHARE * len(own):
+                widths = measure_ancestry_widths(tasks.tolist(), own, inputs.__getitem__)
+                self.windows[partition] = tasks, LevelWindow(np.take(self.levels, tasks), widths)
+
+    def estimate_exposure(self, task: int, limit: float) -> float:
+        if (
+            self.levels[task] > self.last_levels[self.partitions[task]]
+            or len(self.graph.inputs[task]) >= WIDE_JOIN_FAN_IN
+        ):
+            return super().estimate_exposure(task, limit)
+        self.exposures[task] = min(SumPolicy.estimate_exposure(self, task, limit), limit)
+        return self.exposures[task]
+
+    def on_tick(self) -> None:
+        verified = np.frombuffer(self.simulation.verified, np.uint8)
+        limit = self.max_risk * self.verdict_count / self.failure_count
+        for partition, (tasks, window) in self.windows.items():
+            self.last_levels[partition] = window.find_last_level(int(verified[tasks].sum()), limit)
+        super().on_tick()
+
+
 THROTTLES = {
+    "window": WindowPolicy,
     "infer": InferencePolicy,
     "untimed": UntimedPolicy,
     "oracle": OraclePolicy,

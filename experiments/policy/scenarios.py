@@ -5,7 +5,9 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from experiments.policy.model import Graph
-from forerun.workloads.generate import TaskFactory, generate_mesh, generate_nightly, generate_storm
+from forerun.job.codec import decode_names
+from forerun.job.compiler import compile_tasks
+from forerun.workloads.generate import WORKLOADS, TaskFactory, generate_nightly, generate_storm
 
 TIME_SCALE = 0.01
 
@@ -71,6 +73,7 @@ class Scenario:
     failure_rate: float = 0.005
     partition_count: int = 8
     is_shuffled: bool = False  # Partitions are ranges of lines, so shuffling also makes most edges cross.
+    is_compiled: bool = False  # Partitions are the compiler's instead.
 
     def build_graph(self, seed: int) -> tuple[Graph, list[int]]:
         """Return the graph and the partition of each task."""
@@ -78,6 +81,11 @@ class Scenario:
         tasks = list(self.generate_tasks(TaskFactory(rng, TIME_SCALE, "sleep_ms"), self.size))
         if self.is_shuffled:
             rng.shuffle(tasks)
+        if self.is_compiled:
+            job = compile_tasks(tasks, self.partition_count)
+            names = [decode_names(job.blobs[digest]) for digest in job.manifest.names_digests]
+            partitions = {task_id: index for index, each in enumerate(names) for task_id in each.ids}
+            return Graph(tasks), [partitions[task["id"]] for task in tasks]
         return Graph(tasks), [index * self.partition_count // len(tasks) for index in range(len(tasks))]
 
 
@@ -88,7 +96,7 @@ SCENARIOS = {
     "idle": Scenario(generate_nightly, 4_000, 600),
     "saturated": Scenario(generate_nightly, 4_000, 12),
     "storm": Scenario(generate_storm, 6_000, 600),
-    "mesh": Scenario(generate_mesh, 2_000, 600, is_shuffled=True),
+    "mesh": Scenario(WORKLOADS["mesh"][0], 2_000, 600, is_shuffled=True),
     "shuffled": Scenario(generate_nightly, 1_600, 24, is_shuffled=True),
     "shuffled-idle": Scenario(generate_nightly, 1_600, 240, is_shuffled=True),
     "fail-0": Scenario(generate_nightly, 1_600, 24, failure_rate=0),
@@ -102,4 +110,10 @@ SCENARIOS = {
     "chains": Scenario(generate_chains, 300, 24),
     "diamonds": Scenario(generate_diamonds, 500, 60),
     "trees": Scenario(generate_trees, 16, 60),
+    # A level takes 0.06, 0.25 and 1 s, as with 2,048, 8,192 and 32,768 tasks on 600 slots.
+    **{
+        f"{name}-{load}": Scenario(WORKLOADS[name][0], 2_048, slot_count, is_compiled=True)
+        for name in ("random", "butterfly", "stencil", "shuffle")
+        for load, slot_count in (("idle", 600), ("medium", 150), ("busy", 38))
+    },
 }

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 from forerun.workloads.generate import (
     MAX_AUDIT_MS,
+    WORKLOADS,
     Task,
     TaskFactory,
     create_reference,
-    generate_mesh,
     generate_nightly,
     generate_panel,
 )
@@ -52,8 +52,8 @@ class Scenario:
 
 SCENARIOS = {
     "nightly": Scenario(generate_nightly, 40_000, "level:16"),
-    "mesh": Scenario(generate_mesh, 2_000, "level:15"),
-    "mesh-unthrottled": Scenario(generate_mesh, 2_000, "level:inf"),
+    "mesh": Scenario(WORKLOADS["mesh"][0], 2_000, "level:15"),
+    "mesh-unthrottled": Scenario(WORKLOADS["mesh"][0], 2_000, "level:inf"),
     "join": Scenario(generate_join, 40_000, "level:inf"),
     "nested": Scenario(generate_nested, 5_000, "level:16"),
 }

@@ -100,8 +100,8 @@ class FilePinner:
                 file_count += (count := len(self._listings[source.path]))
                 total_count += len(rows) * (count if count <= MAX_INLINE_ENTRY_COUNT else 1)
             if file_count > limits.MAX_FILE_COUNT:
-                remedy = "list a large directory in `mounts`, or pass an archive"
-                raise self._table.create_error(rows[0], f"files: more than {limits.MAX_FILE_COUNT:,} files; {remedy}")
+                hint = "list a large directory in `mounts`, or pass an archive"
+                raise self._table.create_error(rows[0], f"files: more than {limits.MAX_FILE_COUNT:,} files; {hint}")
             if total_count > limits.MAX_TOTAL_FILE_COUNT:
                 reason = f"more than {limits.MAX_TOTAL_FILE_COUNT:,} files, summed over all tasks"
                 raise self._table.create_error(rows[0], f"files: {reason}; name a directory instead of its files")

@@ -214,8 +214,8 @@ def _read_text(path: Path, encoding: str) -> str:
     except OSError as error:
         raise InvalidInputError(f"cannot read sample sheet {str(path)!r}: {error.strerror}") from error
     except UnicodeError as error:
-        remedy = "save it as 'CSV UTF-8', or pass its encoding"
-        raise InvalidInputError(f"cannot decode sample sheet {str(path)!r}: {error}; {remedy}") from error
+        hint = "save it as 'CSV UTF-8', or pass its encoding"
+        raise InvalidInputError(f"cannot decode sample sheet {str(path)!r}: {error}; {hint}") from error
     if len(text) > MAX_SHEET_LENGTH:
         raise InvalidInputError(f"sample sheet {str(path)!r} exceeds the limit of {MAX_SHEET_LENGTH:,} characters")
     return text

@@ -8,13 +8,15 @@ from math import inf
 import numpy as np
 
 from forerun.job.graph import PartitionGraph
-from forerun.lineage.tasks import WAITING, TaskTable
-from forerun.partition.ranking import MAX_WAVE_COUNT, Ranking
+from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING, TaskTable, copy_to_array
+from forerun.partition.level_window import LevelWindow, measure_ancestry_widths
+from forerun.partition.ranking import MAX_WAVE_COUNT, WIDE_JOIN_INPUT_COUNT, Ranking
 from forerun.partition.throttle import AuditEstimates, ExposureEstimator
 
 RECHECKS_PER_TURNAROUND = 32
 MIN_RECHECK_INTERVAL_PER_TASK_S = 0.001  # Keeps rechecks to a few percent of a core, however many tasks are throttled.
 MAX_RECHECK_COUNT = 256
+MIN_WINDOW_REMOTE_SHARE = 0.05  # A partition with this many remote inputs per task also has a LevelWindow.
 WAVE_WIDTH_MARGIN = 4  # Levels differ in width, and a join moves the ancestors of later sinks into an earlier wave.
 
 
@@ -35,6 +37,13 @@ class ReadyQueue:
         self._suspect_inputs: dict[int, list[int]] = {}  # The attempt numbers of the inputs on which a task failed.
         self._throttled: dict[int, None] = {}  # Ordered set, least recently checked first.
         self._next_recheck_at = 0.0
+        self._window: LevelWindow | None = None
+        self._window_levels = array("i")  # By vertex, with a wide join beyond every window. Empty without a window.
+        self._last_level = -1  # Of the window.
+        if len(graph.remote_tasks) >= MIN_WINDOW_REMOTE_SHARE * graph.task_count:
+            vertices, is_wide = range(graph.task_count), np.diff(graph.input_offsets) >= WIDE_JOIN_INPUT_COUNT
+            self._window = LevelWindow(graph.levels, measure_ancestry_widths(vertices, vertices, tasks.get_inputs))
+            self._window_levels = copy_to_array(np.where(is_wide, np.iinfo(np.int32).max, graph.levels))
 
         self._ranking = Ranking(graph)
         self._wave_count = MAX_WAVE_COUNT
@@ -78,6 +87,8 @@ class ReadyQueue:
 
     def recheck_throttled(self, now: float) -> None:
         """Queue the throttled tasks whose exposure has fallen. Distant audits lower it without any offer."""
+        if self._window:
+            self._move_window(self._window)
         if not self._throttled or now < self._next_recheck_at:
             return
         throttled, limit = self._throttled, self.estimates.exposure_limit
@@ -94,10 +105,22 @@ class ReadyQueue:
             else:
                 throttled[vertex] = None
 
+    def _move_window(self, window: LevelWindow) -> None:
+        tasks, previous_level = self._tasks, self._last_level
+        states = np.frombuffer(tasks.states, np.uint8, tasks.task_count)
+        verified_count = int(np.count_nonzero((states == VERIFIED) | (states == COMMITTED)))
+        self._last_level = window.find_last_level(verified_count, self.estimates.exposure_limit)
+        if self._last_level > previous_level:
+            vertices = [vertex for vertex in self._throttled if self._window_levels[vertex] <= self._last_level]
+            for vertex in vertices:
+                del self._throttled[vertex]
+            self._enqueue_tasks(vertices)
+
     def launch_tasks(self, count: int, now: float) -> list[int]:
         """Open attempts for up to count of the best tasks. Fewer are returned only if the queue is empty."""
         tasks, queued, buckets, bucket_ranks = self._tasks, self._queued, self._buckets, self._bucket_ranks
         limit = self.estimates.exposure_limit
+        levels, last_level = self._window_levels, self._last_level
         launched: list[int] = []
         while bucket_ranks and len(launched) < count:
             bucket = buckets[bucket_ranks[0]]
@@ -114,7 +137,10 @@ class ReadyQueue:
                 ):
                     continue
                 del self._suspect_inputs[vertex]
-            if self._estimator.estimate_exposure(vertex, limit) > limit:
+            if (
+                self._estimator.estimate_exposure(vertex, limit, last_level > 0 and levels[vertex] <= last_level)
+                > limit
+            ):
                 self._throttled[vertex] = None
                 continue
             tasks.open_attempt(vertex)

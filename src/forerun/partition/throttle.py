@@ -56,8 +56,11 @@ class ExposureEstimator:
     def set_remote_exposure(self, vertex: int, exposure: float) -> None:
         self._exposures[vertex] = exposure
 
-    def estimate_exposure(self, vertex: int, limit: float) -> float:
-        """Return a runnable task's exposure, and keep it for its consumers. Values above limit are alike."""
+    def estimate_exposure(self, vertex: int, limit: float, is_in_window: bool = False) -> float:
+        """Return a runnable task's exposure, and keep it for its consumers. Values above limit are alike.
+
+        is_in_window says that the task's level already puts it within limit.
+        """
         tasks, exposures = self._tasks, self._exposures
         if not tasks.unverified_counts[vertex]:
             exposures[vertex] = 1.0
@@ -71,7 +74,7 @@ class ExposureEstimator:
                 if tasks.states[input_vertex] < VERIFIED:
                     exposure += exposures[input_vertex]
         if exposure > limit:
-            exposure = self._count_exposure(vertex, limit)
+            exposure = limit if is_in_window else self._count_exposure(vertex, limit)
             if exposure > limit and not self._throttled_input_counts[vertex]:
                 self._throttled_input_counts[vertex] = tasks.unverified_counts[vertex]
         exposures[vertex] = exposure + 1

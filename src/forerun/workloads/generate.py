@@ -5,6 +5,7 @@ nightly small.jsonl --samples 1600 --work cpu   # the same load per slot on 24 s
 lab lab.jsonl --samples 160                     # nightly with commands and files, for 24 slots
 storm storm.jsonl                               # a reference audit fails late
 mesh mesh.jsonl                                 # wide fan-in at each of 30 levels
+stencil stencil.jsonl                           # other layered graphs: also random, butterfly and shuffle
 nightly noop.jsonl --time-scale 0               # scheduler overhead only
 """
 
@@ -12,15 +13,16 @@ import argparse
 import json
 import math
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, fields, replace
+from functools import partial
 from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 
 from forerun.atomic import open_atomically
-from forerun.workloads import lab
+from forerun.workloads import lab, layers
 
 Task = dict[str, Any]
 
@@ -33,8 +35,7 @@ REFERENCE_BYTES = 4096
 REPORT_BYTES = 1024
 SHARED_TASK_SIZE = 5.0
 BATCH_SIZE = 200
-MESH_DEPTH = 30
-MESH_FAN_IN = 16
+LEVEL_COUNT = 30
 
 
 @dataclass
@@ -154,21 +155,23 @@ def generate_storm(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
     yield from generate_panel(factory, create_reference(factory, "clean", []), range(split, sample_count))
 
 
-def generate_mesh(factory: TaskFactory, width: int) -> Iterator[Task]:
-    """No groups and no locality: each task reads 16 random tasks of the previous level."""
-    previous: list[str] = []
-    for level in range(MESH_DEPTH):
-        current = [f"level{level}/{index}" for index in range(width)]
-        for task_id in current:
-            yield factory.create_task(task_id, factory.rng.sample(previous, min(MESH_FAN_IN, len(previous))))
-        previous = current
+def generate_layers(select_inputs: layers.InputSelector, factory: TaskFactory, width: int) -> Iterator[Task]:
+    """30 levels of width tasks, without groups. select_inputs chooses inputs from the previous level."""
+    for level in range(LEVEL_COUNT):
+        for index in range(width):
+            inputs = select_inputs(factory.rng, level, index, width) if level else []
+            yield factory.create_task(f"level{level}/{index}", [f"level{level - 1}/{each}" for each in inputs])
 
 
-WORKLOADS = {
+WORKLOADS: dict[str, tuple[Callable[[TaskFactory, int], Iterator[Task]], int]] = {
     "nightly": (generate_nightly, 40_000),
     "lab": (generate_lab, 4_000),
     "storm": (generate_storm, 6_000),
-    "mesh": (generate_mesh, 2_000),
+    "mesh": (partial(generate_layers, layers.select_mesh_inputs), 2_000),
+    "random": (partial(generate_layers, layers.select_random_inputs), 8_192),
+    "butterfly": (partial(generate_layers, layers.select_butterfly_inputs), 8_192),
+    "stencil": (partial(generate_layers, layers.select_stencil_inputs), 8_192),
+    "shuffle": (partial(generate_layers, layers.select_shuffle_inputs), 8_192),
 }
 
 
@@ -192,7 +195,7 @@ class Workload:
     @classmethod
     def add_arguments(cls, parser: argparse.ArgumentParser) -> None:
         parser.add_argument("name", choices=WORKLOADS)
-        parser.add_argument("--samples", type=int, help="sample count (mesh: tasks per level)")
+        parser.add_argument("--samples", type=int, help="sample count (layered graphs: tasks per level)")
         parser.add_argument("--time-scale", type=float, default=cls.time_scale, help="1 is real time; default 0.01")
         parser.add_argument("--work", choices=["sleep", "cpu"], default=cls.work)
         parser.add_argument("--audit-failure-rate", type=float, default=cls.audit_failure_rate)
