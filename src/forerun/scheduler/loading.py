@@ -3,6 +3,8 @@
 import asyncio
 from concurrent.futures import Executor
 
+import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay a scheduler's first job.
+
 from forerun.job.codec import decode_graph, decode_manifest
 from forerun.job.graph import PartitionGraph
 from forerun.job.manifest import JobManifest
