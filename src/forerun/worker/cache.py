@@ -48,9 +48,7 @@ class BlobCache:
     async def restore_blobs(self, sizes: Mapping[bytes, int], cluster_id: str) -> None:
         """Index the previous process's blobs, given the sizes of the referenced ones. Another cluster's are deleted."""
         packed_digests = await run_blocking(self.packs.restore_packs)
-        for digest in dict.fromkeys(packed_digests + await run_blocking(self.directory.restore_files, sizes)):
-            if digest not in self._reference_counts:
-                self._release_blob(digest)
+        self._release_blobs(dict.fromkeys(packed_digests + await run_blocking(self.directory.restore_files, sizes)))
         marker = self.directory.root / f"cluster-{cluster_id}"
         if not marker.exists():
             await self.evict_all()
@@ -123,22 +121,26 @@ class BlobCache:
             counts[digest] = counts.get(digest, 0) + 1
 
     def remove_references(self, digests: Iterable[bytes]) -> None:
+        counts, unreferenced = self._reference_counts, []
         for digest in digests:
-            self._reference_counts[digest] -= 1
-            if self._reference_counts[digest] == 0:
-                del self._reference_counts[digest]
-                if digest not in self._deletions:
-                    self._release_blob(digest)
+            if count := counts.pop(digest) - 1:
+                counts[digest] = count
+            elif digest not in self._deletions:
+                unreferenced.append(digest)
+        self._release_blobs(unreferenced)
         self.request_eviction()
 
     def request_eviction(self) -> None:
         if self.byte_count > self._budget_bytes:
             self._may_evict.set()
 
-    def _release_blob(self, digest: bytes) -> None:
-        copy = self.directory.get_copies([digest]).get(digest)
-        if copy or digest in self.packs:
-            self.evictable.add_blob(digest, (copy.disk_bytes if copy else 0) + self.packs.get_disk_bytes(digest))
+    def _release_blobs(self, digests: Collection[bytes]) -> None:
+        """Make those of digests evictable that are present and have no reference."""
+        copies = self.directory.get_copies(digests)
+        for digest in digests:
+            disk_bytes = self.packs.get_disk_bytes(digest) + (copies[digest].disk_bytes if digest in copies else 0)
+            if disk_bytes and digest not in self._reference_counts:
+                self.evictable.add_blob(digest, disk_bytes)
 
     @asynccontextmanager
     async def hold_blobs(self, digests: Collection[bytes]) -> AsyncIterator[None]:
@@ -285,5 +287,4 @@ class BlobCache:
         finally:
             for digest in digests:
                 del self._deletions[digest]
-                if digest not in self._reference_counts:  # It may have been added to a pack meanwhile.
-                    self._release_blob(digest)
+            self._release_blobs(digests)  # One may have been added to a pack meanwhile.

@@ -19,7 +19,7 @@ from forerun.worker.synthetic import compute_output, corrupt_output, wrap_as_fil
 # Selects executions by (partition, execution id, hubs).
 Selector = Callable[[WorkerPartition, int, bytes], bool]
 
-MAX_SMALL_INPUT_BYTES = 256 << 10
+MAX_SMALL_INPUT_BYTES = 1 << 20
 
 
 def is_small_task(spec: SyntheticSpec, inputs: list[Output]) -> bool:
@@ -94,6 +94,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             corruption=self.draw_corruption(),
             mount_fingerprints=self.partition.definition.mount_fingerprints,
             run=self.partition.definition.run,
+            inline_bytes=self.entry.inline_bytes,
         )
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:

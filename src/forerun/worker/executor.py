@@ -149,8 +149,7 @@ class Executor:
 
     def recheck_inputs(self, job_key: int, partition: int, tasks: list[int]) -> None:
         """Hash the outputs of tasks in the background. They and the job's external files are hashed before any use."""
-        pins = (self._pins.get_task_pins(job_key, partition, task) for task in tasks)
-        digests = [digest for outputs in pins for blob_digests in outputs.values() for digest in blob_digests]
+        digests = self._pins.list_blob_digests(job_key, partition, tasks)
         self._cache.suspect_blobs(digests + self._pins.list_external_digests(job_key))
         self._manifests.clear()
 
@@ -207,7 +206,7 @@ class Executor:
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
-        await self._cache.packs.write_changes()
+        await self._cache.packs.close()
         await asyncio.gather(self._pins.sync_pins(), self._cache.wait_for_deletions(), self._command_runner.close())
 
     def _start_background_task(self, coroutine: Coroutine[None, None, None]) -> None:

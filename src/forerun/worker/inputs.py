@@ -27,6 +27,7 @@ from forerun.worker.request import ExecutionError
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
+_MAX_IDLE_PEERS = 160  # A scheduler's share of a large cluster. A TLS handshake costs as much as ten small fetches.
 
 # The sources that some inputs have in common, and the blob digests of each of those inputs by input index.
 _SourceGroup = tuple[tuple[str, ...], dict[int, list[bytes]]]
@@ -71,7 +72,7 @@ class InputFetcher:
         self._admission = SpaceAdmission(cache)
         self._is_worker = config.role is Role.WORKER  # `forerun debug` fetches as a client, and serves no peers.
         self._own_address = own_address
-        self._worker_client = BlobClient(config.credentials, Role.WORKER)
+        self._worker_client = BlobClient(config.credentials, Role.WORKER, max_idle_connections=_MAX_IDLE_PEERS)
         self._store_client = BlobClient(config.credentials, Role.STORE)
         self._downloads = DownloadTable(cache, piece_server, own_address, self._worker_client)
         # Each worker has its own order, which spreads the load over the stores.

@@ -9,7 +9,7 @@ from pathlib import Path
 from forerun.blobs.files import DiskFullError, run_disk_io
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import SyntheticSpec
-from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
+from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.worker.cache import BlobCache
 from forerun.worker.inputs import list_output_files
 from forerun.worker.request import ExecutionRequest
@@ -47,7 +47,7 @@ class SyntheticTaskRunner:
         chunks = generate_output(
             spec, chain.from_iterable(map(self._cache.blobs.read_file, input_files)), request.corruption
         )
-        if spec.output_bytes <= MAX_INLINE_BYTES:
+        if spec.output_bytes <= request.inline_bytes:
             return ProducedOutput(b"".join(chunks), {})
         file = write_output(chunks, path)
         return ProducedOutput(FileSet([file], spec.id, synthetic=True), {file.digest: path})

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from hashlib import sha256
+from itertools import filterfalse
 from pathlib import Path
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
@@ -22,7 +23,7 @@ class LocalBlobs:
         self._packs = packs
 
     def select_missing(self, digests: Iterable[bytes]) -> list[bytes]:
-        return [digest for digest in self._files.select_missing(digests) if digest not in self._packs]
+        return self._files.select_missing(filterfalse(self._packs.__contains__, digests))
 
     def get_size(self, digest: bytes) -> int:
         """Returns 0 for a missing blob."""
@@ -36,10 +37,8 @@ class LocalBlobs:
 
     def read_without_blocking(self, file: OutputFile) -> bytes | None:
         """Return the checked content of a small file, if it is in memory or in the page cache."""
-        data = file.data
+        data = self._packs.read_cached_blob(file.digest) if file.data is None else file.data
         if data is None:
-            if file.digest in self._packs:
-                return self._packs.read_blob(file.digest, may_block=False)
             data = read_range(self._files.get_path(file.digest), 0, max(file.size, 0), may_block=False)
         return data if data is not None and sha256(data).digest() == file.digest else None
 
@@ -56,9 +55,7 @@ class LocalBlobs:
         entries: list[BlobEntry] = []
         remaining_bytes = CHUNK_BYTES
         for digest in digests:
-            location = self._packs.locate_blob(digest)
-            data = read_range(*location, may_block=False) if isinstance(location, tuple) else location
-            if data is None or len(data) != self._packs.get_size(digest):
+            if (data := self._packs.read_cached_blob(digest)) is None:
                 break
             entries.append(data)
             if (remaining_bytes := remaining_bytes - len(data)) <= 0:

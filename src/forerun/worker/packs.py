@@ -8,22 +8,27 @@ import errno
 import logging
 import os
 import struct
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
+from itertools import starmap
 from pathlib import Path
+
+from msgspec import Struct
 
 from forerun.blocking import run_blocking
 from forerun.worker.page_cache import read_cached_range
 
 logger = logging.getLogger(__name__)
 
-MAX_PACKED_BLOB_BYTES = 64 << 10
-MAX_UNWRITTEN_BYTES = 16 << 20
+MAX_PACKED_BLOB_BYTES = 256 << 10
+MAX_UNWRITTEN_BYTES = 64 << 20
 WRITE_DELAY_S = 0.5
 
-_PACK_BYTES = 1 << 20
+_PACK_BYTES = 2 << 20
+_MAX_PACK_BLOBS = 1000  # Below IOV_MAX.
+_MAX_OPEN_PACKS = 256
 _MAX_DEAD_FRACTION = 0.25  # Of the live bytes. Above it, the emptiest packs are rewritten.
 _NAME_PREFIX = "pack1-"  # With the format version.
 _COUNT = struct.Struct(">H")
@@ -33,16 +38,16 @@ _ENTRY = struct.Struct(">32sI")
 @dataclass(slots=True, eq=False)
 class _Pack:
     path: Path
+    sizes: dict[bytes, int] = field(default_factory=dict)  # By digest, in the file's order. Includes deleted blobs.
     size: int = 0
     live_bytes: int = 0
-    ranges: dict[bytes, tuple[int, int]] = field(default_factory=dict)  # The offset and size of each live blob.
+    live_count: int = 0
 
-    def add_entries(self, entries: list[tuple[bytes, int]]) -> None:
-        offset = _COUNT.size + _ENTRY.size * len(entries)
-        for digest, size in entries:
-            self.ranges[digest] = offset, size
-            offset += size
-        self.size = self.live_bytes = sum(size for _, size in self.ranges.values())
+
+class _Extent(Struct, gc=False):
+    pack: _Pack
+    offset: int
+    size: int
 
 
 class PackStore:
@@ -52,9 +57,12 @@ class PackStore:
         self._directory = directory
         self._unwritten: dict[bytes, bytes] = {}
         self._unwritten_bytes = 0
-        self._packs: set[_Pack] = set()
-        self._packs_by_digest: dict[bytes, _Pack] = {}
-        self._live_bytes = 0  # In packs.
+        self._extents: dict[bytes, _Extent] = {}
+        self._packs: set[_Pack] = set()  # Those with a live blob.
+        self._empty_packs: list[_Pack] = []
+        self._descriptors: dict[_Pack, int] = {}  # For reads on the event loop, the oldest first.
+        self._live_bytes = 0  # This and the next are over _packs.
+        self._total_bytes = 0
         self._has_changes = asyncio.Event()
         self._has_full_pack = asyncio.Event()
         self._write_lock = asyncio.Lock()
@@ -68,16 +76,16 @@ class PackStore:
     def is_full(self) -> bool:
         return self._unwritten_bytes >= MAX_UNWRITTEN_BYTES
 
-    def __contains__(self, digest: bytes) -> bool:
-        return digest in self._unwritten or digest in self._packs_by_digest
+    def __contains__(self, digest: object) -> bool:
+        return digest in self._unwritten or digest in self._extents
 
     def get_size(self, digest: bytes) -> int:
-        location = self.locate_blob(digest) or b""
-        return len(location) if isinstance(location, bytes) else location[2]
+        extent = self._extents.get(digest)
+        return extent.size if extent else len(self._unwritten.get(digest, b""))
 
     def get_disk_bytes(self, digest: bytes) -> int:
-        """Return the blob's share of byte_count."""
-        return int(self.get_size(digest) * (1 + _MAX_DEAD_FRACTION))
+        """Return the blob's share of byte_count, which is 0 only if it is missing."""
+        return int(self.get_size(digest) * (1 + _MAX_DEAD_FRACTION)) or digest in self
 
     def restore_packs(self) -> list[bytes]:
         """Index the packs of a previous process, and return their digests. Blocks."""
@@ -85,15 +93,16 @@ class PackStore:
             pack = _Pack(path)
             with suppress(OSError, struct.error), open(path, "rb") as file:
                 (count,) = _COUNT.unpack(file.read(_COUNT.size))
-                entries = list(_ENTRY.iter_unpack(file.read(count * _ENTRY.size)))
-                if file.tell() + sum(size for _, size in entries) == os.fstat(file.fileno()).st_size:
-                    pack.add_entries(entries)
-            self._add_pack(pack)
-        return list(self._packs_by_digest)
+                sizes = dict(_ENTRY.iter_unpack(file.read(count * _ENTRY.size)))
+                if file.tell() + sum(sizes.values()) == os.fstat(file.fileno()).st_size:
+                    pack.sizes = sizes
+            self._add_pack(pack, pack.sizes)
+        return list(self._extents)
 
     def add_blob(self, digest: bytes, data: bytes) -> None:
         """Replaces an existing copy, which may be damaged."""
-        self.discard_blob(digest)
+        if digest in self:
+            self.discard_blob(digest)
         self._unwritten[digest] = data
         self._unwritten_bytes += len(data)
         self._has_changes.set()
@@ -102,31 +111,45 @@ class PackStore:
 
     def discard_blob(self, digest: bytes) -> None:
         self._unwritten_bytes -= len(self._unwritten.pop(digest, b""))
-        if pack := self._packs_by_digest.pop(digest, None):
-            self._remove_range(pack, digest)
+        if extent := self._extents.pop(digest, None):
+            self._remove_extent(extent)
             self._has_changes.set()
 
     def locate_blob(self, digest: bytes) -> bytes | tuple[Path, int, int] | None:
         """Return the blob's unchecked content, or its pack, offset and size."""
         if (data := self._unwritten.get(digest)) is not None:
             return data
-        pack = self._packs_by_digest.get(digest)
-        extent = pack and pack.ranges.get(digest)
-        return (pack.path, *extent) if pack and extent else None
+        extent = self._extents.get(digest)
+        return (extent.pack.path, extent.offset, extent.size) if extent else None
 
-    def read_blob(self, digest: bytes, may_block: bool = True) -> bytes | None:
-        """Return the blob, or None if it is missing or damaged, or if reading it would block without may_block."""
+    def read_blob(self, digest: bytes) -> bytes | None:
+        """Return the blob, or None if it is missing or damaged. Blocks."""
         for _ in range(2):  # A compaction may move it meanwhile.
             location = self.locate_blob(digest)
-            data = read_range(*location, may_block) if isinstance(location, tuple) else location
+            data = read_range(*location, may_block=True) if isinstance(location, tuple) else location
             if data is not None and sha256(data).digest() == digest:
                 return data
         return None
 
+    def read_cached_blob(self, digest: bytes) -> bytes | None:
+        """Return the blob's unchecked content if all of it is in memory or in the page cache."""
+        if (extent := self._extents.get(digest)) is None:
+            return self._unwritten.get(digest)
+        descriptors = self._descriptors
+        try:
+            if extent.pack not in descriptors:
+                if len(descriptors) >= _MAX_OPEN_PACKS:
+                    os.close(descriptors.pop(next(iter(descriptors))))
+                descriptors[extent.pack] = os.open(extent.pack.path, os.O_RDONLY | os.O_NONBLOCK)
+            data = _read_without_blocking(descriptors[extent.pack], extent.size, extent.offset)
+        except OSError:
+            return None
+        return data if len(data) == extent.size else None
+
     async def discard_damaged(self, digests: Iterable[bytes]) -> None:
         if present := [digest for digest in digests if digest in self]:
             for digest in await run_blocking(lambda: [each for each in present if self.read_blob(each) is None]):
-                if digest in self and self.read_blob(digest, may_block=False) is None:
+                if digest in self and sha256(self.read_cached_blob(digest) or b"").digest() != digest:
                     logger.error("deleting corrupt or unreadable blob %s", digest.hex())
                     self.discard_blob(digest)
 
@@ -145,7 +168,7 @@ class PackStore:
             self._has_changes.clear()
             self._has_full_pack.clear()
             blobs, sparse_packs = dict(self._unwritten), self._select_sparse_packs()
-            moved_digests = [digest for pack in sparse_packs for digest in pack.ranges]
+            moved_digests = [digest for pack in sparse_packs for digest in self._list_live_digests(pack)]
             new_packs: list[_Pack] = []
             await self._delete_empty_packs()
             try:
@@ -157,14 +180,22 @@ class PackStore:
                 return False
             finally:
                 for pack in new_packs:
-                    self._add_pack(pack, [digest for digest in pack.ranges if digest not in self])
-            await self.discard_damaged([digest for pack in sparse_packs for digest in pack.ranges])
+                    self._add_pack(pack, self)
+            await self.discard_damaged([digest for pack in sparse_packs for digest in self._list_live_digests(pack)])
             await self._delete_empty_packs()
             return True
 
+    async def close(self) -> None:
+        await self.write_changes()
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+
+    def _list_live_digests(self, pack: _Pack) -> list[bytes]:
+        return [digest for digest in pack.sizes if (extent := self._extents.get(digest)) and extent.pack is pack]
+
     def _select_sparse_packs(self) -> list[_Pack]:
-        packs = [pack for pack in self._packs if 0 < pack.live_bytes < pack.size]
-        excess = sum(pack.size - pack.live_bytes for pack in packs) - _MAX_DEAD_FRACTION * self._live_bytes
+        excess = self._total_bytes - (1 + _MAX_DEAD_FRACTION) * self._live_bytes
+        packs = [pack for pack in self._packs if pack.live_bytes < pack.size] if excess > 0 else []
         selected = []
         for pack in sorted(packs, key=lambda pack: pack.live_bytes / pack.size):
             if excess <= 0:
@@ -179,8 +210,10 @@ class PackStore:
                 with suppress(OSError):
                     pack.path.unlink()
 
-        if empty_packs := {pack for pack in self._packs if not pack.ranges}:
-            self._packs -= empty_packs
+        empty_packs, self._empty_packs = self._empty_packs, []
+        for pack in self._descriptors.keys() & empty_packs:
+            os.close(self._descriptors.pop(pack))
+        if empty_packs:
             await run_blocking(unlink_files)
 
     def _write_packs(self, blobs: dict[bytes, bytes], moved_digests: list[bytes], new_packs: list[_Pack]) -> None:
@@ -190,50 +223,69 @@ class PackStore:
             if (data := blobs[digest] if digest in blobs else self.read_blob(digest)) is not None:
                 batch[digest] = data
                 batch_bytes += len(data) + _ENTRY.size
-            if batch_bytes >= _PACK_BYTES:
+            if batch_bytes >= 2 * _PACK_BYTES or len(batch) >= _MAX_PACK_BLOBS:
                 new_packs.append(self._write_pack(batch))
                 batch, batch_bytes = {}, 0
         if batch:
             new_packs.append(self._write_pack(batch))
 
     def _write_pack(self, blobs: dict[bytes, bytes]) -> _Pack:
-        pack = _Pack(self._directory / f"{_NAME_PREFIX}{os.urandom(8).hex()}")
-        entries = [(digest, len(data)) for digest, data in blobs.items()]
-        header = _COUNT.pack(len(entries)) + b"".join([_ENTRY.pack(*entry) for entry in entries])
+        sizes = dict(zip(blobs, map(len, blobs.values()), strict=True))
+        pack = _Pack(self._directory / f"{_NAME_PREFIX}{os.urandom(8).hex()}", sizes)
+        header = _COUNT.pack(len(sizes)) + b"".join(starmap(_ENTRY.pack, sizes.items()))
         try:
-            pack.path.write_bytes(b"".join([header, *blobs.values()]))
+            with open(pack.path, "xb", buffering=0) as file:
+                if os.writev(file.fileno(), [header, *blobs.values()]) < len(header) + sum(sizes.values()):
+                    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         except OSError:
             pack.path.unlink(missing_ok=True)
             raise
-        pack.add_entries(entries)
         return pack
 
-    def _add_pack(self, pack: _Pack, deleted_digests: Iterable[bytes] = ()) -> None:
+    def _add_pack(self, pack: _Pack, live_digests: Container[bytes]) -> None:
+        offset = _COUNT.size + _ENTRY.size * len(pack.sizes)
+        for digest, size in pack.sizes.items():
+            if digest in live_digests:
+                previous, self._extents[digest] = self._extents.get(digest), _Extent(pack, offset, size)
+                self._unwritten_bytes -= len(self._unwritten.pop(digest, b""))
+                pack.live_bytes += size
+                pack.live_count += 1
+                if previous:
+                    self._remove_extent(previous)
+            offset += size
+        if not pack.live_count:
+            return self._empty_packs.append(pack)
+        pack.size = sum(pack.sizes.values())
         self._packs.add(pack)
         self._live_bytes += pack.live_bytes
-        for digest in deleted_digests:
-            self._remove_range(pack, digest)
-        for digest in pack.ranges:
-            previous, self._packs_by_digest[digest] = self._packs_by_digest.get(digest), pack
-            self._unwritten_bytes -= len(self._unwritten.pop(digest, b""))
-            if previous:
-                self._remove_range(previous, digest)
+        self._total_bytes += pack.size
 
-    def _remove_range(self, pack: _Pack, digest: bytes) -> None:
-        _, size = pack.ranges.pop(digest)
-        pack.live_bytes -= size
-        self._live_bytes -= size
+    def _remove_extent(self, extent: _Extent) -> None:
+        pack = extent.pack
+        pack.live_bytes -= extent.size
+        pack.live_count -= 1
+        self._live_bytes -= extent.size
+        if not pack.live_count:
+            self._packs.remove(pack)
+            self._empty_packs.append(pack)
+            self._total_bytes -= pack.size
 
 
 def read_range(path: Path, offset: int, size: int, may_block: bool) -> bytes | None:
     """Return up to size bytes, or None after an error. Without may_block, only the page cache is read."""
-    try:
+    with suppress(OSError):
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-    except OSError:
-        return None
+        try:
+            return (os.pread if may_block else _read_without_blocking)(descriptor, size, offset)
+        finally:
+            os.close(descriptor)
+    return None
+
+
+def _read_without_blocking(descriptor: int, size: int, offset: int, /) -> bytes:
     try:
-        return (os.pread if may_block else read_cached_range)(descriptor, size, offset)
-    except OSError as error:  # tmpfs does not support RWF_NOWAIT, and does not need it.
-        return read_range(path, offset, size, True) if error.errno == errno.EOPNOTSUPP and not may_block else None
-    finally:
-        os.close(descriptor)
+        return read_cached_range(descriptor, size, offset)
+    except OSError as error:
+        if error.errno != errno.EOPNOTSUPP:
+            raise
+        return os.pread(descriptor, size, offset)  # tmpfs does not support RWF_NOWAIT, and does not need it.

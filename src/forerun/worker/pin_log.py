@@ -1,6 +1,6 @@
 """The append-only file from which a restarted worker restores its pins.
 
-Each line is a record with its own checksum, so a torn write or a damaged sector loses only the records that it
+Each line is a few records with their checksum, so a torn write or a damaged sector loses only the lines that it
 covers. Losing a record is safe: a lost pin costs a fetch or a recomputation, and a lost release is sent again.
 """
 
@@ -8,7 +8,7 @@ import logging
 import threading
 import zlib
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,7 +18,8 @@ from forerun.atomic import open_atomically, sync_path
 
 logger = logging.getLogger(__name__)
 
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
+_RECORDS_PER_LINE = 32  # About one sector.
 _MIN_COMPACTION_BYTES = 1 << 20
 _MAX_UNWRITTEN_RECORDS = 100_000  # While the disk is full.
 
@@ -30,22 +31,23 @@ class PinKey(Struct, array_like=True, frozen=True, gc=False):
     digest: bytes  # Of the output or of the external file.
 
 
-class PinRecord(Struct, array_like=True):
+class PinRecord(Struct, array_like=True, frozen=True, gc=False):
     key: PinKey
-    blobs: list[tuple[bytes, int]]  # The digest and the size of each blob. An empty list releases the pin.
+    blobs: dict[bytes, int]  # The size of each blob, by digest. A record without any releases the pin.
 
 
-_DECODER = json.Decoder(PinRecord)
+_DECODER = json.Decoder(list[PinRecord])
 
 
 class PinLog:
-    """append_record only queues. The other methods block, and log an I/O error instead of raising it."""
+    """append_record and replace_records only queue. The other methods block, and log an I/O error."""
 
     def __init__(self, path: Path, cluster_id: str) -> None:
         self._path = path
         # The records of another cluster or format version fail their checksums.
         self._checksum_seed = zlib.crc32(f"worker-pins {_FORMAT_VERSION} {cluster_id}".encode())
-        self._unwritten_records: deque[PinRecord] = deque(maxlen=_MAX_UNWRITTEN_RECORDS)
+        # A list replaces everything before it.
+        self._unwritten: deque[PinRecord | list[PinRecord]] = deque(maxlen=_MAX_UNWRITTEN_RECORDS)
         self._lock = threading.Lock()
         self._compacted_bytes = 0
         self._appended_bytes = 0
@@ -55,18 +57,25 @@ class PinLog:
         return self._appended_bytes > max(self._compacted_bytes, _MIN_COMPACTION_BYTES)
 
     def append_record(self, record: PinRecord) -> None:
-        self._unwritten_records.append(record)
+        self._unwritten.append(record)
+
+    def replace_records(self, records: list[PinRecord]) -> None:
+        self._unwritten.append(records)
 
     def write_records(self) -> None:
         """Write the queued records, which then survive a kill."""
         with self._lock:
-            if records := [self._unwritten_records.popleft() for _ in range(len(self._unwritten_records))]:
-                try:
+            items = [self._unwritten.popleft() for _ in range(len(self._unwritten))]
+            appended = [item for item in items if isinstance(item, PinRecord)]
+            if len(appended) < len(items) and self._rewrite_file(items):
+                return
+            try:
+                if appended:
                     with open(self._path, "ab") as file:
-                        self._appended_bytes += file.write(self._encode_records(records))
-                except OSError as error:
-                    logger.warning("cannot append %d records to %s: %s", len(records), self._path, error)
-                    self._unwritten_records.extendleft(reversed(records))
+                        self._appended_bytes += file.write(self._encode_records(appended))
+            except OSError as error:
+                logger.warning("cannot append %d records to %s: %s", len(appended), self._path, error)
+                self._unwritten.extendleft(reversed(appended))
 
     def sync_records(self) -> None:
         """Write the queued records, which then survive a power loss."""
@@ -75,34 +84,40 @@ class PinLog:
             sync_path(self._path)
             sync_path(self._path.parent)
 
-    def compact_records(self) -> list[PinRecord]:
-        """Reduce the file to the pins that it does not release, and return them."""
-        with self._lock:
-            latest_records = {record.key: record for record in self.read_records()}
-            records = [record for record in latest_records.values() if record.blobs]
-            data = self._encode_records(records)
-            self._compacted_bytes, self._appended_bytes = len(data), 0
-            try:
-                if records:
-                    with open_atomically(self._path) as file:
-                        file.write(data)
-                else:
-                    self._path.unlink(missing_ok=True)
-            except OSError as error:
-                logger.warning("cannot compact %s: %s", self._path, error)
-            return records
-
     def read_records(self) -> Iterator[PinRecord]:
         with suppress(OSError), open(self._path, "rb") as file:
             for line in file:
                 checksum, _, body = line.rstrip(b"\n\0").partition(b" ")
                 if checksum == self._compute_checksum(body):
                     with suppress(DecodeError):
-                        yield _DECODER.decode(body)
+                        yield from _DECODER.decode(body)
 
-    def _encode_records(self, records: Iterable[PinRecord]) -> bytes:
-        """Start each record with a newline, which separates it from a torn record before it."""
-        return b"".join(b"\n%s %s" % (self._compute_checksum(body), body) for body in map(json.encode, records))
+    def _rewrite_file(self, items: list[PinRecord | list[PinRecord]]) -> bool:
+        """Returns whether it succeeded."""
+        records: list[PinRecord] = []
+        for item in items:
+            if isinstance(item, PinRecord):
+                records.append(item)
+            else:
+                records = item
+        data = self._encode_records(records)
+        self._compacted_bytes, self._appended_bytes = len(data), 0
+        try:
+            if records:
+                with open_atomically(self._path) as file:
+                    file.write(data)
+            else:
+                self._path.unlink(missing_ok=True)
+        except OSError as error:
+            logger.warning("cannot compact %s: %s", self._path, error)
+            return False
+        return True
+
+    def _encode_records(self, records: list[PinRecord]) -> bytes:
+        """Start each line with a newline, which separates it from a torn line before it."""
+        starts = range(0, len(records), _RECORDS_PER_LINE)
+        bodies = (json.encode(records[start : start + _RECORDS_PER_LINE]) for start in starts)
+        return b"".join(b"\n%s %s" % (self._compute_checksum(body), body) for body in bodies)
 
     def _compute_checksum(self, body: bytes) -> bytes:
         return b"%08x" % zlib.crc32(body, self._checksum_seed)

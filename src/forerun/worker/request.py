@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from forerun.job.spec import JobSettings, TaskSpec
 from forerun.net.messages import ErrorKind, PartitionKey
-from forerun.outputs import Output
+from forerun.outputs import MAX_INLINE_BYTES, Output
 from forerun.sink.records import CommandRecord
 
 
@@ -60,6 +60,7 @@ class ExecutionRequest(Struct):
     mount_fingerprints: dict[str, bytes] = {}  # What each path of settings.mounts must hold.
     slot: Slot = Slot()
     run: int = 0  # JobRecord.run.
+    inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
 
     @property
     def partition_key(self) -> PartitionKey:

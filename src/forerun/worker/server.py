@@ -1,6 +1,7 @@
 """The worker's I/O shell: connections, timers, threads and the executor."""
 
 import asyncio
+import gc
 import itertools
 import logging
 import signal
@@ -219,6 +220,8 @@ class WorkerServer:
 async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
     """Run until cancelled, or until drained after SIGTERM."""
     retain_transfer_buffers()
+    gc.freeze()
+    gc.set_threshold(10_000, 20, 20)  # Each collection traverses the tables of pins and results.
     terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
     executor = Executor(config, node)

@@ -36,7 +36,7 @@ from forerun.net.messages import (
     ToWorker,
     list_replicas,
 )
-from forerun.outputs import MAX_INLINE_BYTES, Output
+from forerun.outputs import Output
 from forerun.sink.records import CommandRecord
 from forerun.worker.effects import WorkerEffects
 from forerun.worker.execution import AcceptedExecution, Selector, is_small_task
@@ -202,7 +202,7 @@ class WorkerSlots:
             is_inline, is_small, sleep_s, cpu_s = False, False, 0.0, 0.0
             if isinstance(spec, SyntheticSpec) and dispatch.role != COMPARE:
                 has_small_inputs = entry.input_tasks is None and sum(map(len, inputs)) <= MAX_INLINE_INPUT_BYTES
-                is_inline = has_small_inputs and spec.output_bytes <= MAX_INLINE_BYTES
+                is_inline = has_small_inputs and spec.output_bytes <= entry.inline_bytes
                 is_small = is_inline or is_small_task(spec, inputs)
                 sleep_s, cpu_s = spec.sleep_ms * self._slowdown / 1000, spec.cpu_ms * self._slowdown / 1000
             accepted.append(

@@ -12,7 +12,6 @@ from hashlib import sha256
 from forerun.errors import ForerunError
 from forerun.job.spec import SyntheticSpec
 from forerun.outputs import (
-    MAX_INLINE_BYTES,
     SYNTHETIC_FILE_NAME,
     FileSet,
     Output,
@@ -50,10 +49,9 @@ class SmallTaskRunner:
         missing: dict[bytes, FileSet] = {}
         for task, value in zip(request.input_tasks, request.inputs, strict=False):
             if isinstance(value, FileSet):
-                self._pins.pin_file_set(
-                    PinKey(request.job_key, request.partition, task, compute_output_digest(value)), value
-                )
-                missing.update(dict.fromkeys(self._cache.blobs.select_missing(value.list_blob_digests()), value))
+                key = PinKey(request.job_key, request.partition, task, compute_output_digest(value))
+                for digest in self._cache.blobs.select_missing(self._pins.pin_file_set(key, value)):
+                    missing[digest] = value
         if not missing:
             return True
         waiter = _Waiter(request, on_fetched, list(missing), len(missing))
@@ -80,7 +78,7 @@ class SmallTaskRunner:
         if request.corruption:
             data = corrupt_output(data, request.corruption)
         output: Output = data
-        if len(data) > MAX_INLINE_BYTES:
+        if len(data) > request.inline_bytes:
             digest = sha256(data).digest()
             output = FileSet([OutputFile(SYNTHETIC_FILE_NAME, digest, len(data))], spec.id, True, [self._own_address])
             self._pins.pin_file_set(PinKey(request.job_key, request.partition, request.task, digest), output)

@@ -130,14 +130,13 @@ def test_cache_of_another_cluster_is_discarded(harness, worker):
     assert worker.executor.list_job_keys() == worker.list_files() == []
 
 
-def test_damage_at_any_offset_of_the_log_loses_only_adjacent_records(tmp_path, monkeypatch):
-    monkeypatch.setattr(os, "fsync", lambda descriptor: None)
+def test_damage_at_any_offset_of_the_log_loses_only_adjacent_lines(tmp_path):
     path = tmp_path / "pins.log"
     log = PinLog(path, "cluster")
-    records = [PinRecord(PinKey(2**63 + 1, 0, task, b"output"), [(b"blob", 9)]) for task in range(5)]
+    records = [PinRecord(PinKey(2**63 + 1, 0, task, b"output"), {b"blob": 9}) for task in range(5)]
     for record in records[:4]:
         log.append_record(record)
-    log.write_records()
+        log.write_records()
     data = path.read_bytes()
     for offset in range(len(data)):
         flipped = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
@@ -145,7 +144,7 @@ def test_damage_at_any_offset_of_the_log_loses_only_adjacent_records(tmp_path, m
             path.write_bytes(damaged)
             log.append_record(records[4])
             log.write_records()
-            restored = log.compact_records()
+            restored = list(log.read_records())
             assert len(restored) >= min_count
             assert restored[-1] == records[4]
             assert all(record in records for record in restored)

@@ -114,7 +114,7 @@ def test_full_disk_bounds_the_memory_and_loses_no_output(harness, worker, monkey
 
     monkeypatch.setattr(packs, "MAX_UNWRITTEN_BYTES", 2 * SIZE)
     with monkeypatch.context() as patches:
-        patches.setattr("pathlib.Path.write_bytes", raise_disk_full)
+        patches.setattr("os.writev", raise_disk_full)
         *results, refused = run_tasks(harness, worker, map(create_task, range(3)))
         assert (refused, write_packs(harness, worker)) == (None, [])
     (path,) = write_packs(harness, worker)
