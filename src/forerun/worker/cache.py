@@ -10,7 +10,7 @@ from pathlib import Path
 from forerun.blobs.files import run_disk_io
 from forerun.blocking import run_blocking
 from forerun.worker.blob_files import BlobCopy, BlobFiles
-from forerun.worker.disk import Disk
+from forerun.worker.disk import Disk, is_writeback_behind
 from forerun.worker.eviction import EvictionQueue
 from forerun.worker.local_blobs import LocalBlobs
 from forerun.worker.packs import PackStore
@@ -22,6 +22,7 @@ _SCRUB_TIME_SHARE = 0.05  # Of one thread.
 _SCRUB_POLLS_PER_INTERVAL = 10
 _FREE_SPACE_POLL_INTERVAL_S = 1.0
 _SHORTAGE_DURATION_S = 15.0
+_UNCOMPACTED_FRACTION = 0.05  # Of the unused budget, for deleted blobs in packs that may soon be empty.
 
 
 class BlobCache:
@@ -40,6 +41,7 @@ class BlobCache:
         self._budget_bytes = self.disk.compute_limits(0)[1]
         self._reserved_bytes = 0
         self._shortage_until = 0.0
+        self._is_disk_busy = False
         self._may_evict = asyncio.Event()
         self._reference_counts: dict[bytes, int] = {}
         self._deletions: dict[bytes, asyncio.Task[None]] = {}
@@ -89,12 +91,14 @@ class BlobCache:
     async def evict_all(self) -> None:
         self._queue_deletions(self.evictable.take_blobs(0, self.evictable.byte_count))
         await self.wait_for_deletions()
+        self.packs.allow_dead_bytes(0)
         await self.packs.write_changes()
 
     async def follow_free_space(self) -> None:
         """Evict as commands and other programs fill the disk, until cancelled."""
         while True:
             self._may_evict.clear()
+            self._is_disk_busy = self.packs.has_high_write_rate() and is_writeback_behind()
             await self._evict_excess()
             timer = asyncio.get_running_loop().call_later(_FREE_SPACE_POLL_INTERVAL_S, self._may_evict.set)
             await self._may_evict.wait()
@@ -105,6 +109,7 @@ class BlobCache:
             used_bytes = self.byte_count + self._reserved_bytes
             released_limit, self._budget_bytes = self.disk.compute_limits(self.byte_count)
             excess = used_bytes - self._budget_bytes
+            self.packs.allow_dead_bytes(int(-excess * _UNCOMPACTED_FRACTION))
             if not self._deletions:
                 self._queue_deletions(self.evictable.take_blobs(used_bytes - released_limit, excess))
             if self.byte_count + self._reserved_bytes <= self._budget_bytes:
@@ -127,6 +132,8 @@ class BlobCache:
                 counts[digest] = count
             elif digest not in self._deletions:
                 unreferenced.append(digest)
+        if self._is_disk_busy:  # A later job might reuse them, but writing them would slow the running one.
+            self.packs.discard_recent_blobs(unreferenced)
         self._release_blobs(unreferenced)
         self.request_eviction()
 

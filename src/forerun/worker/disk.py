@@ -1,5 +1,6 @@
 """The free space and the budget of a worker's disk, and whether the task or the worker is at fault when it runs out."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -13,10 +14,17 @@ MIN_FREE_BYTES = 10 << 30
 # Shares of the space that would be free without the cache. The rest is for commands' own files and other programs.
 CACHE_FRACTION = 0.75
 RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
+MAX_DIRTY_BYTES = 2 << 30
 
 
 class DiskSpaceError(ExecutionError):
     """An execution's files did not fit on the disk."""
+
+
+def is_writeback_behind() -> bool:
+    """Return whether the kernel holds more than MAX_DIRTY_BYTES that it has yet to write to the disks."""
+    sizes_kb = re.findall(r"^(?:Dirty|Writeback): +(\d+)", Path("/proc/meminfo").read_text(), re.MULTILINE)
+    return sum(map(int, sizes_kb)) << 10 > MAX_DIRTY_BYTES
 
 
 class Disk:

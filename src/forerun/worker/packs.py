@@ -8,6 +8,8 @@ import errno
 import logging
 import os
 import struct
+import time
+from collections import deque
 from collections.abc import Container, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -29,6 +31,9 @@ WRITE_DELAY_S = 0.5
 _PACK_BYTES = 2 << 20
 _MAX_PACK_BLOBS = 1000  # Below IOV_MAX.
 _MAX_OPEN_PACKS = 256
+_WRITEBACK_DELAY_S = 30.0  # Linux's default. A file that is deleted sooner may never reach the disk.
+_HIGH_RATE_BLOB_COUNT = 500  # Per _WRITEBACK_DELAY_S.
+_MAX_ALLOWED_DEAD_BYTES = 64 << 20
 _MAX_DEAD_FRACTION = 0.25  # Of the live bytes. Above it, the emptiest packs are rewritten.
 _NAME_PREFIX = "pack1-"  # With the format version.
 _COUNT = struct.Struct(">H")
@@ -42,6 +47,7 @@ class _Pack:
     size: int = 0
     live_bytes: int = 0
     live_count: int = 0
+    written_at: float = -_WRITEBACK_DELAY_S
 
 
 class _Extent(Struct, gc=False):
@@ -63,6 +69,8 @@ class PackStore:
         self._descriptors: dict[_Pack, int] = {}  # For reads on the event loop, the oldest first.
         self._live_bytes = 0  # This and the next are over _packs.
         self._total_bytes = 0
+        self._allowed_dead_bytes = 0
+        self._recent_packs: deque[_Pack] = deque()
         self._has_changes = asyncio.Event()
         self._has_full_pack = asyncio.Event()
         self._write_lock = asyncio.Lock()
@@ -114,6 +122,23 @@ class PackStore:
         if extent := self._extents.pop(digest, None):
             self._remove_extent(extent)
             self._has_changes.set()
+
+    def discard_recent_blobs(self, digests: Iterable[bytes]) -> None:
+        """Discard those of digests that have probably not reached the disk."""
+        cutoff = time.monotonic() - _WRITEBACK_DELAY_S
+        for digest in digests:
+            if (extent := self._extents.get(digest)) is None or extent.pack.written_at > cutoff:
+                self.discard_blob(digest)
+
+    def has_high_write_rate(self) -> bool:
+        recent = self._recent_packs
+        while recent and recent[0].written_at < time.monotonic() - _WRITEBACK_DELAY_S:
+            recent.popleft()
+        return sum(len(pack.sizes) for pack in recent) >= _HIGH_RATE_BLOB_COUNT
+
+    def allow_dead_bytes(self, dead_bytes: int) -> None:
+        """Let deleted blobs occupy up to dead_bytes more than byte_count includes."""
+        self._allowed_dead_bytes = min(max(dead_bytes, 0), _MAX_ALLOWED_DEAD_BYTES)
 
     def locate_blob(self, digest: bytes) -> bytes | tuple[Path, int, int] | None:
         """Return the blob's unchecked content, or its pack, offset and size."""
@@ -179,6 +204,7 @@ class PackStore:
                 self._has_changes.set()
                 return False
             finally:
+                self._recent_packs += new_packs
                 for pack in new_packs:
                     self._add_pack(pack, self)
             await self.discard_damaged([digest for pack in sparse_packs for digest in self._list_live_digests(pack)])
@@ -194,7 +220,7 @@ class PackStore:
         return [digest for digest in pack.sizes if (extent := self._extents.get(digest)) and extent.pack is pack]
 
     def _select_sparse_packs(self) -> list[_Pack]:
-        excess = self._total_bytes - (1 + _MAX_DEAD_FRACTION) * self._live_bytes
+        excess = self._total_bytes - self._allowed_dead_bytes - (1 + _MAX_DEAD_FRACTION) * self._live_bytes
         packs = [pack for pack in self._packs if pack.live_bytes < pack.size] if excess > 0 else []
         selected = []
         for pack in sorted(packs, key=lambda pack: pack.live_bytes / pack.size):
@@ -231,7 +257,7 @@ class PackStore:
 
     def _write_pack(self, blobs: dict[bytes, bytes]) -> _Pack:
         sizes = dict(zip(blobs, map(len, blobs.values()), strict=True))
-        pack = _Pack(self._directory / f"{_NAME_PREFIX}{os.urandom(8).hex()}", sizes)
+        pack = _Pack(self._directory / f"{_NAME_PREFIX}{os.urandom(8).hex()}", sizes, written_at=time.monotonic())
         header = _COUNT.pack(len(sizes)) + b"".join(starmap(_ENTRY.pack, sizes.items()))
         try:
             with open(pack.path, "xb", buffering=0) as file:
