@@ -20,11 +20,11 @@ class ExecutionQueue:
     def __init__(self, slots: int) -> None:
         self.executions: deque[AcceptedExecution] = deque()
         self._slots = slots
-        self._unprepared: set[AcceptedExecution] = set()
+        self.unprepared: set[AcceptedExecution] = set()
         self._preparing: dict[AcceptedExecution, float] = {}  # Since when.
 
     def add_executions(self, executions: list[AcceptedExecution], is_urgent: bool) -> None:
-        self._unprepared.update([execution for execution in executions if not execution.is_inline])
+        self.unprepared.update([execution for execution in executions if not execution.is_inline])
         if is_urgent:
             self.executions.extendleft(executions)
         else:
@@ -33,7 +33,7 @@ class ExecutionQueue:
     def begin_preparations(self, now: float) -> list[AcceptedExecution]:
         """Return the executions that the caller must prepare now."""
         selected: list[AcceptedExecution] = []
-        unprepared, preparing = self._unprepared, self._preparing
+        unprepared, preparing = self.unprepared, self._preparing
         prepared_room = (self._slots + EXTRA_PREPARED_COUNT) * SMALL_EXECUTIONS_PER_UNIT
         preparing_room = (self._slots + EXTRA_PREPARING_COUNT) * SMALL_EXECUTIONS_PER_UNIT
         for execution in self.executions:
@@ -55,8 +55,10 @@ class ExecutionQueue:
 
     def find_next(self) -> AcceptedExecution | None:
         """Return the first prepared execution, unless the head of the queue is about to begin its preparation."""
+        if not (self.unprepared or self._preparing):
+            return self.executions[0] if self.executions else None
         for execution in self.executions:
-            if execution in self._unprepared:
+            if execution in self.unprepared:
                 if execution is self.executions[0]:
                     break
             elif execution not in self._preparing:
@@ -83,6 +85,6 @@ class ExecutionQueue:
         for execution in executions:
             (selected if execution.matches(is_selected) else self.executions).append(execution)
         for execution in selected:
-            self._unprepared.discard(execution)
+            self.unprepared.discard(execution)
             self._preparing.pop(execution, None)
         return selected

@@ -2,8 +2,9 @@
 
 from collections import deque
 from heapq import heapify, heappop, heappush
-from itertools import chain, takewhile
+from itertools import chain, groupby, takewhile
 from math import inf
+from operator import attrgetter
 
 from msgspec import Struct, msgpack
 
@@ -14,9 +15,15 @@ from forerun.worker.execution import AcceptedExecution, Selector
 from forerun.worker.partitions import WorkerPartition
 
 MAX_REPORT_DELAY_S = 0.1
+# A frame and its answer cost as much CPU time as four executions. With this many queued, no slot waits for a report,
+# so results and verdicts wait longer for one frame. See journal/worker-overhead.md.
+LONG_QUEUE_COUNT = 16
+LONG_QUEUE_REPORT_DELAY_S = 0.22
 VERDICT_DELAY_FRACTION = 0.02  # A verdict may wait this fraction of its audit delay for a frame to share.
 RETAINED_END_COUNT = 1024
 MAX_INVENTORY_RESULT_BYTES = 64 << 20
+
+_get_partition = attrgetter("partition")
 
 
 class _RetainedResult(Struct, gc=False):
@@ -51,6 +58,7 @@ class ResultTable:
         self._retained: dict[int, _RetainedResult] = {}  # By execution id.
         # Heap of the audit results that wait out their delay: (due time, execution id, latest send time, result).
         self._delayed: list[tuple[float, int, float, _RetainedResult]] = []
+        self._urgent_due_times: list[float] = []  # Heap, for the urgent ones of those.
         self._reports: dict[WorkerPartition, Report] = {}
         self._messages: dict[str, list[FromWorker]] = {}  # By scheduler.
         self._unreported_counts: dict[WorkerPartition, int] = {}  # Executions that ended without a connected owner.
@@ -63,11 +71,14 @@ class ResultTable:
         )
         return any(partition.owner == scheduler for partition in partitions)
 
-    def add_ended(self, execution: AcceptedExecution) -> None:
+    def add_ended(self, execution: AcceptedExecution, queued_count: int) -> None:
         if execution.dispatch.urgent:
             self.flush_at = -inf
-        elif not self.ended:
-            self.flush_at = min(self.flush_at, execution.ended_at + MAX_REPORT_DELAY_S)
+        elif not self.ended and self.flush_at != -inf:
+            if queued_count < LONG_QUEUE_COUNT:
+                self.flush_at = min(self.flush_at, execution.ended_at + MAX_REPORT_DELAY_S)
+            else:
+                self.flush_at = min([execution.ended_at + LONG_QUEUE_REPORT_DELAY_S, *self._urgent_due_times[:1]])
         self.ended.append(execution)
 
     def add_returned(self, partition: WorkerPartition, execution: int) -> None:
@@ -139,7 +150,9 @@ class ResultTable:
             _, execution, _, retained = heappop(delayed)
             self._retained[execution] = retained
             self._get_report(retained.partition).results.append(retained.result)
-        self.flush_at = delayed[0][2] if delayed else inf
+        while self._urgent_due_times and self._urgent_due_times[0] <= now:
+            heappop(self._urgent_due_times)
+        self.flush_at = min([delayed[0][2], *self._urgent_due_times[:1]]) if delayed else inf
         frames, self._messages = self._messages, {}
         for partition, report in self._reports.items():
             if partition.owner is None:
@@ -157,30 +170,37 @@ class ResultTable:
 
     def _report_ended(self) -> float:
         """Returns the time afterwards."""
-        get_time = self._effects.get_time
-        now = get_time()
+        started_at = self._effects.get_time()
         for execution in self.ended:
-            partition, dispatch, entry = execution.partition, execution.dispatch, execution.entry
+            if not (execution.outcome or execution.is_dropped):
+                execution.outcome = execution.compute_inline_result()
+        now = self._effects.get_time()
+        mean_hashing_s = (now - started_at) / (len(self.ended) or 1)
+        for partition, executions in groupby(self.ended, _get_partition):
             report = self._get_report(partition)
-            report.started_count += 1
-            self._recent_ends.append((execution.ended_at, execution.started_at, partition, execution.id, entry.hubs))
-            if execution.is_dropped:
-                continue
-            outcome = execution.outcome or execution.compute_inline_result()
-            if isinstance(outcome, Failure):
-                report.failures.append(outcome)
-                continue
-            previous, now = now, get_time()
-            report.ended_count += 1
-            report.busy_s += execution.ended_at - execution.started_at + now - previous
-            retained = _RetainedResult(partition, dispatch.role, entry.remote_attempts, execution.started_at, outcome)
-            if dispatch.role == AUDIT and (delay_s := execution.spec.audit_delay_ms / 1000):
-                slack_s = 0 if dispatch.urgent else min(VERDICT_DELAY_FRACTION * delay_s, MAX_REPORT_DELAY_S)
-                heappush(self._delayed, (now + delay_s, execution.id, now + delay_s + slack_s, retained))
-                report.delayed.append(execution.id)
-            else:
-                report.results.append(outcome)
-                if dispatch.role <= AUDIT:
-                    self._retained[execution.id] = retained
+            for execution in executions:
+                report.started_count += 1
+                ended_at, started_at, outcome = execution.ended_at, execution.started_at, execution.outcome
+                self._recent_ends.append((ended_at, started_at, partition, execution.id, execution.entry.hubs))
+                if type(outcome) is Result:
+                    report.ended_count += 1
+                    report.busy_s += ended_at - started_at + mean_hashing_s
+                    self._add_result(report, execution, outcome, now)
+                elif type(outcome) is Failure:
+                    report.failures.append(outcome)
         self.ended.clear()
         return now
+
+    def _add_result(self, report: Report, execution: AcceptedExecution, result: Result, now: float) -> None:
+        role, remote_attempts = execution.dispatch.role, execution.entry.remote_attempts
+        retained = _RetainedResult(execution.partition, role, remote_attempts, execution.started_at, result)
+        if role == AUDIT and (delay_s := execution.spec.audit_delay_ms / 1000):
+            slack_s = min(VERDICT_DELAY_FRACTION * delay_s, MAX_REPORT_DELAY_S)
+            heappush(self._delayed, (now + delay_s, execution.id, now + delay_s + slack_s, retained))
+            report.delayed.append(execution.id)
+            if execution.dispatch.urgent:
+                heappush(self._urgent_due_times, now + delay_s)
+        else:
+            report.results.append(result)
+            if role <= AUDIT:
+                self._retained[execution.id] = retained

@@ -48,7 +48,10 @@ from forerun.worker.results import ResultTable
 LONG_RUNNING_S = 0.2
 LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
-MAX_STARTS_PER_STEP = 256  # Bounds the time for which messages wait behind instant tasks.
+OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
+# These two bound the time for which messages wait behind short tasks.
+MAX_STARTS_PER_STEP = 256
+MAX_HASHING_PER_STEP_S = 0.02
 MAX_INLINE_INPUT_BYTES = 64 << 10  # Larger joins are hashed off the event loop.
 
 _decode_spec = msgpack.Decoder(TaskSpec).decode
@@ -83,6 +86,7 @@ class WorkerSlots:
         self._results = ResultTable(effects)
         self._sequence = count()
         self._occupancy_at = inf
+        self._step_hashing_s = 0.0
 
     @property
     def is_idle(self) -> bool:
@@ -195,7 +199,7 @@ class WorkerSlots:
                 partitions.record_revoked_execution(partition, execution_id, revoked[entry.hubs])
                 continue
             inputs: list[Any] = entry.inputs
-            for index, value in enumerate(inputs):
+            for index, value in enumerate(inputs) if shared_inputs else ():
                 if type(value) is int:
                     inputs[index] = shared_inputs[value]
             spec = _decode_spec(entry.spec)
@@ -269,18 +273,21 @@ class WorkerSlots:
     def run_step(self) -> float:
         """Do everything that is due, and return the time of the next step."""
         now = self._effects.get_time()
-        sleeping, results = self._sleeping, self._results
-        while sleeping and sleeping[0][0] <= now:
+        sleeping, results, queue = self._sleeping, self._results, self._queue
+        self._step_hashing_s = 0.0
+        while sleeping and sleeping[0][0] <= now and self._step_hashing_s < MAX_HASHING_PER_STEP_S:
             self._advance_execution(heappop(sleeping)[2], now)
         has_startable = self._start_queued(now)
-        if self._prepare_queued(now) and self._free_slots:
+        if queue.unprepared and self._prepare_queued(now) and self._free_slots:
             has_startable = True
         if self._occupancy_at <= now:
             self._report_occupancy(now)
         # Reporting when half of the prefetched work is done lets the refill arrive before the queue is empty.
-        if has_startable or results.flush_at <= now or len(results.ended) > len(self._queue.executions):
+        if has_startable or results.flush_at <= now or len(results.ended) > len(queue.executions):
             results.flush_reports()
-        return now if has_startable else min(self._occupancy_at, results.flush_at, sleeping[0][0] if sleeping else inf)
+        if has_startable:
+            return now
+        return min(self._occupancy_at + OCCUPANCY_SLACK_S, results.flush_at, sleeping[0][0] if sleeping else inf)
 
     def _prepare_queued(self, now: float) -> bool:
         """Returns whether an execution has begun its preparation."""
@@ -295,11 +302,13 @@ class WorkerSlots:
 
     def _start_queued(self, now: float) -> bool:
         """Returns whether more executions could start."""
-        queue, start_count = self._queue, 0
-        while self._free_slots and start_count < MAX_STARTS_PER_STEP and (execution := queue.find_next()):
+        queue, start_count, max_hashing_s = self._queue, 0, self._step_hashing_s + MAX_HASHING_PER_STEP_S
+        while self._free_slots and (execution := queue.find_next()):
             dispatch = execution.dispatch
             if dispatch.cpus > self._free_slots or dispatch.memory_mb > self._free_memory_mb:
                 break
+            if start_count >= MAX_STARTS_PER_STEP or self._step_hashing_s >= max_hashing_s:
+                return True
             queue.remove_execution(execution)
             execution.started_at = now
             start_count += 1
@@ -312,7 +321,7 @@ class WorkerSlots:
                 heappush(self._sleeping, (now + execution.sleep_s, next(self._sequence), execution))
             else:
                 self._advance_execution(execution, now)
-        return start_count == MAX_STARTS_PER_STEP
+        return False
 
     def _advance_execution(self, execution: AcceptedExecution, now: float) -> None:
         """Begin the phase that follows the sleep or the CPU burn."""
@@ -326,7 +335,9 @@ class WorkerSlots:
             called_at = self._effects.get_time()
             if result := self._effects.run_prepared(execution):
                 execution.outcome = execution.build_result(result.output, result.input_digest)
-                self._end_execution(execution, now + self._effects.get_time() - called_at)
+                hashing_s = self._effects.get_time() - called_at
+                self._step_hashing_s += hashing_s
+                self._end_execution(execution, now + hashing_s)
 
     def end_preparation(self, execution: AcceptedExecution) -> None:
         self._queue.mark_prepared(execution)
@@ -360,7 +371,7 @@ class WorkerSlots:
         else:  # Its preparation failed.
             self._queue.remove_execution(execution)
             execution.started_at = execution.ended_at = now
-        self._results.add_ended(execution)
+        self._results.add_ended(execution, len(self._queue.executions))
 
     def _free_slot(self, execution: AcceptedExecution, now: float) -> None:
         del self._running[execution]

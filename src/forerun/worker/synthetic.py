@@ -10,7 +10,7 @@ CORRUPTION_BYTES = 16
 
 
 def compute_output(task_id: str, inputs: list[bytes], size: int) -> bytes:
-    return shake_256(task_id.encode() + b"\0" + b"".join(inputs)).digest(size)
+    return shake_256(b"".join([task_id.encode(), b"\0", *inputs])).digest(size)
 
 
 def wrap_as_file(task_id: str, data: bytes) -> FileSet:
@@ -36,6 +36,8 @@ class FaultInjector:
         """Return the bytes that corrupt this execution, which no other execution shares, or None."""
         if self._corrupt_rate and self._rng.random() < self._corrupt_rate:
             return self._rng.randbytes(CORRUPTION_BYTES)
+        if not (self.settings.audit_failure_rate or spec.corrupt_attempts):
+            return None
         draw = sha256(f"{self.settings.seed}\0{spec.id}\0{attempt_number}".encode()).digest()
         injected = draw < self._threshold and draw[-1] % 2 == is_audit
         if injected or (attempt_number <= spec.corrupt_attempts and not is_audit):
