@@ -60,7 +60,7 @@ def list_worker_files(cluster):
     nodes, config = cluster.list_nodes("worker"), load_cluster_config(cluster.directory, Role.WORKER)
     logs = [PinLog(node.data_dir / "executor" / "pins.log", config.cluster_id) for node in nodes]
     pins = {(log, record.key): record.blobs for log in logs for record in log.read_records()}
-    pinned = {digest.hex() for blobs in pins.values() for digest, _ in blobs}
+    pinned = {digest.hex() for blobs in pins.values() for digest in blobs}
     names = {name for node in nodes for _, _, names in os.walk(node.data_dir) for name in names} - {"node.lock"}
     return {name for name in names if name in pinned or len(name) != 64}
 
