@@ -99,6 +99,9 @@ class LoadTable:
         self.shared_slot_count = sum(shares.values())
         self.share_version += previous != self._shared
 
+    def set_peers_idle(self, are_idle: bool) -> None:
+        self.are_peers_idle = are_idle
+
     def estimate_wait(self, load: WorkerLoad, cpus: int, memory_mb: int, now: float) -> float:
         """Return the seconds until the worker would start one more execution."""
         duration_s = self.mean_duration_s or UNKNOWN_DURATION_S

@@ -142,7 +142,7 @@ class ShareAllocator:
         if has_changed := self._registry_version != self._registry.version:
             self._split_workers()
         peer_demand = sum([demand.slot_count for name, demand in self.demands.items() if name != self._name])
-        self._loads.are_peers_idle = peer_demand <= MAX_IDLE_DEMAND_FRACTION * self.slot_count
+        self._loads.set_peers_idle(peer_demand <= MAX_IDLE_DEMAND_FRACTION * self.slot_count)
         counts = self._count_slots()
         if has_changed := has_changed or counts != self._counts:
             self._counts, self._selected = counts, Counter()
