@@ -31,9 +31,9 @@ def create_directory_entry(path: str) -> OutputFile:
 
 
 class FileSet(Struct, array_like=True, frozen=True):
-    """A command's output, or a synthetic output above MAX_INLINE_BYTES.
+    """A command's output, or a synthetic output above DispatchEntry.inline_bytes.
 
-    At most MAX_INLINE_BYTES of content are inline over all files.
+    At most that many bytes of content are inline over all files.
     """
 
     files: list[OutputFile]  # Sorted by path.

@@ -11,8 +11,8 @@ from forerun.blobs.protocol import ReadBlobs
 from forerun.job.spec import SyntheticSpec
 from forerun.net.messages import PartitionKey
 from forerun.net.rpc import RpcClient
-from forerun.worker import packs
-from tests.unit.executor.harness import JOB_KEY, create_request
+from forerun.worker import cache, packs
+from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 
 SIZE = 16384
 
@@ -50,6 +50,28 @@ def test_result_equals_that_of_the_executor(harness, worker, peer, size, corrupt
     request = create_task(9, [*produce_outputs(harness, peer, 2), b"inline", files], size, corruption=corruption)
     assert prepare_tasks(harness, worker, [request]) == [True]
     assert run_tasks(harness, worker, [request]) == [worker.run(request)]
+
+
+def test_inline_limit_applies_to_every_kind_of_task(harness, worker):
+    request = replace(create_task(0, size=2000), inline_bytes=1024)
+    (result,) = run_tasks(harness, worker, [request])
+    assert result == worker.run(request)
+    assert result.output.list_blob_digests() == [sha256(worker.run(create_task(0, size=2000)).output).digest()]
+    command = create_command("truncate -s 600 a b; truncate -s 300 c; : > d", outputs="abcd")
+    for inline_bytes in 1024, 900:  # A recomputation's limit is the original's total inline size.
+        files = worker.run(replace(command, inline_bytes=inline_bytes)).output.files
+        assert [file.path for file in files if file.data is None] == ["b"]
+
+
+@pytest.mark.parametrize("is_disk_busy", [False, True])
+def test_released_outputs_are_kept_unless_the_disk_is_busy(harness, monkeypatch, is_disk_busy):
+    polls = []
+    monkeypatch.setattr(cache, "is_writeback_behind", lambda: polls.append(None) or is_disk_busy)
+    worker = harness.start_worker(disk_mb=100)
+    digests = [output.files[0].digest for output in produce_outputs(harness, worker, 600)]
+    harness.wait_until(lambda: polls)
+    harness.call(worker.executor.release_replicas, JOB_KEY, 0, list(enumerate(digests))[1:])
+    assert worker.executor._cache.blobs.select_missing(digests) == (digests[1:] if is_disk_busy else [])
 
 
 def test_inputs_of_many_executions_share_one_request(harness, worker, peer, monkeypatch):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from forerun.blobs.files import hash_file
 from forerun.blocking import raise_if_cancelled
-from forerun.outputs import MAX_INLINE_BYTES, OutputFile, create_directory_entry
+from forerun.outputs import OutputFile, create_directory_entry
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.files import copy_content
 from forerun.worker.command.output_listing import build_output_error
@@ -19,7 +19,7 @@ _INJECTED_FILE_NAME = "injected-corruption"
 
 
 def collect_outputs(
-    directory: ExecutionDirectory, entries: dict[str, Node], corruption: bytes | None
+    directory: ExecutionDirectory, entries: dict[str, Node], corruption: bytes | None, max_inline_bytes: int
 ) -> list[OutputFile]:
     """Describe entries, which are in path order. Blocks.
 
@@ -32,15 +32,17 @@ def collect_outputs(
         elif not os.access(entries[path].host_path, os.R_OK):
             raise build_output_error(path, "is not readable")
     if corruption is None:
-        return _describe_entries(directory, entries)
+        return _describe_entries(directory, entries, max_inline_bytes)
     if file_paths:
         corrupt_node = _corrupt_file(entries[file_paths[0]], directory.root / "corrupt", corruption)
-        return _describe_entries(directory, entries | {file_paths[0]: corrupt_node})
+        return _describe_entries(directory, entries | {file_paths[0]: corrupt_node}, max_inline_bytes)
     injected_file = OutputFile(_INJECTED_FILE_NAME, sha256(corruption).digest(), len(corruption), data=corruption)
-    return sorted([injected_file, *_describe_entries(directory, entries)], key=lambda file: file.path)
+    return sorted([injected_file, *_describe_entries(directory, entries, max_inline_bytes)], key=lambda file: file.path)
 
 
-def _describe_entries(directory: ExecutionDirectory, entries: dict[str, Node]) -> list[OutputFile]:
+def _describe_entries(
+    directory: ExecutionDirectory, entries: dict[str, Node], max_inline_bytes: int
+) -> list[OutputFile]:
     files = []
     inline_bytes = 0
     blobs: dict[str, tuple[bytes, int]] = {}  # Digest and size by host path, which several links may share.
@@ -49,7 +51,7 @@ def _describe_entries(directory: ExecutionDirectory, entries: dict[str, Node]) -
         is_executable = bool(node.mode & stat.S_IXUSR)
         if node.is_directory:
             files.append(create_directory_entry(path.removesuffix("/")))
-        elif inline_bytes + node.size <= MAX_INLINE_BYTES:
+        elif inline_bytes + node.size <= max_inline_bytes:
             data = Path(node.host_path).read_bytes()
             inline_bytes += len(data)
             files.append(OutputFile(path, sha256(data).digest(), len(data), is_executable, data))

@@ -125,7 +125,7 @@ class CommandExecution:
             entries = OutputLister(files, work, self._spec, staged.external_versions).list_outputs()
             if self._jvm_options:
                 check_no_jvm_announcement(entries, self._jvm_options)
-            return collect_outputs(self._directory, entries, self._request.corruption)
+            return collect_outputs(self._directory, entries, self._request.corruption, self._request.inline_bytes)
         finally:  # After the collection, which reads an input if an output links to it.
             staged.verify_unchanged()
 
