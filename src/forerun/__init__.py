@@ -5,11 +5,11 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from forerun.client.api import Client, Result, start_local_cluster
+    from forerun.client.cluster_status import ClusterStatus
     from forerun.client.explain import Explanation
     from forerun.client.groups.ancestry import GroupLedger
     from forerun.client.groups.status import GroupStatus
     from forerun.client.ledger import LedgerEntry
-    from forerun.client.monitor import ClusterStatus
     from forerun.client.report import Failure, Report
     from forerun.client.reuse.preview import ReusePreview
     from forerun.client.task_logs import TaskLogs
@@ -56,7 +56,7 @@ _NAMES_BY_MODULE = {
     "forerun.client.groups.ancestry": ["GroupLedger"],
     "forerun.client.groups.status": ["GroupStatus"],
     "forerun.client.ledger": ["LedgerEntry"],
-    "forerun.client.monitor": ["ClusterStatus"],
+    "forerun.client.cluster_status": ["ClusterStatus"],
     "forerun.client.report": ["Failure", "Report"],
     "forerun.client.reuse.preview": ["ReusePreview"],
     "forerun.client.task_logs": ["TaskLogs"],

@@ -4,16 +4,19 @@ import asyncio
 import queue
 import shutil
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from forerun.client.monitor import ClusterStatus, SchedulerSummary
-from forerun.client.report import build_report
+from forerun.client.monitor import ClusterMonitor
+from forerun.config import Member
 from forerun.dashboard.server import run_dashboard
+from forerun.errors import InvalidInputError
+from forerun.job.compiler import compile_tasks
 from forerun.net.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, StoreStatus
 from tests.harness.support import TIMEOUT_S
@@ -54,13 +57,13 @@ def open_page(url):
     assert [each for each in requested_urls if not each.startswith(url)] == []
 
 
-class StubMonitor:
-    """A ClusterMonitor and its sink: 1,000 workers run a job of 2M tasks and 1M levels in two partitions."""
+class StubMonitor(ClusterMonitor):
+    """Replaces the sink and the scheduler: 1,000 workers run a job of 2M tasks and 1M levels in two partitions."""
 
     def __init__(self):
-        self.sink = self
-        self.call_counts = Counter()
-        self.problems = []  # If not empty, the stores have no majority.
+        with patch("forerun.client.monitor.SinkClient", return_value=self):
+            super().__init__(SimpleNamespace(schedulers=[Member("scheduler-0", "unused:1")], credentials=None))
+        self.status_count = 0
         self.job = JobRecord("deep", 1, MARKUP, b"", b"", 2_000_000, 2, True, "running", 1, 1.0, time.time())
         self.workers = [
             WorkerStatus(f"worker-{index}", f"host-{index // 10}", 1, 1024, "healthy", index % 2, 4000, 0)
@@ -70,28 +73,29 @@ class StubMonitor:
         self.partitions = [
             PartitionStatus(1, index, 1, 7, 0, 320, 160_000, 640_000, Counters(), [MARKUP], levels) for index in (0, 1)
         ]
-        self._summaries = [PartitionSummary(committed_count=640_000)] * 2
-        self._schedulers = [SchedulerStatus("scheduler-0", self.partitions, [], self.workers, 0)]
-
-    async def get_job(self, job_id):
-        return self.job, self._summaries
-
-    async def read_failures(self, job, summaries):
-        return []
+        self.summaries = [PartitionSummary(committed_count=640_000)] * 2
 
     async def call_schedulers(self, request, reply_type):
-        self.call_counts["job"] += 1
-        return self._schedulers
+        self.status_count += 1
+        return [SchedulerStatus("scheduler-0", self.partitions, [each.name for each in self.workers], self.workers, 0)]
 
-    async def get_cluster_status(self, ended_job_limit):
-        self.call_counts["cluster"] += 1
-        return ClusterStatus(
-            stores=[StoreStatus("store-0", "store:1", "no quorum" if self.problems else "ready")],
-            schedulers=[SchedulerSummary("scheduler-0", "scheduler:1", "ready")],
-            workers=self.workers,
-            jobs=None if self.problems else [build_report(self.job, self._summaries, self._schedulers)],
-            problems=self.problems,
-        )
+    async def get_store_statuses(self):
+        return [StoreStatus("store-0", "unused:1", "ready")]
+
+    async def list_jobs(self):
+        return [self.job]
+
+    async def get_job(self, job_id):
+        if job_id != self.job.id:
+            raise InvalidInputError("unknown job")
+        return self.job, self.summaries
+
+    async def read_history(self, job):
+        return b"", time.time()
+
+    async def read_blob(self, digest):
+        compiled = compile_tasks([{"id": "task", "synthetic": {}}])
+        return compiled.blobs[compiled.manifest_digest]
 
 
 @contextmanager

@@ -16,8 +16,9 @@ from forerun.cli.options import (
     SpeculationOption,
     Switch,
 )
-from forerun.cli.output import format_group_status, format_report, print_lines, write_report
+from forerun.cli.output import print_lines
 from forerun.cli.progress import show_progress
+from forerun.cli.reports import format_group_status, format_report, write_report
 from forerun.client.api import Client, generate_job_id
 from forerun.client.destinations import check_output_file
 from forerun.client.report import Report

@@ -10,7 +10,8 @@ import typer
 
 from forerun.cli.jobs import exit_with_job_status
 from forerun.cli.options import ClusterOption, GroupOption, JobIdArgument, LedgerOption, OutputDirectoryOption
-from forerun.cli.output import format_group_status, format_report, print_lines
+from forerun.cli.output import print_lines
+from forerun.cli.reports import format_group_status, format_report
 from forerun.client.api import Client
 from forerun.errors import ForerunError, InvalidInputError
 

@@ -1,19 +1,37 @@
 """forerun status."""
 
+import asyncio
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Coroutine, Iterable, Iterator
 from datetime import datetime
-from typing import Annotated
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
 
 import typer
 
 from forerun.cli.options import ClusterOption, GroupOption, JsonOption
-from forerun.cli.output import format_group_status, format_json, format_report, format_table, print_lines
-from forerun.client.api import Client
-from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterStatus
+from forerun.cli.output import format_duration, format_json, format_table, print_lines
+from forerun.cli.reports import (
+    format_awaited_tasks,
+    format_causes,
+    format_failures,
+    format_group_status,
+    format_notice,
+    format_report,
+)
+from forerun.client.catalog import JobCatalog
+from forerun.client.cluster_status import ClusterStatus
+from forerun.client.failures import FailureList, select_failures
+from forerun.client.groups.status import GroupStatus, get_group_status
+from forerun.client.index import JobIndex
+from forerun.client.lookup import MAX_MATCHES, Lookup, look_up_name
+from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
 from forerun.client.report import Report
+from forerun.config import load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.net.status import WorkerStatus
+
+T = TypeVar("T")
 
 MAX_LISTED_WORKERS = 20
 
@@ -22,28 +40,86 @@ def show_status(
     cluster: ClusterOption,
     job_id: Annotated[str | None, typer.Argument(metavar="[JOB_ID]", help="Show this job's report so far.")] = None,
     as_json: JsonOption = False,
-    show_all: Annotated[bool, typer.Option("--all", help="List every worker and every job that has ended.")] = False,
+    show_all: Annotated[bool, typer.Option("--all", help="List every worker, ended job or incident.")] = False,
     group: GroupOption = None,
+    find: Annotated[
+        str | None, typer.Option(metavar="TEXT", help="Look up a sample or task by name. With --failures, search them.")
+    ] = None,
+    failures: Annotated[bool, typer.Option("--failures", help="Print every failure, grouped by cause.")] = False,
     steps: Annotated[bool, typer.Option("--steps", help="Show time and memory by step, also for a large job.")] = False,
 ) -> None:
-    """List the jobs and nodes, or show one job or one of its groups, and say what they wait for."""
-    if job_id is None and (group is not None or steps):
-        raise InvalidInputError("--group and --steps need a JOB_ID")
-    with Client(cluster) as client:
-        if job_id is not None:
-            try:
-                report = (
-                    client.get_report(job_id, steps=steps) if group is None else client.get_group_status(job_id, group)
-                )
-            except ClusterUnavailableError as error:
-                raise ClusterUnavailableError("\n".join(client.get_status().problems) or error) from error
-            lines = format_report(report) if isinstance(report, Report) else format_group_status(report)
-            print_lines(format_json(report).split("\n") if as_json else lines)
-            return
-        status = client.get_status(ended_job_limit=None if show_all else DEFAULT_ENDED_JOB_LIMIT)
-    print_lines(format_json(status).split("\n") if as_json else _format_cluster(status, show_all))
-    if status.jobs is None:
-        raise typer.Exit(ClusterUnavailableError.exit_status)
+    """Show the nodes and jobs, or one job's progress, samples, failures and incidents."""
+    if (selection_count := (group is not None) + (find is not None or failures) + steps) > 1:
+        raise InvalidInputError("of --group, --find, --failures and --steps, only --failures --find can be combined")
+    if job_id is None and selection_count:
+        raise InvalidInputError("--group, --find, --failures and --steps need a JOB_ID")
+
+    def print_answer(answer: T, format_answer: Callable[[T], Iterable[str]]) -> None:
+        print(format_json(answer)) if as_json else print_lines(format_answer(answer))
+
+    if job_id is None:
+        limit = None if show_all else DEFAULT_ENDED_JOB_LIMIT
+        status = _query_cluster(cluster, lambda monitor: monitor.get_cluster_status(limit))
+        print_answer(status, lambda status: _format_cluster(status, show_all))
+        raise typer.Exit(ClusterUnavailableError.exit_status if status.jobs is None else 0)
+
+    async def read_job(monitor: ClusterMonitor) -> Report | GroupStatus | FailureList | Lookup:
+        job, summaries = await monitor.sink.get_job(job_id)
+        if steps or not selection_count:
+            return await monitor.create_full_report(job, summaries, steps)
+        index = JobIndex(monitor.sink, await JobCatalog.load(monitor.sink, job))
+        if group is not None:
+            return await get_group_status(monitor, index, group)
+        if failures:
+            return select_failures((await index.read_failures(job.run, summaries)).values(), find or "")
+        return await look_up_name(monitor, index, find or "")
+
+    match answer := _query_cluster(cluster, lambda monitor: monitor.read_unless_outage(read_job(monitor))):
+        case Report():
+            print_answer(answer, lambda report: format_report(report, show_all))
+        case GroupStatus():
+            print_answer(answer, format_group_status)
+        case FailureList():
+            print_answer(answer, _format_failure_list)
+        case Lookup(group=None, task=None, matching_groups=[], matching_tasks=[]):
+            raise InvalidInputError(f"job {job_id!r} has no group or task whose name contains {find!r}")
+        case Lookup():
+            print_answer(answer, _format_lookup)
+
+
+def _query_cluster(cluster: Path, query: Callable[[ClusterMonitor], Coroutine[Any, Any, T]]) -> T:
+    async def run_query() -> T:
+        monitor = ClusterMonitor(load_cluster_config(cluster))
+        try:
+            return await query(monitor)
+        finally:
+            await monitor.close()
+
+    return asyncio.run(run_query())
+
+
+def _format_failure_list(selection: FailureList) -> Iterator[str]:
+    yield f"{len(selection.failures):,} of {selection.failed_count:,} failed tasks"
+    yield from format_causes(selection.causes, None)
+    yield from format_failures(selection.failures, None)
+
+
+def _format_lookup(lookup: Lookup) -> Iterator[str]:
+    if lookup.group:
+        yield from format_group_status(lookup.group)
+    if found := lookup.task:
+        group = "" if found.group is None else f" of group {found.group}"
+        yield f"task {found.task.id}{group}: {found.task.state}"
+        if found.task.worker:
+            yield f"  attempt {found.task.attempt}: worker {found.task.worker}, auditor {found.task.auditor or '-'}"
+        yield from (f"  {reason}" for reason in found.reasons)
+        yield from format_awaited_tasks(found.waiting_for, found.waiting_for_count)
+        yield from format_failures(found.failures)
+    if not (lookup.group or lookup.task):
+        for noun, names in {"groups": lookup.matching_groups, "tasks": lookup.matching_tasks}.items():
+            if names:
+                yield f"matching {noun}{f' (the first {MAX_MATCHES})' * (len(names) == MAX_MATCHES)}:"
+                yield from (f"  {name}" for name in names)
 
 
 def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
@@ -63,8 +139,9 @@ def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
     if status.jobs is not None:
         yield ""
         yield from _format_jobs(status.jobs) if status.jobs else ["no jobs"]
-    if status.problems:
-        yield from ["", *status.problems]
+    # A terminal shows the end of a long listing.
+    if status.notices or status.problems:
+        yield from ["", *map(format_notice, status.notices), *status.problems]
 
 
 def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str]:
@@ -81,12 +158,15 @@ def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str
 
 
 def _format_jobs(jobs: list[Report]) -> Iterator[str]:
+    counts = "TASKS", "COMMITTED", "UNVERIFIED", "RUNNING", "FAILED"
     yield from format_table(
-        ("JOB", "NAME", "STATE", "SUBMITTED", "TASKS", "COMMITTED", "UNVERIFIED", "RUNNING", "FAILED"),
+        ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES"),
         (
             (
                 *(job.job_id, job.name, job.state, f"{datetime.fromtimestamp(job.submitted_at):%Y-%m-%d %H:%M}"),
                 *(job.task_count, job.committed_count, job.unverified_count, job.running_count, job.failed_count),
+                *(f"{job.committed_percent}%", format_duration(job.remaining_s)),
+                f"{job.released_group_count:,}/{job.group_count:,}" if job.group_count else "-",
             )
             for job in jobs
         ),

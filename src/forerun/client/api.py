@@ -11,6 +11,7 @@ from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
 
 from forerun.client.catalog import JobCatalog
+from forerun.client.cluster_status import ClusterStatus
 from forerun.client.commits import iterate_commits
 from forerun.client.explain import Explanation, explain_task
 from forerun.client.export import export_results
@@ -21,7 +22,7 @@ from forerun.client.groups.status import GroupStatus, get_group_status, wait_for
 from forerun.client.index import JobIndex
 from forerun.client.ledger import LedgerEntry
 from forerun.client.loop_thread import LoopThread, call_outside_loop
-from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor, ClusterStatus
+from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
 from forerun.client.report import Report
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.task_logs import TaskLogs, read_task_logs

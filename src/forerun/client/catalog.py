@@ -5,7 +5,7 @@ from bisect import bisect_right
 from collections import Counter
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import chain
+from itertools import chain, islice
 from typing import Self
 
 import numpy as np
@@ -13,8 +13,10 @@ from msgspec import msgpack
 from numpy.typing import NDArray
 
 from forerun.client.groups.names import NameTable
+from forerun.client.names import PartitionNameIndex
 from forerun.errors import InvalidInputError
-from forerun.job.codec import decode_graph, decode_manifest, decode_names
+from forerun.job.arrays import Array, compute_offsets
+from forerun.job.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
 from forerun.job.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
 from forerun.job.manifest import JobManifest
 from forerun.job.spec import JobSettings
@@ -23,15 +25,22 @@ from forerun.sink.protocol import JobProgress
 from forerun.sink.records import JobRecord
 
 
-@dataclass(frozen=True)
 class PartitionInputs:
     """The part of a PartitionGraph that clients need, with inputs as task indices instead of vertices."""
 
-    first_task: int
-    offsets: NDArray[np.int32]
-    inputs: NDArray[np.int32]
-    flags: NDArray[np.uint8]
-    command_graph: PartitionGraph | None  # Kept, for its task specifications, only if the partition has commands.
+    def __init__(self, blob: bytes) -> None:
+        stored = GRAPH_FORMAT.decode(blob)
+        self.first_task = stored.first_task
+        self.flags = unpack_column(stored.flags, np.uint8)
+        self.offsets = compute_offsets(unpack_column(stored.input_counts), np.int32)
+        own_tasks = np.arange(self.first_task, self.first_task + len(self.flags), dtype=np.int32)
+        self.inputs = np.concatenate([own_tasks, unpack_column(stored.remote_tasks)])[unpack_column(stored.inputs)]
+        self._command_blob = blob if (self.flags & COMMAND_FLAG).any() else None
+
+    @cached_property
+    def command_graph(self) -> PartitionGraph | None:
+        """The whole graph, for its task specifications, if the partition has commands."""
+        return decode_graph(self._command_blob) if self._command_blob else None
 
     def gather_inputs(self, tasks: NDArray[np.int64]) -> tuple[NDArray[np.int32], list[int]]:
         """Return the concatenated inputs of tasks, and the end offset of each task's inputs."""
@@ -70,6 +79,7 @@ class JobCatalog:
         self._job_names: JobNames | None = None
         self._manifest = manifest
         self._names: dict[int, PartitionNames] = {}
+        self._name_indexes: dict[int, PartitionNameIndex] = {}
         self._inputs: dict[int, PartitionInputs] = {}
 
     @classmethod
@@ -89,6 +99,9 @@ class JobCatalog:
 
     def find_partition(self, task: int) -> int:
         return bisect_right(self._manifest.partition_starts, task) - 1
+
+    def get_task_range(self, partition: int) -> range:
+        return range(*self._manifest.partition_starts[partition : partition + 2])
 
     async def load_names(self, partition: int) -> PartitionNames:
         if partition not in self._names:
@@ -112,18 +125,18 @@ class JobCatalog:
 
     async def load_inputs(self, partition: int) -> PartitionInputs:
         if partition not in self._inputs:
-            graph = await self.read_graph(partition)
-            own_tasks = np.arange(graph.first_task, graph.first_task + graph.task_count, dtype=np.int32)
-            inputs = np.concatenate([own_tasks, graph.remote_tasks])[graph.inputs]
-            command_graph = graph if (graph.flags & COMMAND_FLAG).any() else None
             self._inputs[partition] = PartitionInputs(
-                graph.first_task, graph.input_offsets, inputs, graph.flags, command_graph
+                await self._sink.read_blob(self._manifest.graph_digests[partition])
             )
         return self._inputs[partition]
 
     async def get_task_id(self, task: int) -> str:
-        partition = self.find_partition(task)
-        return (await self.load_names(partition)).ids[task - self._manifest.partition_starts[partition]]
+        names, vertex = await self._locate_name(task)
+        return names.ids.get_name(vertex)
+
+    async def get_group(self, task: int) -> str | None:
+        names, vertex = await self._locate_name(task)
+        return names.get_group(vertex)
 
     async def get_task_inputs(self, task: int) -> list[int]:
         return (await self.list_inputs(np.array([task])))[task]
@@ -137,19 +150,57 @@ class JobCatalog:
             inputs_by_task.update(zip(indices.tolist(), rows, strict=True))
         return inputs_by_task
 
+    async def list_edges(self, tasks: Array) -> tuple[Array, Array]:
+        """Return the consumer and the input of each edge into tasks, which must not be empty."""
+        consumers, producers = [], []
+        for partition, indices in self.split_by_partition(tasks).items():
+            inputs, ends = (await self.load_inputs(partition)).gather_inputs(indices)
+            consumers.append(indices.repeat(np.diff(ends, prepend=0)))
+            producers.append(inputs)
+        return np.concatenate(consumers), np.concatenate(producers)
+
+    async def list_group_tasks(self, group: str) -> list[int]:
+        parts = zip(self._manifest.partition_starts, await self._load_name_indexes(), strict=False)
+        return [
+            first_task + vertex for first_task, each in parts for vertex in each.find_group_vertices(group).tolist()
+        ]
+
     async def find_group(self, group: str) -> list[int]:
-        """Return the task indices of a group."""
-        names = await self.load_job_names()
-        tasks: list[int] = np.flatnonzero(names.groups == group).tolist()
-        if not tasks:
-            similar = [name for name in names.group_sizes if group.casefold() in name.casefold()] or names.group_sizes
-            hint = f"its groups include {next(iter(similar))!r}" if similar else "none of its tasks has one"
-            raise InvalidInputError(f"job {self.job.id!r} has no group {group!r}; {hint}")
-        return tasks
+        """Return the task indices of a group, or raise InvalidInputError."""
+        if tasks := await self.list_group_tasks(group):
+            return tasks
+        similar = (await self.search_names(group, 1))[0] or (await self.search_names("", 1))[0]
+        hint = f"its groups include {similar[0]!r}" if similar else "none of its tasks has one"
+        raise InvalidInputError(f"job {self.job.id!r} has no group {group!r}; {hint}")
+
+    async def find_task_index(self, task_id: str) -> int | None:
+        for first_task, names in zip(self._manifest.partition_starts, await self._load_name_indexes(), strict=False):
+            if (vertex := names.ids.find_index(task_id)) is not None:
+                return first_task + vertex
+        return None
 
     async def find_task(self, task_id: str) -> int:
-        """Return the task index of task_id."""
-        for first_task, names in zip(self._manifest.partition_starts, await self.load_all_names(), strict=False):
-            if task_id in names.ids:
-                return first_task + names.ids.index(task_id)
-        raise InvalidInputError(f"job {self.job.id!r} has no task {task_id!r}")
+        """Return the task index of task_id, or raise InvalidInputError."""
+        if (task := await self.find_task_index(task_id)) is None:
+            raise InvalidInputError(f"job {self.job.id!r} has no task {task_id!r}")
+        return task
+
+    async def search_names(self, text: str, limit: int) -> tuple[list[str], list[str]]:
+        """Return at most limit groups, and at most limit task ids, that contain text."""
+        indexes = await self._load_name_indexes()
+        groups = {name for each in indexes for name in islice(each.group_names.iterate_matches(text), limit)}
+        task_ids = islice((name for each in indexes for name in each.ids.iterate_matches(text)), limit)
+        return sorted(groups)[:limit], sorted(task_ids)
+
+    async def _locate_name(self, task: int) -> tuple[PartitionNameIndex, int]:
+        partition = self.find_partition(task)
+        return await self._load_name_index(partition), task - self._manifest.partition_starts[partition]
+
+    async def _load_name_index(self, partition: int) -> PartitionNameIndex:
+        if partition not in self._name_indexes:
+            blob = await self._sink.read_blob(self._manifest.names_digests[partition])
+            self._name_indexes[partition] = PartitionNameIndex(blob)
+        return self._name_indexes[partition]
+
+    async def _load_name_indexes(self) -> list[PartitionNameIndex]:
+        return await asyncio.gather(*map(self._load_name_index, range(self.job.partition_count)))

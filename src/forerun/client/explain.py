@@ -16,7 +16,7 @@ from forerun.sink.records import CommitBatch, JobRecord
 
 MAX_RECORD_LENGTH = 100_000
 
-_STATE_REASONS: dict[TaskState, str] = {
+STATE_REASONS: dict[TaskState, str] = {
     "waiting": "It waits for the outputs of its inputs.",
     "ready": "It waits for free slots in two failure domains.",
     "throttled": "The speculation policy defers it until more of its ancestry is verified.",
@@ -102,7 +102,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
         elif task not in live and not failures.keys().isdisjoint(inputs):
             status.state = "blocked"
         if status.state != "uncommitted":
-            reasons.append(_STATE_REASONS[status.state])
+            reasons.append(STATE_REASONS[status.state])
         reasons += report.wait_reasons if job.state == "running" else [f"The job has ended as {job.state}."]
     input_statuses = [statuses[each] for each in inputs]
     explanation = Explanation(status, input_statuses, history, record, len(record) >= MAX_RECORD_LENGTH, reasons)
@@ -112,7 +112,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
 
 async def _add_provenance(index: JobIndex, task: int, explanation: Explanation) -> None:
     catalog = index.catalog
-    explanation.group = (await catalog.load_job_names()).groups[task]
+    explanation.group = await catalog.get_group(task)
     graph = (await catalog.load_inputs(catalog.find_partition(task))).command_graph
     if graph and graph.flags[task - graph.first_task] & COMMAND_FLAG:
         _copy_fields(describe_command(decode_command(graph, task), catalog.settings, {}, None), explanation)
@@ -127,10 +127,12 @@ def _copy_fields(source: Struct, explanation: Explanation) -> None:
             setattr(explanation, name, value)
 
 
-async def query_owners(monitor: ClusterMonitor, job: JobRecord, tasks: list[int]) -> dict[int, TaskExplanation]:
+async def query_owners(
+    monitor: ClusterMonitor, job: JobRecord, tasks: list[int], include_records: bool = True
+) -> dict[int, TaskExplanation]:
     if job.state != "running" or not tasks:
         return {}
-    replies = await monitor.call_schedulers(ExplainTasks(job.key, tasks), list[TaskExplanation])
+    replies = await monitor.call_schedulers(ExplainTasks(job.key, tasks, include_records), list[TaskExplanation])
     return {explanation.task: explanation for reply in replies for explanation in reply}
 
 

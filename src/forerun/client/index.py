@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -11,10 +11,12 @@ from numpy.typing import NDArray
 from forerun.client.catalog import JobCatalog
 from forerun.client.commits import iterate_batches
 from forerun.client.entries import create_entries, select_rows
+from forerun.client.failures import FailureLog
 from forerun.client.ledger import LedgerEntry
+from forerun.client.report import Failure
 from forerun.outputs import DIGEST_BYTES, OutputFile
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommitBatch, TaskFailure
+from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 
 
 class CommittedTask(NamedTuple):
@@ -34,6 +36,7 @@ class JobIndex:
         self._positions = np.zeros(catalog.job.task_count, np.int32)  # 1 plus the log index; 0 if not found so far.
         self._digests = np.zeros((catalog.job.task_count, DIGEST_BYTES), np.uint8)
         self._failures: defaultdict[int, dict[int, TaskFailure]] = defaultdict(dict)  # By run and task.
+        self._failure_log = FailureLog(sink, catalog, catalog.job.run)
 
     async def find_committed(self, tasks: Collection[int]) -> set[int]:
         """Return those of tasks that are committed, at one revision of the sink."""
@@ -53,6 +56,12 @@ class JobIndex:
     def get_failures(self, run: int) -> dict[int, TaskFailure]:
         """Return a run's failures by task. They include those of the tasks that were passed to find_committed."""
         return self._failures[run]
+
+    async def read_failures(self, run: int, summaries: Sequence[PartitionSummary]) -> dict[int, Failure]:
+        """Return all failures of a run by task, without reading the commit records."""
+        if self._failure_log.run != run:
+            self._failure_log = FailureLog(self._sink, self.catalog, run)
+        return await self._failure_log.read_failures(summaries)
 
     async def read_records(self, tasks: Collection[int]) -> AsyncIterator[CommitBatch]:
         """Yield batches whose rows are exactly the committed ones among tasks."""

@@ -1,63 +1,66 @@
 """Gathers the status of jobs and nodes from the stores and the schedulers."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+import time
+from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import suppress
-from typing import Literal, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from forerun.client.catalog import JobCatalog
+from forerun.client.cluster_status import ClusterStatus, build_cluster_status, describe_store_outage
 from forerun.client.commits import iterate_batches
-from forerun.client.report import Failure, Report, build_report
+from forerun.client.eta import estimate_remaining_s
+from forerun.client.failures import FailureLog, summarize_causes
+from forerun.client.notices import describe_incidents
+from forerun.client.report import Report, build_report
 from forerun.client.steps import summarize_steps
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
+from forerun.monitoring.incidents import Incident, assess_health, has_majority
 from forerun.net.rpc import RpcClient
-from forerun.net.status import GetStatus, SchedulerStatus, WorkerState, WorkerStatus
+from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
-from forerun.sink.records import JobRecord, PartitionSummary, StoreStatus, TaskFailure
+from forerun.sink.quorum import compute_majority
+from forerun.sink.records import JobRecord, PartitionSummary, StoreStatus
+from forerun.sink.tasks import discard_tasks, run_until_first
 
 T = TypeVar("T")
 
 SCHEDULER_TIMEOUT_S = 1.0
+OUTAGE_CHECK_INTERVAL_S = 0.25
 ELECTION_TIMEOUT_S = 2.0
+REFUSAL_TIMEOUT_S = 0.9  # A store that is found unreachable within this time has refused, and is not merely slow.
 DEFAULT_ENDED_JOB_LIMIT = 50
-_WORKER_STATES_BY_SEVERITY: list[WorkerState] = ["healthy", "probation", "unresponsive", "draining", "quarantined"]
+MAX_CACHED_REPORTS = 1000
 
 
-class SchedulerSummary(Struct, frozen=True):
-    name: str
-    address: str
-    state: Literal["ready", "unreachable"]
-    worker_count: int = 0
-    partition_count: int = 0
-    stale_result_count: int = 0
-
-
-class ClusterStatus(Struct, frozen=True):
+class NodeStatuses(NamedTuple):
     stores: list[StoreStatus]
-    schedulers: list[SchedulerSummary]
-    workers: list[WorkerStatus]
-    jobs: list[Report] | None  # Without failures. None if no majority of stores answered.
-    problems: list[str]  # Sentences that say why no job can advance.
+    schedulers: list[SchedulerStatus]  # Of those that answered.
 
 
 class ClusterMonitor:
-    """Asynchronous, read-only view of a cluster. A scheduler that does not answer costs SCHEDULER_TIMEOUT_S."""
+    """Asynchronous, read-only view of a cluster. A node that does not answer costs SCHEDULER_TIMEOUT_S."""
 
     def __init__(self, config: ClusterConfig) -> None:
         self.sink = SinkClient(config)
         self.schedulers = {
             member.name: RpcClient(member.address, config.credentials, Role.SCHEDULER) for member in config.schedulers
         }
+        self._config = config
+        self._ended_reports: dict[JobRecord, Report] = {}
 
     async def close(self) -> None:
         for scheduler in self.schedulers.values():
             scheduler.close()
         await self.sink.close()
+
+    # Nodes
 
     async def call_schedulers(self, request: Struct, reply_type: type[T]) -> list[T]:
         """Return the replies of the schedulers that answer in time."""
@@ -70,30 +73,127 @@ class ClusterMonitor:
         replies = await asyncio.gather(*map(call_scheduler, self.schedulers.values()))
         return [reply for reply in replies if reply is not None]
 
+    async def query_nodes(self, request: GetStatus) -> NodeStatuses:
+        stores, schedulers = self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus)
+        return NodeStatuses(*await asyncio.gather(stores, schedulers))
+
+    async def read_unless_outage(self, read: Coroutine[Any, Any, T]) -> T:
+        """Await a read of the sink. Without a majority of stores, raise ClusterUnavailableError instead of retrying."""
+        return await run_until_first(read, self._raise_on_outage())
+
+    async def _raise_on_outage(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(OUTAGE_CHECK_INTERVAL_S)
+            started_at = time.monotonic()
+            if not has_majority(stores := await self.sink.get_store_statuses()):
+                break
+        reachable_count = sum(store.state != "unreachable" for store in stores)
+        if reachable_count >= compute_majority(len(stores)) or time.monotonic() - started_at > REFUSAL_TIMEOUT_S:
+            await asyncio.sleep(ELECTION_TIMEOUT_S)
+        raise ClusterUnavailableError("\n".join(describe_store_outage(stores)))
+
+    async def get_cluster_status(self, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
+        """Return every node, every running job, and the latest ended_job_limit other jobs. Needs no majority."""
+        querying = asyncio.create_task(self.query_nodes(GetStatus(include_workers=True)))
+        incidents: list[Incident] = []
+
+        async def read_report(job: JobRecord) -> Report | None:
+            if job.state != "running":
+                return await self.read_ended_report(job)
+            with suppress(InvalidInputError):  # The job was deleted after it was listed.
+                job, summaries = await self.sink.get_job(job.id)
+                nodes = await asyncio.shield(querying)
+                history = await self._read_history(job, summaries, nodes)
+                incidents.extend(history.incidents)
+                return _build_progress_report(job, summaries, nodes, history)
+            return None
+
+        async def read_reports() -> list[Report]:
+            jobs = select_jobs(await self.sink.list_jobs(), ended_job_limit)
+            return list(filter(None, await asyncio.gather(*map(read_report, jobs))))
+
+        try:
+            reports = None
+            with suppress(ClusterUnavailableError):
+                reports = await self.read_unless_outage(read_reports())
+            return build_cluster_status(self._config, *await querying, reports, incidents)
+        finally:
+            discard_tasks([querying])
+
+    # Jobs
+
+    async def read_ended_report(self, job: JobRecord) -> Report | None:
+        """Return the counts of a job that has ended, or None if it was deleted."""
+        if job not in self._ended_reports:
+            try:
+                report = build_report(*await self.sink.get_job(job.id), [])
+            except InvalidInputError:
+                return None
+            if len(self._ended_reports) >= MAX_CACHED_REPORTS:
+                self._ended_reports.clear()
+            self._ended_reports[job] = report
+        return replace(self._ended_reports[job])
+
     async def create_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
-        """Return the report without failures, omitted_inputs and steps, which are read from the logs."""
+        """Return a report with only the counts and wait_reasons."""
         is_running = job.state == "running"
         schedulers = await self.call_schedulers(GetStatus(job.key), SchedulerStatus) if is_running else []
         return build_report(job, summaries, schedulers)
+
+    async def create_progress_report(
+        self, job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses | None = None
+    ) -> Report:
+        """Return the report without failures, omitted_inputs and steps, which are read from the logs."""
+        if nodes is None:
+            nodes = await self.query_nodes(GetStatus(job.key)) if job.state == "running" else NodeStatuses([], [])
+        history = await self._read_history(job, summaries, nodes)
+        report = _build_progress_report(job, summaries, nodes, history)
+        report.timeline, report.incidents = history.points, describe_incidents(history.incidents)
+        report.dropped_incident_count = history.dropped_incident_count
+        return report
 
     async def create_full_report(
         self, job: JobRecord, summaries: Sequence[PartitionSummary], steps: bool = False
     ) -> Report:
         """Return the report. It has the steps of a large job only if steps is set."""
-        report = await self.create_report(job, summaries)
-        report.failures = await self.read_failures(job, summaries)
-        report.omitted_inputs = await self._read_omitted_inputs(job, summaries)
-        report.steps = await summarize_steps(self.sink, job, summaries, steps)
+        reporting = asyncio.create_task(self.create_progress_report(job, summaries))
+        try:
+            failures, omitted_inputs = [], {}
+            if any(summary.failed_count or summary.omitting_entries for summary in summaries):
+                catalog = await JobCatalog.load(self.sink, job)
+                failures = list((await FailureLog(self.sink, catalog, job.run).read_failures(summaries)).values())
+                omitted_inputs = await self._read_omitted_inputs(catalog, summaries)
+            step_summaries = await summarize_steps(self.sink, job, summaries, steps)
+            report = await reporting
+        finally:
+            discard_tasks([reporting])
+        report.failures, report.failure_causes = failures, summarize_causes(failures)
+        report.omitted_inputs, report.steps = omitted_inputs, step_summaries
         return report
 
-    async def _read_omitted_inputs(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> dict[str, list[str]]:
-        entries = {
-            partition: each.omitting_entries for partition, each in enumerate(summaries) if each.omitting_entries
-        }
+    async def _read_history(
+        self, job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses
+    ) -> JobHistory:
+        """Return the stored history, continued until now or until the job's end."""
+        data, now = await self.sink.read_history(job)
+        history = decode_history(job, data)
+        if job.state == "running":
+            health = assess_health(nodes.stores, self.schedulers, nodes.schedulers, now)
+            return extend_history(history, observe_job(job, summaries, nodes.schedulers, health))
+        # The time of a cancellation is known only from the history.
+        ended_at = max(job.submitted_at, *(summary.committed_at for summary in summaries))
+        ended_at = max(ended_at, history.recorded_at) if job.state == "cancelled" else ended_at
+        first, *others = history.points
+        points = [first, *(point for point in others if point.time < ended_at), build_point(summaries, {}, ended_at)]
+        return replace(history, points=points)
+
+    async def _read_omitted_inputs(
+        self, catalog: JobCatalog, summaries: Sequence[PartitionSummary]
+    ) -> dict[str, list[str]]:
+        entries = {index: each.omitting_entries for index, each in enumerate(summaries) if each.omitting_entries}
         if not entries:
             return {}
-        catalog = await JobCatalog.load(self.sink, job)
-        logs = await self.sink.read_logs(job, dict.fromkeys(entries, 0))
+        logs = await self.sink.read_logs(catalog.job, dict.fromkeys(entries, 0))
         digests = [logs[partition][index] for partition, indices in entries.items() for index in indices]
         omitted_inputs = {}
         async for batch in iterate_batches(self.sink, digests):
@@ -101,88 +201,18 @@ class ClusterMonitor:
                 omitted_inputs[await catalog.get_task_id(task)] = [await catalog.get_task_id(each) for each in inputs]
         return omitted_inputs
 
-    async def read_failures(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> list[Failure]:
-        """Return the diagnoses of the job's current run."""
-        start_indices = {partition: 0 for partition, summary in enumerate(summaries) if summary.failed_count}
-        if not start_indices:
-            return []
-        catalog = await JobCatalog.load(self.sink, job)
-        failures: list[TaskFailure] = []
-        for partition, digests in (await self.sink.read_logs(job, start_indices)).items():
-            expected_count = len(failures) + summaries[partition].failed_count
-            async for batch in iterate_batches(self.sink, digests[::-1]):
-                failures += batch.failures if batch.run == job.run else []
-                if batch.run < job.run or len(failures) >= expected_count:
-                    break
-        return [
-            Failure(await catalog.get_task_id(failure.task), failure.attempt, failure.worker, failure.message)
-            for failure in sorted(failures, key=lambda failure: failure.task)
-        ]
 
-    async def get_cluster_status(self, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
-        """Return every node, every running job, and the latest ended_job_limit other jobs. Needs no majority."""
-        stores, schedulers = await asyncio.gather(
-            self.sink.get_store_statuses(), self.call_schedulers(GetStatus(include_workers=True), SchedulerStatus)
-        )
-        workers = merge_workers(schedulers)
-        problems = []
-        try:
-            async with asyncio.timeout(None if has_majority(stores) else ELECTION_TIMEOUT_S):
-                jobs = [build_report(*progress, schedulers) for progress in await self.read_jobs(ended_job_limit)]
-        except (TimeoutError, ClusterUnavailableError):
-            jobs = None
-            problems = describe_store_outage(stores)
-        if not schedulers:
-            problems.append("No scheduler answers, so no task can start.")
-        elif (worker_count := max(scheduler.worker_count for scheduler in schedulers)) < 2:
-            problems.append(f"An attempt needs two workers, and {worker_count} respond to the schedulers.")
-        elif len(domains := {worker.host for worker in workers}) == 1:
-            problems.append(
-                f"An audit needs a second failure domain, but every worker is in {domains.pop()!r}. "
-                "Start a worker on another machine, or with another --failure-domain."
-            )
-        return ClusterStatus(stores, self.summarize_schedulers(schedulers), workers, jobs, problems)
-
-    async def read_jobs(self, ended_job_limit: int | None) -> list[tuple[JobRecord, list[PartitionSummary]]]:
-        async def read_job(job: JobRecord) -> tuple[JobRecord, list[PartitionSummary]] | None:
-            with suppress(InvalidInputError):  # The job was deleted after it was listed.
-                return await self.sink.get_job(job.id)
-            return None
-
-        jobs = await self.sink.list_jobs()
-        ended_keys = set([job.key for job in reversed(jobs) if job.state != "running"][:ended_job_limit])
-        selected = [job for job in jobs if job.state == "running" or job.key in ended_keys]
-        return list(filter(None, await asyncio.gather(*map(read_job, selected))))
-
-    def summarize_schedulers(self, statuses: Iterable[SchedulerStatus]) -> list[SchedulerSummary]:
-        counts = {each.name: (each.worker_count, len(each.partitions), each.stale_result_count) for each in statuses}
-        return [
-            SchedulerSummary(name, client.address, "ready" if name in counts else "unreachable", *counts.get(name, ()))
-            for name, client in self.schedulers.items()
-        ]
+def select_jobs(jobs: Iterable[JobRecord], ended_job_limit: int | None) -> list[JobRecord]:
+    """Return the running jobs and the last ended_job_limit others."""
+    jobs = list(jobs)
+    ended_keys = set([job.key for job in reversed(jobs) if job.state != "running"][:ended_job_limit])
+    return [job for job in jobs if job.state == "running" or job.key in ended_keys]
 
 
-def merge_workers(schedulers: Iterable[SchedulerStatus]) -> list[WorkerStatus]:
-    """Add up the schedulers' counts for each worker, and take the most severe state that any of them reports."""
-    merged: dict[str, WorkerStatus] = {}
-    for scheduler in schedulers:
-        for worker in scheduler.workers:
-            if total := merged.get(worker.name):
-                total.state = max(total.state, worker.state, key=_WORKER_STATES_BY_SEVERITY.index)
-                total.assigned_count += worker.assigned_count
-                total.execution_count += worker.execution_count
-                total.blame_count += worker.blame_count
-            else:
-                merged[worker.name] = replace(worker)
-    return sorted(merged.values(), key=lambda worker: (len(worker.name), worker.name))
-
-
-def has_majority(stores: Sequence[StoreStatus]) -> bool:
-    return 2 * sum(store.state == "ready" for store in stores) > len(stores)
-
-
-def describe_store_outage(stores: Sequence[StoreStatus]) -> list[str]:
-    return [
-        f"No majority of the {len(stores)} stores is available, so nothing commits and no job is acknowledged.",
-        *(f"{store.name} ({store.state}): {store.detail}" for store in stores if store.state != "ready"),
-    ]
+def _build_progress_report(
+    job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses, history: JobHistory
+) -> Report:
+    report = build_report(job, summaries, nodes.schedulers)
+    if job.state == "running" and any(scheduler.worker_count >= 2 for scheduler in nodes.schedulers):
+        report.remaining_s = estimate_remaining_s(history, job.task_count - report.failed_count - report.blocked_count)
+    return report

@@ -1,10 +1,14 @@
 """A job's report, merged from the sink's summaries and the schedulers' live status. See docs/results.md."""
 
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec import Struct
 
+from forerun.client.notices import Notice
+from forerun.monitoring.history import Point, build_point, select_counters, select_live_partitions
 from forerun.net.status import PartitionStatus, SchedulerStatus
 from forerun.sink.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
 
@@ -30,6 +34,15 @@ class Failure(Struct, frozen=True):
     attempt: int
     worker: str
     message: str
+    group: str | None
+    failed_at: float
+    cause: str  # Equal for failures whose messages differ only in names and numbers.
+
+
+class FailureCause(Struct, frozen=True):
+    cause: str
+    task_count: int
+    steps: dict[str, int]  # The failed tasks of the most frequent steps.
 
 
 class Distribution(Struct, frozen=True):
@@ -61,6 +74,10 @@ class Report(Struct, kw_only=True):
     committed_count: int
     failed_count: int
     blocked_count: int
+    committed_percent: int  # Rounded down.
+    remaining_s: float | None = None  # None if the job has ended, or if no estimate is possible.
+    group_count: int | None  # This and the next are None if the job's partitions do not count its groups.
+    released_group_count: int | None
     # The next four come from the schedulers that answered, and are 0 once the job has ended.
     ready_count: int
     throttled_count: int
@@ -83,6 +100,10 @@ class Report(Struct, kw_only=True):
     largest_rollback: Rollback
     wait_reasons: list[str] = []
     failures: list[Failure] = []
+    failure_causes: list[FailureCause] = []  # The most frequent first.
+    incidents: list[Notice] = []
+    dropped_incident_count: int = 0
+    timeline: list[Point] = []
     omitted_inputs: dict[str, list[str]] = {}  # Committed task -> the failed inputs that it ran without.
     steps: list[StepSummary] | None = None  # None if they were not read.
 
@@ -92,11 +113,7 @@ def build_report(
 ) -> Report:
     """Merge summaries with the status of the schedulers that answered. Only the sink decides what is committed."""
     live = select_live_partitions(job, schedulers)
-    counters = [summary.counters for summary in summaries]
-    for partition, status in live.items():
-        # A deposed owner, or one that is still replaying the log, can be behind the sink.
-        if status.counters.execution_count >= counters[partition].execution_count:
-            counters[partition] = status.counters
+    counters, point = select_counters(summaries, live), build_point(summaries, live, 0)
     load_errors = sorted(
         {f"Cannot load the job: {each.load_errors[job.key]}." for each in schedulers if job.key in each.load_errors}
     )
@@ -108,20 +125,23 @@ def build_report(
         speculation=job.speculation,
         priority=job.priority,
         task_count=job.task_count,
-        committed_count=sum(summary.committed_count for summary in summaries),
+        committed_count=point.committed_count,
+        committed_percent=100 * point.committed_count // job.task_count,
+        group_count=job.group_count,
+        released_group_count=None if job.group_count is None else count_released_groups(summaries),
         failed_count=sum(summary.failed_count for summary in summaries),
         blocked_count=sum(summary.blocked_count for summary in summaries),
         ready_count=sum(status.ready_count for status in live.values()),
         throttled_count=sum(status.throttled_count for status in live.values()),
-        running_count=sum(status.running_count for status in live.values()),
-        unverified_count=sum(status.unverified_count for status in live.values()),
+        running_count=point.running_count,
+        unverified_count=point.unverified_count,
         submitted_at=job.submitted_at,
         submit_s=job.submit_s,
         makespan_s=max(0.0, last_commit_at - job.submitted_at),
         execution_count=sum(part.execution_count for part in counters),
-        attempt_count=sum(part.attempt_count for part in counters),
+        attempt_count=point.attempt_count,
         audit_failure_count=sum(part.audit_failure_count for part in counters),
-        invalidated_count=sum(part.invalidated_count for part in counters),
+        invalidated_count=point.invalidated_count,
         stale_result_count=sum(part.stale_result_count for part in counters),
         recomputed_count=sum(part.recomputed_count for part in counters),
         adopted_count=sum(part.adopted_count for part in counters),
@@ -138,12 +158,13 @@ def build_report(
     )
 
 
-def select_live_partitions(job: JobRecord, schedulers: Sequence[SchedulerStatus]) -> dict[int, PartitionStatus]:
-    """Return the status with the highest epoch for each partition of a running job."""
-    if job.state != "running":
-        return {}
-    statuses = [status for scheduler in schedulers for status in scheduler.partitions if status.job_key == job.key]
-    return {status.partition: status for status in sorted(statuses, key=lambda status: status.epoch)}
+def count_released_groups(summaries: Sequence[PartitionSummary]) -> int:
+    """partition/groups.py describes shared_groups."""
+    count = sum(summary.released_group_count for summary in summaries)
+    if rows := [np.frombuffer(zlib.decompress(each.shared_groups), "<u2") for each in summaries if each.shared_groups]:
+        partition_counts = np.max(rows, axis=0)
+        count += int(((np.count_nonzero(rows, axis=0) == partition_counts) & (partition_counts > 0)).sum())
+    return count
 
 
 def _list_wait_reasons(summaries: Sequence[PartitionSummary], live: dict[int, PartitionStatus]) -> list[str]:

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from forerun.client.monitor import ClusterMonitor, describe_store_outage
+from forerun.client.monitor import ClusterMonitor
 from forerun.client.report import Report, build_report
 from forerun.client.retry import retry_during_outage
 from forerun.errors import ClusterUnavailableError
@@ -71,7 +71,11 @@ async def _get_report_at_timeout(monitor: ClusterMonitor, report: Report, timeou
 
 async def _sample_progress(monitor: ClusterMonitor, previous: Report, delay_s: float | None) -> Report:
     await (asyncio.Event().wait() if delay_s is None else asyncio.sleep(delay_s))
+
+    async def read_report() -> Report:
+        return await monitor.create_progress_report(*await monitor.sink.get_job(previous.job_id))
+
     try:
-        return await monitor.create_report(*await monitor.sink.get_job(previous.job_id))
-    except ClusterUnavailableError:
-        return replace(previous, wait_reasons=describe_store_outage(await monitor.sink.get_store_statuses()))
+        return await monitor.read_unless_outage(read_report())
+    except ClusterUnavailableError as error:
+        return replace(previous, remaining_s=None, wait_reasons=str(error).split("\n"))

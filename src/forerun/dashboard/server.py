@@ -1,5 +1,6 @@
 """Serves the page and its data on loopback. Every path starts with a random token."""
 
+import asyncio
 import os
 import re
 import secrets
@@ -13,7 +14,7 @@ from aiohttp.typedefs import Handler
 
 from forerun.client.monitor import ClusterMonitor
 from forerun.cluster.ports import LOOPBACK_HOST
-from forerun.dashboard.poller import ClusterPoller
+from forerun.dashboard.queries import DashboardQueries, Parameters
 from forerun.errors import ForerunError, InvalidInputError
 
 # Any other host name means DNS rebinding. Any port is accepted, because an SSH tunnel may change it.
@@ -34,8 +35,8 @@ _RESPONSE_HEADERS = {
 async def run_dashboard(monitor: ClusterMonitor, port: int, on_listening: Callable[[str], object]) -> None:
     """Serve until cancelled. port=0 selects a free port. on_listening receives the page's URL, token included."""
     token = secrets.token_urlsafe(24)
-    poller = ClusterPoller(monitor)
-    runner = web.AppRunner(_create_application(poller, token), access_log=None, shutdown_timeout=1)
+    queries = DashboardQueries(monitor)
+    runner = web.AppRunner(_create_application(queries, token), access_log=None, shutdown_timeout=1)
     await runner.setup()
     try:
         try:
@@ -44,12 +45,13 @@ async def run_dashboard(monitor: ClusterMonitor, port: int, on_listening: Callab
             reason = os.strerror(error.errno or 0)
             raise InvalidInputError(f"cannot listen on {LOOPBACK_HOST}:{port}: {reason}") from error
         on_listening(f"http://{LOOPBACK_HOST}:{runner.addresses[0][1]}/{token}/")
-        await poller.run_polling()
+        await asyncio.Event().wait()
     finally:
+        queries.close()
         await runner.cleanup()
 
 
-def _create_application(poller: ClusterPoller, token: str) -> web.Application:
+def _create_application(queries: DashboardQueries, token: str) -> web.Application:
     assets = {path.name: path.read_bytes() for path in files("forerun.dashboard").joinpath("static").iterdir()}
 
     @web.middleware
@@ -69,15 +71,16 @@ def _create_application(poller: ClusterPoller, token: str) -> web.Application:
             raise web.HTTPNotFound
         return web.Response(body=assets[name], content_type=_CONTENT_TYPES[PurePath(name).suffix], charset="utf-8")
 
-    async def get_cluster(request: web.Request) -> web.Response:
-        return web.json_response(body=poller.encode_status())
-
-    async def get_job(request: web.Request) -> web.Response:
+    async def get_answer(request: web.Request) -> web.Response:
+        if (name := request.match_info["name"]) not in queries.handlers:
+            raise web.HTTPNotFound
         try:
-            details = await poller.get_job_details(request.query.get("id", ""))
+            parameters = msgspec.convert(dict(request.query), Parameters, strict=False)
+            return web.json_response(body=await queries.run_query(name, parameters))
+        except msgspec.ValidationError as error:
+            return web.Response(status=400, text=str(error))
         except ForerunError as error:
             return web.Response(status=404 if isinstance(error, InvalidInputError) else 503, text=str(error))
-        return web.json_response(body=msgspec.json.encode(details))
 
     async def add_headers(request: web.Request, response: web.StreamResponse) -> None:
         response.headers.update(_RESPONSE_HEADERS)
@@ -85,7 +88,6 @@ def _create_application(poller: ClusterPoller, token: str) -> web.Application:
     application = web.Application(middlewares=[check_access])
     application.on_response_prepare.append(add_headers)
     application.router.add_get("/{token}", redirect_to_page)
-    application.router.add_get("/{token}/api/cluster", get_cluster)
-    application.router.add_get("/{token}/api/job", get_job)
+    application.router.add_get("/{token}/api/{name}", get_answer)
     application.router.add_get("/{token}/{name:.*}", get_asset)
     return application

@@ -19,7 +19,7 @@ MAX_INCIDENTS = 2000
 MAX_GAP_S = 10.0  # A running job that no store has observed for this long had an outage.
 
 
-class Point(Struct, frozen=True, array_like=True):
+class Point(Struct, frozen=True):
     time: float  # Unix time, by the clock of a store.
     committed_count: int = 0
     unverified_count: int = 0

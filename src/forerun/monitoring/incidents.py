@@ -18,7 +18,7 @@ MAX_DETAIL_LENGTH = 300
 MERGE_INTERVAL_S = 5.0  # A fault that recurs within this time continues its incident.
 
 
-class Incident(Struct, frozen=True, array_like=True):
+class Incident(Struct, frozen=True):
     kind: IncidentKind
     node: str  # Empty if the kind concerns no single node.
     started_at: float

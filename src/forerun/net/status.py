@@ -78,6 +78,13 @@ class ExplainTasks(Struct, tag=True):
 
     job_key: int
     tasks: list[int]  # Task indices.
+    include_records: bool = True
+
+
+class GetCommittedTasks(Struct, tag=True):
+    """Answered, for each of the job's partitions that this scheduler owns, by a zlib-compressed bitmap by vertex."""
+
+    job_key: int
 
 
 class TaskExplanation(Struct):

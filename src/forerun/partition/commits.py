@@ -2,12 +2,15 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from forerun.job.graph import PUBLISH_FLAG
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import TaskTable
+from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
 from forerun.outputs import Output
 from forerun.partition.attempts import Attempt
 from forerun.partition.exports import Exports
+from forerun.partition.groups import GroupCounter, encode_task_bitmap
 from forerun.partition.interfaces import Append, Claim, Instructions, PublishedBlobs
 from forerun.partition.omissions import Omissions
 from forerun.partition.outputs import OutputTable
@@ -17,6 +20,7 @@ from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 
 MAX_BATCH_TASKS = 8192
 MAX_BATCH_FILES = 32_768
+MAX_BITMAP_BYTES = 16_384  # Of PartitionSummary.committed_tasks.
 BYTES_PER_FILE = 128  # This much of a command's stdout and stderr counts as one file.
 MAX_UNCOMMITTED_TASKS = 200_000  # Launches pause above this, which bounds memory while the stores are unavailable.
 
@@ -50,6 +54,7 @@ class CommitPipeline:
         self._omissions = omissions
         self._statistics = statistics
         self._instructions = instructions
+        self._groups = GroupCounter(log.graph, log.committed)
         self._log_length = log.length
         self._omitting_entries = log.omitting_entries
         self._min_attempt_number = log.min_attempt_number
@@ -143,6 +148,7 @@ class CommitPipeline:
         self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(batch.failures)
         if batch.omitted_inputs:
             self._omitting_entries = [*self._omitting_entries, self._log_length]
+        self._groups.record_commits(vertices)
         summary = PartitionSummary(
             committed_count=self.committed_count + len(attempts),
             failed_count=self.failed_count + len(batch.failures),
@@ -151,7 +157,12 @@ class CommitPipeline:
             committed_at=self._committed_at,
             counters=self._statistics.copy_counters(),
             omitting_entries=self._omitting_entries,
+            released_group_count=self._groups.released_count,
+            shared_groups=self._groups.shared_groups,
         )
+        if summary.settled and summary.committed_count < self._tasks.task_count:
+            bitmap = encode_task_bitmap(self._tasks, [VERIFIED, COMMITTED])
+            summary = replace(summary, committed_tasks=bitmap if len(bitmap) <= MAX_BITMAP_BYTES else b"")
         self._instructions.append_batch(Append(self._log_length, batch, summary, published))
 
     def _build_batch(

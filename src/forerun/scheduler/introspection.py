@@ -4,8 +4,18 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from forerun.lineage.tasks import COMMITTED
 from forerun.net.messages import AUDIT, PartitionKey
-from forerun.net.status import ExplainTasks, GetStatus, SchedulerStatus, TaskExplanation, WorkerState, WorkerStatus
+from forerun.net.status import (
+    ExplainTasks,
+    GetCommittedTasks,
+    GetStatus,
+    SchedulerStatus,
+    TaskExplanation,
+    WorkerState,
+    WorkerStatus,
+)
+from forerun.partition.groups import encode_task_bitmap
 from forerun.partition.introspection import build_partition_status, explain_task, find_live_attempt
 from forerun.placement.mounts import MAX_NAMED_WORKERS
 from forerun.placement.registry import Worker
@@ -79,9 +89,17 @@ def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[s
                 )
 
 
+def encode_committed_tasks(scheduler: Scheduler, request: GetCommittedTasks) -> dict[int, bytes]:
+    return {
+        key.partition: encode_task_bitmap(reactor.parts.tasks, [COMMITTED])
+        for key, (reactor, _) in scheduler.partitions.active.items()
+        if key.job_key == request.job_key
+    }
+
+
 def explain_tasks(scheduler: Scheduler, request: ExplainTasks) -> list[TaskExplanation]:
     explanations = []
-    attempt_budget = MAX_EXPLAINED_ATTEMPTS
+    attempt_budget = MAX_EXPLAINED_ATTEMPTS if request.include_records else 0
     for key, (reactor, _) in scheduler.partitions.active.items():
         for task in request.tasks if key.job_key == request.job_key else ():
             if explanation := explain_task(reactor, task, max(attempt_budget, 0)):

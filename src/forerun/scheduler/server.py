@@ -25,14 +25,14 @@ from forerun.net.listener import Listener
 from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.net.peer_messages import PeerHello, PeerMessage, split_frames
 from forerun.net.rpc import RpcServer
-from forerun.net.status import ExplainTasks, GetStatus
+from forerun.net.status import ExplainTasks, GetCommittedTasks, GetStatus
 from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.fingerprints import FingerprintQueries
-from forerun.scheduler.introspection import build_status, explain_tasks
+from forerun.scheduler.introspection import build_status, encode_committed_tasks, explain_tasks
 from forerun.scheduler.loading import read_partition
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
@@ -91,6 +91,7 @@ class SchedulerServer:
         rpc = RpcServer()
         rpc.register(GetStatus, lambda request: build_status(core, request), [Role.CLIENT])
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), [Role.CLIENT])
+        rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), [Role.CLIENT])
         rpc.register(GetFingerprints, self._fingerprints.query_workers, [Role.CLIENT])
         rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), [Role.CLIENT])
         acceptors = {

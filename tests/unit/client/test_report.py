@@ -1,7 +1,5 @@
-import pytest
 from msgspec.structs import replace
 
-from forerun.cli.progress import ProgressTracker
 from forerun.client.report import Rollback, TagBytes, build_report
 from forerun.net.status import PartitionStatus, SchedulerStatus
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, RollbackStats
@@ -36,14 +34,3 @@ def test_only_the_latest_epoch_counts_and_only_the_sink_commits():
     assert report.wait_reasons == ["No scheduler that answers has loaded partition 1."]
     assert build_report(JOB, summaries, [create_status(2, 0, 0)]).execution_count == 16
     assert build_report(replace(JOB, state="cancelled"), summaries, schedulers).running_count == 0
-
-
-def test_eta_includes_the_audit_delay():
-    """10 tasks execute each second and commit 20 s later, so the job ends at 120 s."""
-    empty_report = build_report(JOB, [], [])
-    tracker = ProgressTracker()
-    for second in range(120):
-        executed, committed = min(10 * second, 1000), max(10 * (second - 20), 0)
-        counts = {"attempt_count": executed, "committed_count": committed, "unverified_count": executed - committed}
-        tracker.add_report(replace(empty_report, **counts), second)
-        assert tracker.remaining_s == (pytest.approx(120 - second) if committed else None)

@@ -5,12 +5,12 @@ import math
 import time
 from typing import Literal
 
-import numpy as np
 from msgspec import Struct
 
 from forerun.client.explain import TaskStatus, query_owners
 from forerun.client.index import JobIndex
 from forerun.client.monitor import ClusterMonitor
+from forerun.client.release import read_release_state
 from forerun.client.report import Failure
 from forerun.client.retry import retry_during_outage
 
@@ -38,7 +38,8 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
     # The job's state is read before its logs, so the logs of a job that has ended are complete.
     job, summaries = await index.catalog.read_progress()
     members = await index.catalog.find_group(group)
-    uncommitted = set(members) - await index.find_committed(members)
+    state = await read_release_state(monitor, index, job, summaries, members)
+    uncommitted = state.uncommitted
     status = GroupStatus(
         job_id=job.id,
         group=group,
@@ -49,23 +50,20 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
     )
     if status.released:
         return status
-    ids = (await index.catalog.load_job_names()).ids
-    roots = sorted(
-        await _find_uncommitted_roots(index, uncommitted, job.run), key=lambda task: (task not in uncommitted, task)
-    )
-    failures = index.get_failures(job.run)
-    pending = [task for task in roots if task not in failures]
-    failed = [failures[task] for task in roots if task in failures]
-    status.failures = [Failure(ids[each.task], each.attempt, each.worker, each.message) for each in failed]
+    failures, listed = state.failures, state.awaited[:MAX_LISTED_TASKS]
+    status.failures = list(failures.values())
     # Only a scheduler knows whether a failure blocks a task, which max_failed_inputs may prevent.
-    live = await query_owners(monitor, job, [*pending[:MAX_LISTED_TASKS], *(uncommitted if failed else ())])
-    status.waiting_for_count = len(pending)
-    status.waiting_for = [TaskStatus.create(ids[task], live.get(task)) for task in pending[:MAX_LISTED_TASKS]]
+    live, report = await asyncio.gather(
+        query_owners(monitor, job, [*listed, *(uncommitted if failures else ())], include_records=False),
+        monitor.create_report(job, summaries),
+    )
+    status.waiting_for_count = len(state.awaited)
+    status.waiting_for = [TaskStatus.create(await index.catalog.get_task_id(task), live.get(task)) for task in listed]
     is_blocked = any(task in failures or (task in live and live[task].state == "blocked") for task in uncommitted)
     if is_blocked or job.state != "running":
         status.state = "cancelled" if job.state == "cancelled" and not is_blocked else "failed"
     else:
-        status.wait_reasons = (await monitor.create_report(job, summaries)).wait_reasons
+        status.wait_reasons = report.wait_reasons
     return status
 
 
@@ -85,18 +83,3 @@ async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, t
             break
         duration_s = time.thread_time() - started_at
     return status
-
-
-async def _find_uncommitted_roots(index: JobIndex, tasks: set[int], run: int) -> list[int]:
-    """Return the uncommitted ones among tasks and their ancestors whose inputs have all committed or failed."""
-    roots, visited, frontier = [], set(tasks), tasks
-    while frontier:
-        inputs = await index.catalog.list_inputs(np.fromiter(frontier, np.int64))
-        candidates = set().union(*inputs.values()) - visited
-        frontier = candidates - await index.find_committed(candidates)
-        visited |= frontier
-        failures = index.get_failures(run)
-        for task, task_inputs in inputs.items():
-            if task in failures or all(each in failures or each not in visited for each in task_inputs):
-                roots.append(task)
-    return roots

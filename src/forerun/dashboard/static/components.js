@@ -1,6 +1,6 @@
 // Elements that several panels share.
 
-import { createElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 
 export function createPlaceholder(text) {
   return createElement("p", { class: "empty" }, text);
@@ -49,4 +49,26 @@ export function createChart(description, width, height, ...children) {
 
 export function createLabel(x, y, className, text) {
   return createElement("text", { x, y, class: className }, text);
+}
+
+/** Return the URL fragment that shows a job and, optionally, looks up a name in it. */
+export function formatLink(jobId, name = "") {
+  return `#${new URLSearchParams({ job: jobId, ...(name && { find: name }) })}`;
+}
+
+export function createLookupLink(jobId, name) {
+  return createElement("a", { href: formatLink(jobId, name) }, name);
+}
+
+/** isPressed is null for a button that does not toggle. */
+export function createButton(name, value, isPressed, ...children) {
+  return createElement("button", { name, value, ...(isPressed !== null && { "aria-pressed": isPressed }) }, children);
+}
+
+/** On a click, pass the value of a button within the element with that id to the handler with the button's name. */
+export function handleButtons(id, handlers) {
+  getElement(id).addEventListener("click", (event) => {
+    const button = event.target.closest("button");
+    if (button) handlers[button.name](button.value);
+  });
 }

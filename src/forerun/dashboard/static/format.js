@@ -1,4 +1,4 @@
-// Formats numbers and durations.
+// Formats numbers, durations and times.
 
 export const formatCount = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const formatCompact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
@@ -16,4 +16,20 @@ export function formatDuration(durationS) {
     .filter(([, value]) => value)
     .map(([unit, value]) => `${value} ${unit}`)
     .join(" ");
+}
+
+const DATE_FORMAT = new Intl.DateTimeFormat("en", { dateStyle: "medium" });
+
+export function formatDate(unixTime) {
+  return DATE_FORMAT.format(1000 * unixTime);
+}
+
+export function formatTimeOfDay(unixTime, hasSeconds) {
+  return new Date(1000 * unixTime).toTimeString().slice(0, hasSeconds ? 8 : 5);
+}
+
+/** Return the local time, with the date unless it is today's. */
+export function formatTime(unixTime, hasSeconds = true) {
+  const [date, time] = [formatDate(unixTime), formatTimeOfDay(unixTime, hasSeconds)];
+  return date === formatDate(Date.now() / 1000) ? time : `${date}, ${time}`;
 }

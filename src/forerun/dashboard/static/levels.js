@@ -13,9 +13,9 @@ const CHARACTER_WIDTH = 6.5;
 const MIN_SEGMENT_WIDTH = 1.5; // Keeps one task among millions visible.
 
 export function renderLevels({ report, levels }) {
+  getElement("levels-card").hidden = report.state !== "running";
   if (!levels) {
-    const text = report.state === "running" ? "No scheduler reports this job." : "Levels are shown while a job runs.";
-    renderChildren("levels", createPlaceholder(text));
+    renderChildren("levels", createPlaceholder("No scheduler reports this job."));
     renderChildren("levels-note");
     return;
   }

@@ -1,142 +1,123 @@
-// Polls the dashboard server and renders the page. The URL fragment holds the selected job.
+// Polls the dashboard server and renders the page. The URL fragment holds the selected job and the looked-up name.
 
-import { createElement, getElement, renderChildren } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { formatLink } from "./components.js";
+import { getElement, renderChildren } from "./dom.js";
+import { getFailureParameters, initializeFailures, renderFailures } from "./failures.js";
+import { renderIncidents } from "./incidents.js";
 import { renderLevels } from "./levels.js";
+import { renderLookup } from "./lookup.js";
+import { renderLiveness, renderNotices } from "./notices.js";
+import { Resource } from "./resource.js";
 import { renderRollbacks } from "./rollbacks.js";
-import { renderJobList, renderNodes } from "./sidebar.js";
+import { getJobListParameters, initializeJobList, renderJobList, renderNodes, sortJobs } from "./sidebar.js";
 import { renderSummary } from "./summary.js";
-import { renderTimeline } from "./timeline.js";
+import { initializeTimeline, renderTimeline } from "./timeline.js";
 import { renderWorkers } from "./workers.js";
 
 const POLL_INTERVAL_MS = 1000;
-const REQUEST_TIMEOUT_MS = 10000;
-const MAX_LIVE_AGE_S = 5;
+const LIVENESS_INTERVAL_MS = 250;
+const POLLS_PER_LOOKUP = 3;
 
-const state = {
-  status: null, // The latest ClusterStatus.
-  statusError: null, // Why status is stale.
-  details: null, // The latest JobDetails.
-  detailsError: null,
-  cursorX: null, // The pointer's offset within the timeline.
-};
+let followedJobId = null; // Shown while the URL names no job.
+let pollCount = 0;
 
-async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
-    throw new Error("The dashboard server does not answer.");
-  });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+const cluster = new Resource("cluster", () => ({}), updatePage);
+const endedJobs = new Resource("ended-jobs", () => getJobListParameters(cluster.value?.jobs), updatePage);
+const details = new Resource("job", () => getJobId() && { job: getJobId() }, updatePage);
+const failures = new Resource("failures", () => getFailureParameters(details.value), updatePage);
+const lookup = new Resource("lookup", getLookupParameters, updatePage);
+const resources = [cluster, endedJobs, details, failures, lookup];
+
+function getFragmentValue(name) {
+  return new URLSearchParams(location.hash.slice(1)).get(name) || null;
 }
 
-/** Return the running jobs and then the others, each newest first. */
-function listJobs() {
-  return (state.status?.jobs ?? []).toSorted(
-    (first, second) =>
-      (second.state === "running") - (first.state === "running") || second.submitted_at - first.submitted_at,
-  );
+function getJobId() {
+  return getFragmentValue("job") ?? followedJobId;
 }
 
-function getSelectedJobId() {
-  const requestedId = new URLSearchParams(location.hash.slice(1)).get("job");
-  return requestedId ?? listJobs()[0]?.job_id ?? state.details?.report.job_id;
+function getLookupParameters() {
+  const text = getFragmentValue("find");
+  return text && getJobId() && { job: getJobId(), text };
 }
 
-function isJobListed(jobId) {
-  return listJobs().some((report) => report.job_id === jobId);
-}
-
-async function refreshStatus() {
-  try {
-    const { status, age_s } = await fetchJson("api/cluster");
-    state.status = status;
-    state.statusError = age_s > MAX_LIVE_AGE_S ? `The cluster has not answered for ${formatDuration(age_s)}.` : null;
-  } catch (error) {
-    state.statusError = error.message;
+/** Move on to the newest job only from one that has succeeded, so that the page never leaves a failure. */
+function updateFollowedJob() {
+  const jobs = sortJobs(cluster.value?.jobs ?? []);
+  const followed = jobs.find((report) => report.job_id === followedJobId) ?? details.value?.report;
+  if (!followedJobId || followed?.state === "succeeded" || details.isMissing) {
+    followedJobId = jobs[0]?.job_id ?? followedJobId;
   }
-  renderCluster();
 }
 
-async function refreshDetails() {
-  const jobId = getSelectedJobId();
-  const update = { detailsError: null };
-  try {
-    if (isJobListed(jobId)) update.details = await fetchJson(`api/job?${new URLSearchParams({ id: jobId })}`);
-  } catch (error) {
-    update.detailsError = `The job's details are unavailable: ${error.message}`;
+function updatePage() {
+  updateFollowedJob();
+  for (const resource of resources) resource.refresh();
+  renderNotices(cluster, details);
+  renderLiveness(cluster, details);
+  if (cluster.value) {
+    renderJobList(cluster.value.jobs, endedJobs.value, getJobId());
+    renderNodes(cluster.value);
+    renderWorkers(cluster.value);
   }
-  if (jobId === getSelectedJobId()) Object.assign(state, update);
   renderJob();
-}
-
-function renderProblems() {
-  const problems = [state.statusError ?? state.detailsError, ...(state.status?.problems ?? [])].filter(Boolean);
-  renderChildren("problems", problems.map((problem) => createElement("p", {}, problem)));
-}
-
-function renderCluster() {
-  renderProblems();
-  if (!state.status) return;
-  document.body.classList.toggle("stale", state.statusError !== null);
-  const [stateClass, text] = state.statusError ? ["unreachable", "Stale"] : ["live", "Live"];
-  renderChildren("connection", createElement("span", { class: `dot ${stateClass}` }, text));
-  renderJobList(listJobs(), getSelectedJobId());
-  renderNodes(state.status);
-  renderWorkers(state.status);
 }
 
 function renderJob() {
-  renderProblems();
-  const { details } = state;
-  const jobId = getSelectedJobId();
-  const isOutage = state.status?.jobs === null;
-  const isVisible = details !== null && details.report.job_id === jobId && (isOutage || isJobListed(jobId));
-  getElement("job").hidden = !isVisible;
-  getElement("no-job").hidden = isVisible;
-  document.title = isVisible ? `${details.report.name || jobId}: ${details.report.state} · forerun` : "forerun";
-  if (!isVisible) {
-    renderChildren("no-job", describeMissingJob(jobId));
+  const report = details.value?.report;
+  const noticeCount = cluster.value?.notices.length;
+  const progress = report?.state === "running" ? `${report.committed_percent}%` : report?.state;
+  const title = report ? `${report.name || report.job_id}: ${progress} · forerun` : "forerun";
+  document.title = noticeCount ? `(${noticeCount}) ${title}` : title;
+  getElement("job").hidden = getElement("find").disabled = !report;
+  getElement("no-job").hidden = Boolean(report);
+  if (!report) {
+    renderChildren("no-job", describeMissingJob());
     return;
   }
-  getElement("job").classList.toggle("stale", isOutage || state.detailsError !== null);
-  renderSummary(details);
-  renderTimeline(details, state.cursorX);
-  renderLevels(details);
-  renderRollbacks(details);
+  renderSummary(report);
+  renderLookup(getLookupParameters(), lookup);
+  renderFailures(report, failures);
+  renderIncidents(report);
+  renderLevels(details.value);
+  renderTimeline(report);
+  renderRollbacks(details.value);
 }
 
-function describeMissingJob(jobId) {
-  if (!state.status || isJobListed(jobId)) return "Loading.";
-  if (state.status.jobs === null) return "Jobs cannot be listed without a majority of stores.";
-  if (state.status.jobs.length === 0) return "No jobs. Submit one with forerun submit.";
-  return `Job ${jobId} is not among the running or recent jobs.`;
+function describeMissingJob() {
+  if (details.isMissing) return `The cluster has no job with the id ${getJobId()}.`;
+  if (cluster.value?.jobs === null) return "Jobs cannot be read without a majority of stores.";
+  return cluster.value && !getJobId() ? "No jobs. Submit one with forerun submit." : "Loading.";
 }
 
-/** Call refresh forever, except while the tab is hidden. */
-async function runPolling(refresh) {
-  for (;;) {
-    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
-    if (!document.hidden) await refresh().catch(reportError);
+function pollServer() {
+  if (document.hidden) return;
+  pollCount += 1;
+  for (const resource of resources) {
+    const isDue = resource === lookup ? pollCount % POLLS_PER_LOOKUP === 0 : [cluster, details].includes(resource);
+    resource.refresh(isDue || resource.error !== null);
   }
 }
 
-function moveCursor(cursorX) {
-  state.cursorX = cursorX;
-  renderTimeline(state.details, cursorX);
+function applyFragment() {
+  getElement("find").value = getFragmentValue("find") ?? "";
+  scrollTo(0, 0);
+  updatePage();
 }
 
-const timeline = getElement("timeline");
-timeline.addEventListener("pointermove", (event) => moveCursor(event.clientX - timeline.getBoundingClientRect().left));
-timeline.addEventListener("pointerleave", () => moveCursor(null));
-getElement("worker-filter").addEventListener("input", renderCluster);
-addEventListener("resize", renderJob);
-addEventListener("hashchange", () => {
-  renderCluster();
-  renderJob();
-  refreshDetails();
-});
+function submitLookup() {
+  location.hash = formatLink(getJobId(), getElement("find").value.trim());
+}
 
-await refreshStatus();
-runPolling(refreshStatus);
-await refreshDetails();
-runPolling(refreshDetails);
+initializeFailures(updatePage);
+initializeJobList(updatePage);
+initializeTimeline(() => renderTimeline(details.value.report));
+getElement("find").addEventListener("change", submitLookup);
+getElement("find").addEventListener("input", (event) => event.target.value || submitLookup());
+getElement("worker-filter").addEventListener("input", updatePage);
+addEventListener("resize", renderJob);
+addEventListener("hashchange", applyFragment);
+document.addEventListener("visibilitychange", pollServer);
+setInterval(pollServer, POLL_INTERVAL_MS);
+setInterval(() => renderLiveness(cluster, details), LIVENESS_INTERVAL_MS);
+applyFragment();

@@ -1,6 +1,6 @@
 // A job's largest rollbacks: the attempt that caused each, and its reach.
 
-import { createBar, createPlaceholder, createTable, createTruncatedText } from "./components.js";
+import { createBar, createLookupLink, createPlaceholder, createTable } from "./components.js";
 import { renderChildren } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
@@ -11,7 +11,7 @@ export function renderRollbacks({ report, rollbacks }) {
   const attemptText = formatQuantity(report.invalidated_count, "attempt");
   renderChildren("rollbacks-note", `${auditText} · ${attemptText} rolled back`);
   const rows = rollbacks.map(({ task_id, attempt, reach }) => [
-    createTruncatedText(task_id),
+    createLookupLink(report.job_id, task_id),
     String(attempt),
     formatCount(reach.invalidated_count),
     createBar({ invalidated: reach.invalidated_count }, rollbacks[0].reach.invalidated_count),

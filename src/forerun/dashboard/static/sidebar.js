@@ -1,21 +1,56 @@
 // The lists of jobs, stores and schedulers.
 
-import { createProgressBar, createTruncatedText } from "./components.js";
-import { createElement, renderChildren } from "./dom.js";
-import { formatQuantity } from "./format.js";
+import { createButton, createProgressBar, createTruncatedText, formatLink, handleButtons } from "./components.js";
+import { createElement, getElement, renderChildren } from "./dom.js";
+import { formatCount, formatQuantity, formatTime } from "./format.js";
 
-export function renderJobList(reports, selectedId) {
-  renderChildren("jobs", reports.map((report) => createJobLink(report, report.job_id === selectedId)));
+const PAGE_SIZE = 20;
+
+const jobQuery = { limit: PAGE_SIZE, version: "" }; // version changes when a recent job ends, resumes or is deleted.
+
+export function initializeJobList(onChange) {
+  const setLimit = (limit) => {
+    jobQuery.limit = limit;
+    onChange();
+  };
+  getElement("job-filter").addEventListener("input", () => setLimit(PAGE_SIZE));
+  handleButtons("jobs", { more: () => setLimit(3 * jobQuery.limit) });
+}
+
+export function getJobListParameters(recentJobs) {
+  const endedJobs = recentJobs?.filter((report) => report.state !== "running");
+  jobQuery.version = endedJobs?.reduce((sum, job) => sum + job.submitted_at + job.makespan_s, 0) ?? jobQuery.version;
+  return { ...jobQuery, text: getElement("job-filter").value.trim() };
+}
+
+/** Return the running jobs and then the others, each newest first. */
+export function sortJobs(reports) {
+  const isRunning = (report) => report.state === "running";
+  return reports.toSorted((first, second) => isRunning(second) - isRunning(first) || second.submitted_at - first.submitted_at);
+}
+
+/** recentJobs is null without a majority of stores, and the list then stays as it is. */
+export function renderJobList(recentJobs, endedJobs, selectedId) {
+  if (!recentJobs) return;
+  const { reports = [], match_count = 0 } = endedJobs ?? {};
+  const runningJobs = sortJobs(recentJobs.filter((report) => report.state === "running"));
+  const hiddenCount = match_count - reports.length;
+  renderChildren(
+    "jobs",
+    [...runningJobs, ...reports].map((report) => createJobLink(report, report.job_id === selectedId)),
+    hiddenCount > 0 && createButton("more", "", null, `Show more of ${formatCount(hiddenCount)} older jobs`),
+  );
 }
 
 function createJobLink(report, isSelected) {
   const name = createTruncatedText(report.name || report.job_id, "b");
-  const state = createElement("small", { class: `dot ${report.state}` }, report.state);
+  const stateText = report.state === "running" ? `${report.committed_percent}%` : report.state;
+  const time = createElement("small", {}, formatTime(report.submitted_at, false));
   return createElement(
     "a",
-    { href: `#${new URLSearchParams({ job: report.job_id })}`, "aria-current": isSelected },
-    createElement("div", { class: "row" }, name, state),
-    createTruncatedText(report.job_id, "small"),
+    { href: formatLink(report.job_id), "aria-current": isSelected },
+    createElement("div", { class: "row" }, name, createElement("small", { class: `dot ${report.state}` }, stateText)),
+    createElement("div", { class: "row" }, createTruncatedText(report.job_id, "small"), time),
     createProgressBar(report),
   );
 }

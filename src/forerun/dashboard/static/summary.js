@@ -1,20 +1,14 @@
-// A job's totals, what it waits for, and its failures.
+// A job's progress, end, released samples and failures, and what it waits for.
 
 import { createBadge, createProgressBar } from "./components.js";
 import { createElement, renderChildren } from "./dom.js";
-import { formatCount, formatDuration, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 
 const RATE_WINDOW_S = 10;
+const PRECISE_END_S = 600;
 
-export function renderSummary({ report, history, failures }) {
-  const submittedAt = new Date(1000 * report.submitted_at);
-  const properties = [
-    formatQuantity(report.task_count, "task"),
-    `speculation ${report.speculation ? "on" : "off"}`,
-    `submitted ${submittedAt.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" })}`,
-  ];
-  // A running job always has one item, so that the panels below do not move as its wait reasons change.
-  const items = report.state === "running" ? [describeWaits(report)] : failures.map(describeFailure);
+export function renderSummary(report) {
+  const properties = [`submitted ${formatTime(report.submitted_at)}`, `speculation ${report.speculation ? "on" : "off"}`];
   renderChildren(
     "summary",
     createElement(
@@ -25,38 +19,56 @@ export function renderSummary({ report, history, failures }) {
       createElement("small", {}, report.job_id),
       createElement("small", {}, properties.join(" · ")),
     ),
+    createElement("dl", { class: "statistics" }, listStatistics(report).map(createStatistic)),
     createProgressBar(report),
-    createElement("dl", { class: "statistics" }, createStatistics(report, history)),
-    items.length > 0 && createElement("ul", { class: "details" }, items.map((item) => createElement("li", {}, item))),
+    createElement("div", { class: "legend" }, createLegend(report)),
+    // Always present while the job runs, so that the panels below do not move as its wait reasons change.
+    report.state === "running" && createElement("p", { class: "waits" }, describeWaits(report)),
   );
 }
 
-function createStatistics(report, history) {
-  const states = [["Committed", "committed"], ["Unverified", "unverified"], ["Running", "running"]];
-  if (report.failed_count) states.push(["Failed", "failed"], ["Blocked", "blocked"]);
-  const pendingCount = states.reduce((count, [, state]) => count - report[`${state}_count`], report.task_count);
-  const statistics = [
-    ...states.map(([label, state]) => createStatistic(label, formatCount(report[`${state}_count`]), state)),
-    createStatistic("Not started", formatCount(Math.max(pendingCount, 0)), "pending"),
-  ];
-  if (report.state !== "running") return [statistics, createStatistic("Makespan", formatDuration(report.makespan_s))];
+function listStatistics(report) {
+  const { task_count, committed_count, group_count, released_group_count, failed_count } = report;
+  const samples = group_count
+    ? [formatCount(released_group_count), `of ${formatCount(group_count)}`]
+    : ["–", group_count === 0 ? "no task has a group" : "not counted for this job"];
+  const blocked = failed_count ? `${formatCount(report.blocked_count)} more blocked by them` : "";
   return [
-    statistics,
-    createStatistic("Commits per second", formatCount(computeCommitRate(history))),
-    createStatistic("Elapsed", formatDuration(history.at(-1)?.time_s ?? 0)),
+    ["Progress", `${report.committed_percent}%`, `${formatCount(committed_count)} of ${formatQuantity(task_count, "task")}`],
+    describeEnd(report),
+    ["Samples released", ...samples],
+    ["Failed tasks", formatCount(failed_count), blocked, failed_count ? "failed" : ""],
   ];
 }
 
-function createStatistic(label, value, state) {
-  const term = createElement("dt", state ? { class: `dot ${state}` } : {}, label);
-  return createElement("div", {}, term, createElement("dd", {}, value));
+function describeEnd({ state, remaining_s, submitted_at, timeline }) {
+  const { time } = timeline.at(-1);
+  const elapsed = formatDuration(time - submitted_at);
+  if (state !== "running") return ["Duration", elapsed, `ended ${formatTime(time)}`];
+  if (remaining_s === null) return ["Time left", "–", `no estimate · ${elapsed} so far`];
+  const end = formatTime(time + remaining_s, remaining_s < PRECISE_END_S);
+  return ["Time left", formatDuration(Math.ceil(remaining_s)), `ends about ${end} · ${elapsed} so far`];
 }
 
-function computeCommitRate(history) {
-  if (history.length < 2) return 0;
-  const last = history.at(-1);
-  const first = history.findLast((point) => point.time_s <= last.time_s - RATE_WINDOW_S) ?? history[0];
-  return (last.committed_count - first.committed_count) / (last.time_s - first.time_s);
+function createStatistic([label, value, note, className = ""]) {
+  const definition = createElement("dd", { class: className }, value);
+  return createElement("div", {}, createElement("dt", {}, label), definition, createElement("small", {}, note));
+}
+
+function createLegend(report) {
+  const states = ["committed", "unverified", "running", "failed", "blocked"].map((state) => [state, report[`${state}_count`]]);
+  const pendingCount = states.reduce((remainder, [, count]) => remainder - count, report.task_count);
+  const isRunning = report.state === "running";
+  const entries = [...states, ["pending", Math.max(pendingCount, 0), "not started"]]
+    .filter(([state, count]) => count || (isRunning && !["failed", "blocked"].includes(state)))
+    .map(([state, count, label = state]) => createElement("span", { class: `dot ${state}` }, `${formatCount(count)} ${label}`));
+  return [entries, isRunning && createElement("small", {}, `${formatCount(computeCommitRate(report.timeline))} commits per second`)];
+}
+
+function computeCommitRate(timeline) {
+  const last = timeline.at(-1);
+  const first = timeline.findLast((point) => point.time <= last.time - RATE_WINDOW_S) ?? timeline[0];
+  return (last.committed_count - first.committed_count) / (last.time - first.time) || 0;
 }
 
 function describeWaits(report) {
@@ -68,12 +80,4 @@ function describeWaits(report) {
     describeWait(report.throttled_count, "for audits, because speculation is throttled"),
   ];
   return sentences.filter(Boolean).join(" ") || "Every task whose inputs exist has been sent to a worker.";
-}
-
-function describeFailure(failure) {
-  return [
-    createElement("b", {}, failure.id),
-    ` failed in attempt ${failure.attempt}${failure.worker && ` on ${failure.worker}`}`,
-    createElement("pre", {}, failure.message),
-  ];
 }

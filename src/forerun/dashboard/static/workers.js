@@ -4,18 +4,19 @@ import { createBadge, createTable, createTruncatedText } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
-const STATES_BY_SEVERITY = ["quarantined", "unresponsive", "probation", "draining", "healthy"];
+const STATES_BY_SEVERITY = ["lost", "quarantined", "unresponsive", "probation", "draining", "healthy"];
 const HEADINGS = ["Worker", "State", "Assigned", "Executions", "Blamed"];
 const MAX_ROWS = 5;
 const MAX_LARGE_SQUARES = 100;
 
-export function renderWorkers({ workers }) {
+export function renderWorkers({ workers: connected, notices }) {
+  const workers = [...connected, ...listLostWorkers(connected, notices)];
   const query = getElement("worker-filter").value.trim().toLowerCase();
   const matches = workers.filter(({ name, host, state }) => `${name} ${host} ${state}`.toLowerCase().includes(query));
   const totals = [
-    formatQuantity(workers.length, "worker"),
-    formatQuantity(new Set(workers.map((worker) => worker.host)).size, "failure domain"),
-    formatQuantity(workers.reduce((sum, worker) => sum + worker.slots, 0), "slot"),
+    formatQuantity(connected.length, "worker"),
+    formatQuantity(new Set(connected.map((worker) => worker.host)).size, "failure domain"),
+    formatQuantity(connected.reduce((sum, worker) => sum + worker.slots, 0), "slot"),
   ];
   renderChildren("workers-note", totals.join(" · "));
   renderChildren("worker-states", STATES_BY_SEVERITY.map((state) => createLegendEntry(workers, state)));
@@ -26,6 +27,12 @@ export function renderWorkers({ workers }) {
     matches.length > 0 && createTable(HEADINGS, 2, matches.sort(compareSeverity).slice(0, MAX_ROWS).map(createCells)),
     matches.length > MAX_ROWS && createElement("small", {}, `and ${formatCount(matches.length - MAX_ROWS)} more`),
   );
+}
+
+function listLostWorkers(connected, notices) {
+  const connectedNames = new Set(connected.map((worker) => worker.name));
+  const names = notices.find((notice) => notice.kind === "worker")?.nodes ?? [];
+  return names.filter((name) => !connectedNames.has(name)).map((name) => ({ name, host: "", state: "lost" }));
 }
 
 function compareSeverity(first, second) {
@@ -39,6 +46,7 @@ function createLegendEntry(workers, state) {
 }
 
 function createSquare(worker) {
+  if (worker.state === "lost") return createElement("i", { class: "lost", title: `${worker.name}: lost` });
   const activity = worker.assigned_count ? "busy" : "idle";
   const slotText = formatQuantity(worker.slots, "slot");
   const title = `${worker.name} in ${worker.host}: ${worker.state}, ${activity}, ${slotText}`;
@@ -47,5 +55,6 @@ function createSquare(worker) {
 
 function createCells(worker) {
   const counts = [worker.assigned_count, worker.execution_count, worker.blame_count];
-  return [createTruncatedText(worker.name), createBadge(worker.state), ...counts.map(formatCount)];
+  const cells = counts.map((count) => (worker.state === "lost" ? "–" : formatCount(count)));
+  return [createTruncatedText(worker.name), createBadge(worker.state), ...cells];
 }
