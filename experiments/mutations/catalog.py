@@ -45,6 +45,7 @@ MUTATIONS = {
     "snapshot-supersedes-everything": edit_source(
         "partition/edges", "if tasks.get_attempt_id(each) not in current_ids", ""
     ),
+    "snapshot-omits-running-attempts": edit_source("partition/edges", ".union(snapshot.running_ids)", ""),
     "audit-in-same-domain": edit_source("placement/selection", "yield {excluded_domain}\n", "yield set()\n"),
     "accept-results-from-one-domain": edit_source(
         "partition/attempts", "partner.domain == site.domain or partner.worker == site.worker", "False"

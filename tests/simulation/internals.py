@@ -88,6 +88,10 @@ class PartitionProbe:
         """The entries that the owner has read or had confirmed. A replaced owner may have read later ones."""
         return self._parts.commits._log_length
 
+    def get_producer_epoch(self, partition):
+        """Return the epoch of partition from which this one accepts messages."""
+        return self._parts.imports.subscriptions[partition].owner.epoch
+
     def find_origin(self, attempt_id):
         """Return the id of the job from which a live or uncommitted attempt is reused, or an empty string."""
         parts = self._parts

@@ -92,6 +92,7 @@ class ObservedAttempt:
         self.has_error = False
         self.is_unavailable = False  # A fetch of its output has failed.
         self.verified_epochs = set()
+        self.current_epochs = {epoch}  # Their owners have launched, adopted or replayed it, and not superseded it.
         self.is_superseded = False  # By any owner. A later one may adopt it unless the log has that.
 
     def __repr__(self):
@@ -179,6 +180,8 @@ class LineageChecker:
             if attempt and self._is_own(task) and state != "committed" and attempt is not previous:
                 require(is_takeover, "attempt number", "{} is reused", attempt)
                 adopted.append(attempt)
+            if attempt and self._is_own(task):
+                attempt.current_epochs.add(self.epoch)
             if state in ("verified", "committed"):
                 self._released[index] = attempt
                 verified += [attempt] * (state == "verified")
@@ -253,7 +256,9 @@ class LineageChecker:
                     attempt,
                 )
                 self._counts["rolled back descendants"] += is_affected and not is_root
-            attempt.is_superseded |= self._is_own(attempt.task)
+            if self._is_own(attempt.task):
+                attempt.is_superseded = True
+                attempt.current_epochs.remove(self.epoch)
         self.dropped_remote_attempts += [attempt for attempt in removed if not self._is_own(attempt.task)]
         for attempt in self._live.values():
             is_intact = not self._is_own(attempt.task) or self._has_current_inputs(attempt)
@@ -281,13 +286,9 @@ class LineageChecker:
         """Call after check_changes of all the scheduler's partitions, which exchange messages within a step."""
         while self.dropped_remote_attempts:
             attempt = self.dropped_remote_attempts.pop()
-            has_epoch_ended = self.job.owners[attempt.task.partition].epoch > attempt.epoch
-            is_obsolete = attempt.is_superseded or (has_epoch_ended and not self._is_continued(attempt))
+            producer_epoch = self._probe.get_producer_epoch(attempt.task.partition)
+            is_obsolete = producer_epoch not in attempt.current_epochs or len(attempt.primary_digests) > 1
             require(is_obsolete, "needless rollback", "partition {} drops the live {}", self._claim.partition, attempt)
-
-    def _is_continued(self, attempt):
-        """Return whether the attempt was committed in its own epoch, so that no snapshot can have omitted it."""
-        return attempt.task.committed_attempt is attempt and attempt.task.committed_epoch == attempt.epoch
 
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""

@@ -49,6 +49,7 @@ class Snapshot(Message):
     outputs: list[RemoteOutput]
     blocked_tasks: dict[int, bool]  # As in Blocked.
     is_last: bool  # A large snapshot has several parts.
+    running_ids: list[int]  # Attempts without an output. An adopted one may have had it in an earlier epoch.
 
 
 class Outputs(Message):

@@ -69,7 +69,7 @@ def _find_live_vertices(tasks: TaskTable, attempt_ids: list[int]) -> list[int]:
 
 
 def _apply_snapshot(parts: Components, subscription: Subscription, snapshot: Snapshot) -> None:
-    tasks, current_ids = parts.tasks, {remote.attempt_id for remote in snapshot.outputs}
+    tasks, current_ids = parts.tasks, {remote.attempt_id for remote in snapshot.outputs}.union(snapshot.running_ids)
     live = filter(tasks.is_live, subscription.vertices)
     parts.rollbacks.supersede_remote_attempts([each for each in live if tasks.get_attempt_id(each) not in current_ids])
     parts.imports.mark_synchronized(subscription)

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import msgpack
 
 from forerun.job.graph import PartitionGraph
-from forerun.lineage.tasks import COMMITTED, TaskTable, copy_to_array
+from forerun.lineage.tasks import COMMITTED, RUNNING, TaskTable, copy_to_array
 from forerun.net.messages import Cause, Message
 from forerun.net.peer_messages import (
     MAX_MESSAGE_BYTES,
@@ -66,10 +66,11 @@ class Exports:
         vertices = [task - first_task for task in tasks]
         *parts, last_part = self._describe_outputs(filter(self._tasks.has_output, vertices))
         for outputs in parts:
-            self._send(partition, Snapshot(outputs, {}, is_last=False))
+            self._send(partition, Snapshot(outputs, {}, is_last=False, running_ids=[]))
         blocked = self._blocked_vertices
         blocked_tasks = {first_task + vertex: blocked[vertex] for vertex in vertices if vertex in blocked}
-        self._send(partition, Snapshot(last_part, blocked_tasks, is_last=True))
+        running_ids = [self._tasks.get_attempt_id(each) for each in vertices if self._tasks.states[each] == RUNNING]
+        self._send(partition, Snapshot(last_part, blocked_tasks, is_last=True, running_ids=running_ids))
 
     def remove_subscribers(self, scheduler: str) -> None:
         self._subscribers = {index: owner for index, owner in self._subscribers.items() if owner.scheduler != scheduler}

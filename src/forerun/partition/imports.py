@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import pairwise
 
+from msgspec.structs import replace
+
 from forerun.lineage.tasks import COMMITTED, TaskTable
 from forerun.net.peer_messages import Consumed, EdgeMessage, Missing, RemoteOutput, Snapshot, Subscribe
 from forerun.partition.interfaces import Instructions
@@ -73,7 +75,7 @@ class Imports:
         if not part.is_last:
             return None
         outputs, subscription.snapshot_outputs = subscription.snapshot_outputs, []
-        return Snapshot(outputs, part.blocked_tasks, is_last=True)
+        return replace(part, outputs=outputs)
 
     def mark_synchronized(self, subscription: Subscription) -> None:
         subscription.state = SubscriptionState.SYNCHRONIZED

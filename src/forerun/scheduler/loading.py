@@ -4,6 +4,7 @@ import asyncio
 from concurrent.futures import Executor
 
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay a scheduler's first job.
+from msgspec.structs import replace
 
 from forerun.job.codec import decode_graph, decode_manifest
 from forerun.job.graph import PartitionGraph
@@ -14,6 +15,8 @@ from forerun.partition.interfaces import Claim
 from forerun.partition.replay import collect_omitted_tasks
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, Counters
+
+ENTRIES_PER_READ = 64
 
 
 async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> StoredPartition:
@@ -45,4 +48,13 @@ async def _read_logs(sink: SinkClient, claim: Claim) -> tuple[list[CommitBatch],
     logs = await sink.read_logs(claim.job, dict.fromkeys([claim.partition, *filter(omitting.get, omitting)], 0))
     digests = [logs[partition][index] for partition, indices in omitting.items() for index in indices]
     omitted_tasks = collect_omitted_tasks(await sink.read_batches(digests))
-    return await sink.read_batches(logs[claim.partition]), summaries[claim.partition].counters, omitted_tasks
+    return await _read_entries(sink, logs[claim.partition]), summaries[claim.partition].counters, omitted_tasks
+
+
+async def _read_entries(sink: SinkClient, digests: list[bytes]) -> list[CommitBatch]:
+    """Return log entries without their provenance, which takes most of their memory and is not replayed."""
+    return [
+        replace(batch, input_digests=b"", workers=[], auditors=[], domains={}, commands={})
+        for start in range(0, len(digests), ENTRIES_PER_READ)
+        for batch in await sink.read_batches(digests[start : start + ENTRIES_PER_READ])
+    ]
