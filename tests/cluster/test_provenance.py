@@ -153,6 +153,33 @@ def test_group_export_masks_other_samples_in_the_header_and_below_a_pair(client,
     assert verify_ledger("crate/ledger.jsonl", "crate/results").passed
 
 
+def test_group_export_removes_what_names_a_sample_that_is_no_ancestor(client, tmp_path):
+    for name in "bob", "carol":
+        Path(f"{name}.fq").write_text(name)
+    files = {"control": "bob.fq", "reads": "carol.fq"}
+    tasks = [
+        create_task("bob/align", "touch out"),
+        *(create_task(name, "touch out", group=name) for name in ("qc", "2")),
+        create_task("carol/align", "cat > out <<EOF\nBob\nborn 1970\nEOF", files=files),
+        create_task("carol/split", "touch $(cat control).bam", files=files, outputs=[{"pattern": "*.bam"}]),
+        create_task("carol/qc", "ls inputs/*/ | head -n 2 > qc; mv qc out", "carol/align", "carol/split"),
+    ]
+    job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
+    entries = {each.id: each for each in client.export_group(job_id, "carol", ro_crate="crate").entries}
+
+    exported = "".join(path.read_text() for path in Path("crate").rglob("*") if path.is_file()).lower()
+    assert "bob" not in exported and "born" not in exported
+    assert entries["carol/align"].command_digest == sha256(tasks[3]["command"].encode()).hexdigest()
+    assert [(each.path, each.digest) for each in entries["carol/align"].external_files.values()] == [
+        (None, sha256(b"bob").hexdigest()),
+        ("carol.fq", sha256(b"carol").hexdigest()),
+    ]
+    assert entries["carol/qc"].redacted is None
+    assert verify_ledger("crate/ledger.jsonl", "crate/results").passed
+    altered = [each | {"command_digest": "00" * 32} for each in read_ledger(Path("crate/ledger.jsonl"))]
+    assert verify_records(altered) == {"altered record"}
+
+
 def test_validator_accepts_the_crate_and_refuses_a_damaged_one(client, job_id):
     def validate_crate():
         command = [sys.executable, Path(__file__).with_name("validate_crate.py"), "crate"]

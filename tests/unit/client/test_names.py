@@ -41,6 +41,6 @@ def test_step_count_is_bounded_for_long_chains_and_for_samples_without_groups():
     ],
 )
 def test_other_groups_are_recognized_as_whole_words(text, expected):
-    names = OtherNames("samples/P1-tumor", NameTable(["samples/P1", "samples/O'Neil 2", "samples/NA 12878"]))
+    names = OtherNames(["samples/P1-tumor"], NameTable(["samples/P1", "samples/O'Neil 2", "samples/NA 12878"]))
     assert names.mask_text(text) == expected
     assert names.occur_in(text) == (text != expected)

@@ -4,6 +4,7 @@ import re
 from dataclasses import dataclass
 from graphlib import TopologicalSorter
 from hashlib import sha256
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -27,13 +28,15 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
     """Return the committed part of a group's ledger at one revision of the sink."""
     names = await index.catalog.load_job_names()
     members = await index.catalog.find_group(group)
-    other_names = OtherNames(group, names.group_name_table)
+    other_names = OtherNames([group], names.group_name_table)
     inputs = await _collect_ancestry(index, members, other_names)
     committed = await index.find_committed(set(inputs).union(*inputs.values()))
     if index.omitted_inputs:  # They are known only now, and an omitted input is no ancestor.
         inputs = await _collect_ancestry(index, members, other_names)
     records = await index.read_entries(committed & inputs.keys())
 
+    # A group may be named like a step, as "qc" is beside "s1/qc". The group's own ids are exported anyway.
+    unrelated_names = OtherNames([group, *names.ids[members]], names.group_name_table)
     scope = Scope(group, len(inputs))
     entries, published_files = [], {}
     hidden_ancestors: dict[int, set[int]] = {}
@@ -54,8 +57,10 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         _mask_tools(shown, other_names)
         if entry.group != group:
             _redact_shared_task(shown, other_names, bool(ancestors))
-        elif ancestors:
-            _mask_command(shown, aliases, OtherNames(group, NameTable(filter(None, names.groups[list(ancestors)]))))
+        else:
+            ancestor_groups = set(names.groups[list(ancestors)]) - {None}
+            _mask_command(shown, aliases, OtherNames([group], NameTable(ancestor_groups)))
+            _redact_own_task(shown, unrelated_names)
         if entry.group == group and entry.published:
             published_files[entry.id] = files
         entries.append(_seal_entry(shown, entry, scope))
@@ -98,6 +103,20 @@ def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: b
         entry.command = entry.external_files = None
 
 
+def _redact_own_task(entry: LedgerEntry, other_names: OtherNames) -> None:
+    """Remove what still names another group. A script goes entirely, because it may hold that group's data too."""
+    if entry.command and other_names.identify_group_in(entry.command):
+        entry.command = None
+    sources = {}
+    for index, (name, file) in enumerate((entry.external_files or {}).items()):
+        is_foreign = any(map(other_names.identify_group_in, (name, file.path or "")))
+        sources[f"{MASK}/{index}" if is_foreign else name] = replace(file, path=None) if is_foreign else file
+    entry.external_files = entry.external_files and sources
+    paths = chain(entry.files or (), entry.directories or ())
+    if not entry.published and any(map(other_names.identify_group_in, paths)):
+        entry.files = entry.executables = entry.directories = None
+
+
 def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
     """The header's mounts and variables appear on every line, and may belong to any group."""
     if entry.tools is None:
@@ -116,7 +135,7 @@ def _mask_command(entry: LedgerEntry, aliases: dict[str, str], input_names: Othe
     if entry.command is None:
         return
     ids = "|".join(map(re.escape, sorted(aliases, key=len, reverse=True)))
-    parts = re.split(rf"(?<={INPUTS_DIRECTORY}/)({ids})(?![\w.-])", entry.command)
+    parts = re.split(rf"(?<={INPUTS_DIRECTORY}/)({ids})(?![\w.-])", entry.command) if aliases else [entry.command]
     entry.command = "".join(
         aliases[part] if position % 2 else input_names.mask_text(part) for position, part in enumerate(parts)
     )

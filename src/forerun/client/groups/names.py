@@ -10,6 +10,7 @@ from collections.abc import Iterable, Iterator
 MASK = "<other>"
 
 _WORD = re.compile(r"[^\W_]+")
+_GENERIC_NAME = re.compile(r"[a-zA-Z]|\d{1,2}")
 
 
 class NameTable:
@@ -21,13 +22,17 @@ class NameTable:
 
 
 class OtherNames:
-    def __init__(self, group: str, table: NameTable) -> None:
-        own_table = NameTable([group])
+    def __init__(self, own_names: Iterable[str], table: NameTable) -> None:
+        own_table = NameTable(own_names)
         self._names, self._own_names = table.names, own_table.names
         self._lengths = sorted(table.lengths | own_table.lengths, reverse=True)
 
     def occur_in(self, text: str) -> bool:
         return any(self._find_spans(text))
+
+    def identify_group_in(self, text: str) -> bool:
+        """Like occur_in, but without names such as "2" or "A", which any script contains and which identify nobody."""
+        return any(not _GENERIC_NAME.fullmatch(text, start, end) for start, end in self._find_spans(text))
 
     def mask_text(self, text: str) -> str:
         parts: list[str] = []
