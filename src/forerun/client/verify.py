@@ -1,12 +1,16 @@
 """Checks a ledger and its exported files without a cluster."""
 
+import gzip
 import hashlib
 import os
 import re
 import stat
+import zlib
+from codecs import BOM_UTF8
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 
 from forerun.client.destinations import describe_broken_link
@@ -25,6 +29,7 @@ from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listi
 
 MAX_EXAMPLES_PER_KIND = 20
 
+_BUFFER_BYTES = 1 << 20
 _DIGEST_INPUT = re.compile(DIGEST_INPUT_PREFIX + "([0-9a-f]{64})")
 
 
@@ -62,13 +67,12 @@ def verify_ledger(
     """
     checker = _LedgerChecker()
     try:
-        with open(ledger, "rb") as lines:
-            for line_number, line in enumerate(lines, 1):
-                checker.check_line(line_number, line)
+        with gzip.open(ledger) if Path(ledger).suffix.lower() == ".gz" else open(ledger, "rb", _BUFFER_BYTES) as lines:
+            checker.check_lines(chain([lines.readline().removeprefix(BOM_UTF8)], lines))
         checker.check_completeness(partial)
         if output_directory is not None:
             _check_files(Path(output_directory), Path(ledger), checker.published_files, checker.verification)
-    except OSError as error:
+    except (OSError, EOFError, zlib.error) as error:
         raise InvalidInputError(f"cannot verify: {error}") from error
     return checker.verification
 
@@ -82,11 +86,13 @@ class _LedgerChecker:
         self._deferred: list[LedgerEntry] = []  # Entries that precede one of their inputs.
         self._omissions: dict[str, str] = {}  # Omitted input -> a task that ran without it.
 
-    def check_line(self, line_number: int, line: bytes) -> None:
-        try:
-            self._check_entry(decode_entry(line))
-        except ValueError as error:
-            self.verification.add_difference("malformed line", f"line {line_number}: {error}")
+    def check_lines(self, lines: Iterable[bytes]) -> None:
+        for line_number, line in enumerate(lines, 1):
+            try:
+                self._check_entry(decode_entry(line))
+            except ValueError as error:
+                if line.strip():
+                    self.verification.add_difference("malformed line", f"line {line_number}: {error}")
 
     def check_completeness(self, partial: bool) -> None:
         add_difference = self.verification.add_difference

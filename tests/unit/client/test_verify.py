@@ -1,5 +1,6 @@
 """verify_ledger on a ledger whose digests are computed here from the formulas in docs/results.md."""
 
+import gzip
 import json
 from hashlib import sha256
 
@@ -51,6 +52,13 @@ def verify(tmp_path):
         return set(verify_ledger(tmp_path / "ledger", tmp_path, **options).difference_counts)
 
     return list_difference_kinds
+
+
+@pytest.mark.parametrize(("name", "encode"), [("ledger", bytes), ("ledger.gz", gzip.compress)])
+def test_ledger_may_be_compressed_or_saved_by_a_windows_editor(records, tmp_path, name, encode):
+    text = "".join(f"{json.dumps(record)}\r\n" for record in records) + "\r\n"
+    (tmp_path / name).write_bytes(encode(text.encode("utf-8-sig")))
+    assert verify_ledger(tmp_path / name).passed
 
 
 def test_intact_ledger_passes_in_any_order(records, verify):
