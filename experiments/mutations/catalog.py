@@ -120,7 +120,8 @@ MUTATIONS = {
         "partition/replay", "if batch.run == claim.job.run for each in batch.omissions", "for each in batch.omissions"
     ),
     # Reuse
-    "reuse-on-any-inputs": edit_source("partition/reuse", "has_input_digest(logged_digest,", 'has_input_digest(b"",'),
+    "reuse-on-any-inputs": edit_source("partition/candidates", "startswith(input_digest,", 'startswith(b"",'),
+    "reuse-in-bulk-on-any-inputs": edit_source("partition/candidates", "return is_equal", "return is_equal | True"),
     "reuse-ignores-spec": edit_source("client/reuse/identity", "tasks[~is_equal | (", "tasks[("),
     "reuse-ignores-environment": edit_source("client/reuse/identity", "(job.settings != earlier.settings)", "False"),
     "reuse-ignores-resources": edit_source(
@@ -136,7 +137,7 @@ MUTATIONS = {
     "plan-ignores-other-inputs": edit_source(
         "client/reuse/planner", "concatenate([job.list_consumers(tasks), ", "concatenate(["
     ),
-    "recompute-small-reused-result": edit_source("partition/reuse", "if is_inline and", "if False and"),
+    "recompute-small-reused-result": edit_source("partition/candidates", "if is_inline and", "if False and"),
     "hold-for-ever": edit_source("partition/reuse", "if not may_wait or self", "if self"),
     "rollback-keeps-stored-mark": edit_source(
         "partition/rollbacks", "self._outputs.unmark_published(superseded)", "pass"

@@ -5,6 +5,7 @@ from contextlib import ExitStack, contextmanager
 from unittest.mock import patch
 
 from forerun.lineage import tasks
+from forerun.lineage.tags import TASK_MASK
 
 STATE_NAMES = {
     tasks.WAITING: "waiting",
@@ -44,6 +45,7 @@ SMALL_LIMITS = {
     "MAX_MESSAGE_BYTES": 50,
     "MAX_MATCHES_PER_TICK": 2,
     "MAX_REQUEST_OUTPUTS": 2,
+    "MIN_BULK_COUNT": 1,
 }
 
 
@@ -66,6 +68,7 @@ class PartitionProbe:
     def __init__(self, partition):
         self._parts = partition.reactor.parts
         self._table = self._parts.tasks
+        self._candidates = partition.reactor._reuse and partition.reactor._reuse._candidates
         self._states = bytes(len(self._table.states))
         self._numbers = self._table.attempt_numbers[:]
 
@@ -95,7 +98,9 @@ class PartitionProbe:
     def find_origin(self, attempt_id):
         """Return the id of the job from which a live or uncommitted attempt is reused, or an empty string."""
         parts = self._parts
-        attempts = *parts.attempts.live.values(), *parts.commits._verified
+        if (vertex := self._table.get_vertex(attempt_id & TASK_MASK)) in parts.commits._verified:
+            return self._candidates.origins[self._candidates.list_first_matches([vertex])[0][1]]
+        attempts = *parts.attempts.live.values(), *(each for each in parts.commits._verified if type(each) is not int)
         return next((each.reused_from for each in attempts if each.id == attempt_id), "")
 
     def _get_attempt_id(self, vertex):

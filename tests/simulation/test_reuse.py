@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
     finish_job,
@@ -55,6 +55,40 @@ def test_identical_job_needs_no_intermediate(partitions):
 
     assert list_executed(job) == list_stored(job) == set()
     assert sum_counter(job, "reused_count") == preview.reused_count == 5
+
+
+@pytest.mark.parametrize("output_bytes", [32, 100, BLOB_BYTES])
+def test_synthetic_task_is_reused_when_it_gains_or_loses_its_command_consumer(output_bytes):
+    lines = [make_synthetic("a", output_bytes=output_bytes), make_synthetic("b", ["a"], sleep_ms=2000)]
+    cluster, first = run_first_night(lines)
+
+    second, _ = run_next_night(cluster, [first], [*lines, make_command("c", ["a"], Program())])
+    third, _ = run_next_night(cluster, [second], [*lines, make_synthetic("d", ["a"])])
+
+    assert (list_executed(second), list_executed(third)) == ({"c"}, {"d"})
+
+
+def test_changed_task_starts_before_its_many_reused_ancestors_are_committed():
+    lines = [make_synthetic(f"a-{index}") for index in range(100)]
+    lines += [make_synthetic(f"b-{index}", [f"a-{index}"]) for index in range(100)]
+    cluster, first = run_first_night(lines)
+    job = Job([*lines, make_synthetic("join", [f"b-{index}" for index in range(100)])])
+    submit_with_reuse(cluster, job, [first], 1.0)
+
+    cluster.run_until(lambda: job["join"].attempts)
+    assert not sum_counter(job, "reused_count")
+
+    finish_job(cluster, job)
+    assert list_executed(job) == {"join"}
+
+
+def test_many_consumers_of_a_changed_and_verified_input_all_run():
+    consumers = [make_synthetic(f"b-{index}", ["a"]) for index in range(40)]
+    cluster, first = run_first_night([make_synthetic("a"), *consumers])
+
+    job, _ = run_next_night(cluster, [first], [make_synthetic("a", output_bytes=33), *consumers], speculation=False)
+
+    assert len(list_executed(job)) == 41
 
 
 def test_changed_last_step_stores_only_what_it_reads():

@@ -4,15 +4,19 @@ A *candidate* is a committed result of a task that was identical in everything b
 A plan is self-contained, so the earlier jobs can be deleted.
 """
 
+import numpy as np
 from msgspec import Struct
 
 from forerun.formats import StoredFormat
 from forerun.job.codec import Column
-from forerun.outputs import Output
+from forerun.outputs import DIGEST_BYTES, Output
 from forerun.sink.records import CommandRecord
 
 UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
 DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
+
+DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
+SHORT_OUTPUT_TYPE = DIGEST_TYPE  # Synthetic outputs of the default size are kept without an object each.
 
 
 class ReusePlan(Struct):
@@ -24,7 +28,9 @@ class ReusePlan(Struct):
     row_counts: Column  # By own vertex.
     input_digests: memoryview  # DIGEST_BYTES per row.
     digests: memoryview
-    outputs: list[Output | None]  # None if only the digest is known.
+    has_short_output: memoryview  # One byte per row.
+    short_outputs: memoryview  # Of those rows.
+    other_outputs: dict[int, Output]  # By row. Of a row that has neither, only the digest is known.
     commands: dict[int, CommandRecord]  # By row.
     attempts: Column  # In the job that executed the result.
     origins: Column  # Indices into job_ids.

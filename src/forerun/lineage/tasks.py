@@ -32,6 +32,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from forerun.job.arrays import RaggedArray
 from forerun.job.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.edges import remove_entries
 from forerun.lineage.tags import HUB_BYTES, MAX_HUBS, TASK_BITS, HubTable, encode_hub, make_attempt_id
@@ -51,6 +52,14 @@ BLOCKED = 8
 def copy_to_array(values: NDArray[Any]) -> "array[int]":
     """Copy values into an array.array, whose scalar reads and slices are several times faster than numpy's."""
     return array(values.dtype.char, values.tobytes())
+
+
+def _gather_rows(offsets: "array[int]", values: "array[int]", rows: NDArray[np.int32]) -> RaggedArray:
+    bounds = np.frombuffer(offsets, np.int32)
+    starts = bounds[rows]
+    lengths = bounds[rows + 1] - starts
+    indices = np.repeat(starts - np.cumsum(lengths) + lengths, lengths) + np.arange(lengths.sum())
+    return RaggedArray(lengths, np.frombuffer(values, np.int32)[indices])
 
 
 class TaskTable:
@@ -80,6 +89,9 @@ class TaskTable:
 
     def get_inputs(self, vertex: int) -> "array[int]":
         return self.inputs[self.input_offsets[vertex] : self.input_offsets[vertex + 1]]
+
+    def gather_inputs(self, vertices: NDArray[np.int32]) -> RaggedArray:
+        return _gather_rows(self.input_offsets, self.inputs, vertices)
 
     def get_consumers(self, vertex: int) -> "array[int]":
         return self.consumers[self.consumer_offsets[vertex] : self.consumer_offsets[vertex + 1]]
@@ -192,19 +204,16 @@ class TaskTable:
         self.live_count -= len(verified)
         return verified
 
-    def verify_reused(self, vertices: list[int]) -> None:
-        """Combine the transitions from open_attempt to advance_frontier, for tasks whose inputs are all verified."""
-        states, numbers, runnable = self.states, self.attempt_numbers, self._runnable
-        unverified_counts, missing_counts = self.unverified_counts, self.missing_counts
-        offsets, consumers = self.consumer_offsets, self.consumers
-        for vertex in vertices:
-            numbers[vertex] += 1
-            states[vertex] = VERIFIED
-            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
-                unverified_counts[consumer] -= 1
-                count = missing_counts[consumer] = missing_counts[consumer] - 1
-                if not count:
-                    runnable.append(consumer)
+    def verify_reused(self, vertices: NDArray[np.int32]) -> None:
+        """Combine the transitions from open_attempt to advance_frontier, for distinct tasks on verified inputs."""
+        np.frombuffer(self.attempt_numbers, np.int64)[vertices] += 1
+        np.frombuffer(self.states, np.uint8)[vertices] = VERIFIED
+        edges = _gather_rows(self.consumer_offsets, self.consumers, vertices).values
+        consumers, counts = np.unique(edges, return_counts=True)
+        missing_counts = np.frombuffer(self.missing_counts, np.int32)
+        missing_counts[consumers] -= counts
+        np.frombuffer(self.unverified_counts, np.int32)[consumers] -= counts
+        self._runnable += consumers[missing_counts[consumers] == 0].tolist()
 
     def mark_committed(self, vertices: list[int]) -> None:
         for vertex in vertices:

@@ -1,5 +1,6 @@
 """Groups a partition's verified attempts, supersessions and failures into log entries, one in flight at a time."""
 
+from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
@@ -61,8 +62,10 @@ class CommitPipeline:
         self._committed_at = log.committed_at
         self._mount_fingerprints: dict[str, bytes] = {}
         self._original_attempts: dict[int, int] = {}  # By the id of a reused attempt.
+        self._create_attempts: Callable[[list[int]], list[Attempt]] | None = None
         # What the next entry holds.
-        self._verified: list[Attempt] = []
+        self._verified: list[Attempt | int] = []  # An int is the vertex of a reused result that has no attempt yet.
+        self._vertex_count = 0  # Of those.
         self._superseded: list[Attempt] = []
         self._adopted_ids: list[int] | None = None
         self._failures: list[TaskFailure] = []
@@ -78,7 +81,7 @@ class CommitPipeline:
 
     @property
     def allows_launches(self) -> bool:
-        return self._is_adoption_logged and self.uncommitted_count < MAX_UNCOMMITTED_TASKS
+        return self._is_adoption_logged and self.uncommitted_count - self._vertex_count < MAX_UNCOMMITTED_TASKS
 
     def set_mount_fingerprints(self, fingerprints: dict[str, bytes]) -> None:
         self._mount_fingerprints = fingerprints
@@ -92,6 +95,15 @@ class CommitPipeline:
         self._uncommitted_executions = None
         self.uncommitted_count += len(attempts)
         self._has_exports = self._has_exports or any([is_exported[attempt.vertex] for attempt in attempts])  # noqa: C419
+
+    def set_attempt_factory(self, create_attempts: Callable[[list[int]], list[Attempt]]) -> None:
+        self._create_attempts = create_attempts
+
+    def add_reused(self, vertices: list[int]) -> None:
+        """Queue verified tasks that are not exported. The factory creates their attempts when their entry is built."""
+        self._verified += vertices
+        self._vertex_count += len(vertices)
+        self.uncommitted_count += len(vertices)
 
     def add_superseded(self, attempts: list[Attempt], is_urgent: bool) -> None:
         """A rollback goes into one entry, so that no input is replaced before its consumers' supersession is logged."""
@@ -107,7 +119,7 @@ class CommitPipeline:
     def has_result(self, execution: int) -> bool:
         """Return whether an execution of a verified, uncommitted attempt supplied one of its two results."""
         if self._uncommitted_executions is None:
-            attempts = self._verified + self._logged_attempts
+            attempts = [each for each in self._verified if isinstance(each, Attempt)] + self._logged_attempts
             self._uncommitted_executions = {
                 id for each in attempts for id in (each.primary_execution, each.audit_execution)
             }
@@ -126,11 +138,13 @@ class CommitPipeline:
         is_awaited = not has_ready_tasks and (self._has_exports or self._superseded or not self._tasks.live_count)
         linger_s = min(max(LINGER_FRACTION * turnaround_s, 0 if is_awaited else MIN_LINGER_S), MAX_LINGER_S)
         is_full = len(self._verified) >= min(MAX_BATCH_TASKS, self.count_unsettled())
+        if self._vertex_count and self._tasks.running_count:  # Building entries at full speed would delay launches.
+            is_full = False
         return is_full or now >= self.appended_at + linger_s
 
     def append_entry(self, now: float) -> None:
         self.appended_at = now
-        attempts, domains = _select_batch(self._verified[:MAX_BATCH_TASKS])
+        attempts, domains = _select_batch(self._list_next_attempts())
         del self._verified[: len(attempts)]
         vertices = [attempt.vertex for attempt in attempts]
         self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
@@ -164,6 +178,17 @@ class CommitPipeline:
             bitmap = encode_task_bitmap(self._tasks, [VERIFIED, COMMITTED])
             summary = replace(summary, committed_tasks=bitmap if len(bitmap) <= MAX_BITMAP_BYTES else b"")
         self._instructions.append_batch(Append(self._log_length, batch, summary, published))
+
+    def _list_next_attempts(self) -> list[Attempt | int]:
+        entries = self._verified[:MAX_BATCH_TASKS]
+        if self._vertex_count and (vertices := [each for each in entries if type(each) is int]):
+            assert self._create_attempts
+            attempts = iter(self._create_attempts(vertices))
+            entries = self._verified[:MAX_BATCH_TASKS] = [
+                next(attempts) if type(each) is int else each for each in entries
+            ]
+            self._vertex_count -= len(vertices)
+        return entries
 
     def _build_batch(
         self, attempts: list[Any], vertices: list[int], values: list[Output | None], domains: dict[str, str]

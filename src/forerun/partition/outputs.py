@@ -92,6 +92,14 @@ class OutputTable:
         ):
             self.shared = self.shared | {vertex: output}
 
+    def store_verified(
+        self, vertices: NDArray[np.int32], digests: NDArray[np.void], values: list[Output | None]
+    ) -> None:
+        np.frombuffer(self.digests, digests.dtype)[vertices] = digests
+        for vertex, value in zip(vertices.tolist(), values, strict=True):
+            if value is not None:
+                self.store_output(vertex, value)
+
     def _store_file_set(self, vertex: int, output: FileSet) -> None:
         self._layouts[vertex] = compute_layout(output)
         if sizes := [file.size for file in output.files if file.data is None]:
@@ -139,11 +147,7 @@ class OutputTable:
     def drop_commit_references(self, vertices: list[int]) -> list[int]:
         """Remove the references that tasks hold until their commit. Returns the vertices left without any."""
         own = np.array(vertices, np.int32)
-        offsets = np.frombuffer(self._tasks.input_offsets, np.int32)
-        starts = offsets[own]
-        lengths = offsets[own + 1] - starts
-        edges = np.repeat(starts - np.cumsum(lengths) + lengths, lengths) + np.arange(lengths.sum())
-        referenced = np.concatenate((own, np.frombuffer(self._tasks.inputs, np.int32)[edges]))
+        referenced = np.concatenate((own, self._tasks.gather_inputs(own).values))
         distinct, counts = np.unique(referenced, return_counts=True)
         self.reference_counts[distinct] -= counts
         unreferenced: list[int] = distinct[self.reference_counts[distinct] == 0].tolist()

@@ -4,31 +4,28 @@ A task whose inputs exist and have the digests that a candidate read gets an att
 Like any other attempt, it is rolled back with its inputs and released after them.
 """
 
-from collections import deque
-from collections.abc import Sequence
-from functools import partial
 from math import ceil
 
 import numpy as np
 
-from forerun.job.codec import unpack_column
+from forerun.job.arrays import Array
 from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.reuse import DELAYED_FLAG, UNNEEDED_FLAG, ReusePlan
+from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING, copy_to_array
-from forerun.outputs import DIGEST_BYTES, FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING
+from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.partition.attempts import CLOSED, REPORTED, Attempt
+from forerun.partition.candidates import CandidateTable, Match
 from forerun.partition.components import Components
 from forerun.partition.imports import SubscriptionState
 from forerun.partition.interfaces import Claim
-from forerun.partition.retries import Site
 
 MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
 BACKGROUND_SHARE = 1 / 16
+MIN_BULK_COUNT = 16  # Fewer tasks do not repay the overhead of numpy.
+BULK_SPEEDUP = 8  # This many tasks in bulk count as one match.
 MIN_REVIEW_INTERVAL_S = 0.05
 MIN_REVIEW_INTERVAL_PER_ATTEMPT_S = 0.00004  # Keeps reviews to a tenth of a core.
-
-Match = tuple[int, int, bytes]  # A vertex, its candidate's row, and the digest of the inputs that it does not omit.
 
 
 class ResultReuse:
@@ -36,22 +33,20 @@ class ResultReuse:
         self._key = claim.key
         self._plan = plan
         self._parts = parts
-        row_counts = unpack_column(plan.row_counts)
-        self._row_offsets = copy_to_array(np.concatenate(([0], row_counts.cumsum())))
-        self._has_candidates = bytearray((row_counts > 0).tobytes())
-        is_unneeded = np.frombuffer(plan.flags, np.uint8, len(row_counts)) & UNNEEDED_FLAG > 0
-        self._may_be_needed = (~is_unneeded | (np.frombuffer(parts.tasks.flags, np.uint8) & PUBLISH_FLAG > 0)).tobytes()
-        self._digests, self._input_digests = bytes(plan.digests), bytes(plan.input_digests)
-        sites = [Site(*each) for each in plan.sites]
-        self._workers = list(map(sites.__getitem__, unpack_column(plan.workers).tolist()))
-        self._auditors = list(map(sites.__getitem__, unpack_column(plan.auditors).tolist()))
-        self._attempt_numbers = copy_to_array(unpack_column(plan.attempts, np.int64))
-        self._origins = list(map(plan.job_ids.__getitem__, unpack_column(plan.origins).tolist()))
+        self._candidates = candidates = CandidateTable(plan)
+        self._has_candidates = bytearray((candidates.row_counts > 0).tobytes())
+        is_unneeded = np.frombuffer(plan.flags, np.uint8, parts.tasks.task_count) & UNNEEDED_FLAG > 0
+        may_be_needed = ~is_unneeded | (np.frombuffer(parts.tasks.flags, np.uint8) & PUBLISH_FLAG > 0)
+        self._may_be_needed = may_be_needed.tobytes()
+        is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
+        # On verified inputs, these need no live attempt: nothing holds them, and no other partition reads them.
+        self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_bytes | ~may_be_needed)
         self._are_mounts_pinned = not plan.mount_fingerprints
-        self._unmatched: deque[int] = deque()  # Entries are validated when they are taken.
+        self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._needed: list[int] = []  # Held results that are to be copied.
         self._next_review_at = 0.0
-        parts.recovery.set_inline_source(partial(_find_inline_output, plan, self._row_offsets))
+        parts.recovery.set_inline_source(candidates.find_inline_output)
+        parts.commits.set_attempt_factory(self._create_verified_attempts)
 
     def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
         expected = self._plan.mount_fingerprints
@@ -72,55 +67,64 @@ class ResultReuse:
             self._needed += filter(parts.holds.held.__contains__, parts.tasks.get_inputs(vertex))
 
     def run_tick(self, now: float) -> None:
-        parts, remaining_count = (
-            self._parts,
-            ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE)),
-        )
+        parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
         self._copy_needed()
         self.offer_tasks(parts.take_runnable())
-        while self._unmatched and remaining_count and self._are_mounts_pinned and parts.commits.allows_launches:
-            count = min(remaining_count, len(self._unmatched))
-            remaining_count -= count
-            self._match_tasks([self._unmatched.popleft() for _ in range(count)])
+        while self._unmatched and budget > 0 and self._are_mounts_pinned and parts.commits.allows_launches:
+            vertices = self._unmatched[: budget * BULK_SPEEDUP]
+            others = self._verify_in_bulk(vertices) if len(vertices) >= MIN_BULK_COUNT else vertices
+            self._unmatched[: len(vertices)] = others[budget:]
+            self._match_tasks(others[:budget])
+            budget -= len(vertices) // BULK_SPEEDUP + len(others)
             self.offer_tasks(parts.take_runnable())
         if not (self._unmatched or self._needed) and parts.holds.held and now >= self._next_review_at:
             self._review_holds(now)
 
     # Matching
 
+    def _verify_in_bulk(self, vertices: list[int]) -> list[int]:
+        """Verify the simple tasks whose candidate read their verified inputs, and return the other tasks.
+
+        Their attempts are created only for the commit, so that the tasks that have to run start first.
+        """
+        parts, tasks = self._parts, self._parts.tasks
+        offered = np.unique(np.array(vertices, np.int32))
+        is_selected = (
+            self._is_simple[offered]
+            & np.frombuffer(self._has_candidates, np.bool_)[offered]
+            & (np.frombuffer(tasks.states, np.uint8)[offered] == WAITING)
+            & (np.frombuffer(tasks.unverified_counts, np.int32)[offered] == 0)
+            & ~np.isin(offered, [*parts.attempts.histories, *parts.omissions.omitted])
+        )
+        selected: Array = offered[is_selected]
+        is_selected[is_selected] = self._candidates.compare_inputs(
+            selected, tasks.gather_inputs(selected), np.frombuffer(parts.outputs.digests, DIGEST_TYPE)
+        )
+        selected = offered[is_selected]
+        tasks.verify_reused(selected)
+        parts.outputs.store_verified(selected, *self._candidates.gather_results(selected))
+        parts.commits.add_reused(selected.tolist())
+        others: list[int] = offered[~is_selected].tolist()
+        return others
+
     def _match_tasks(self, vertices: list[int]) -> None:
-        tasks, omissions, digests = self._parts.tasks, self._parts.omissions, self._parts.outputs.digests
-        states, missing_counts, unverified_counts = tasks.states, tasks.missing_counts, tasks.unverified_counts
-        edges, offsets = tasks.inputs, tasks.input_offsets
-        row_offsets, has_input_digest = self._row_offsets, self._input_digests.startswith
-        outputs, histories = self._plan.outputs, self._parts.attempts.histories
-        may_be_needed, is_exported = self._may_be_needed, self._parts.exports.is_exported
+        tasks, omissions = self._parts.tasks, self._parts.omissions
         matches: list[Match] = []
-        verified: list[Match] = []
         executed = []
         for vertex in dict.fromkeys(vertices):
-            if states[vertex] != WAITING or missing_counts[vertex]:
+            if tasks.states[vertex] != WAITING or tasks.missing_counts[vertex]:
                 continue
-            inputs = edges[offsets[vertex] : offsets[vertex + 1]]
-            if not unverified_counts[vertex]:
-                input_digests = [digests[each * DIGEST_BYTES : (each + 1) * DIGEST_BYTES] for each in inputs]
-            elif not all(input_digests := list(map(self._find_digest, inputs))):
+            if not all(input_digests := list(map(self._find_digest, tasks.get_inputs(vertex)))):
                 continue  # The task is offered again when that input is committed.
             read_digest = logged_digest = combine_input_digests(input_digests)
             if vertex in omissions.omitted:
                 logged_digest = omissions.compute_input_digest(vertex, self._find_digest)
-            row, end_row = row_offsets[vertex], row_offsets[vertex + 1]
-            while row < end_row and not has_input_digest(logged_digest, row * DIGEST_BYTES):
-                row += 1
-            if row < end_row and self._has_candidates[vertex]:
-                may_be_held = may_be_needed[vertex] and type(outputs[row]) is not bytes
-                is_live = may_be_held or unverified_counts[vertex] or is_exported[vertex] or vertex in histories
-                (matches if is_live else verified).append((vertex, row, read_digest))
+            row = self._candidates.find_row(vertex, logged_digest)
+            if row is not None and self._has_candidates[vertex]:
+                matches.append((vertex, row, read_digest))
             else:
                 executed.append(vertex)
         self._offer_for_execution(executed)
-        if verified:
-            self._verify_matches(verified)
         if matches:
             self._open_attempts(matches)
 
@@ -134,15 +138,11 @@ class ResultReuse:
         value = parts.outputs.get_output(vertex)
         return b"" if value is None else compute_output_digest(value)
 
-    def _verify_matches(self, matches: list[Match]) -> None:
-        """Queue results for their commit without live attempts. _match_tasks has checked the verified input digests."""
-        parts = self._parts
-        parts.tasks.verify_reused([vertex for vertex, _, _ in matches])
-        attempts = self._create_attempts(matches, CLOSED)
+    def _create_verified_attempts(self, vertices: list[int]) -> list[Attempt]:
+        attempts = self._create_attempts(self._candidates.list_first_matches(vertices), CLOSED)
         for attempt in attempts:
             assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
-            parts.outputs.set_digest(attempt.vertex, attempt.digest)
-        parts.commits.add_verified(attempts)
+        return attempts
 
     def _open_attempts(self, matches: list[Match]) -> None:
         parts, tasks, vertices = self._parts, self._parts.tasks, [vertex for vertex, _, _ in matches]
@@ -151,7 +151,8 @@ class ResultReuse:
         for attempt in self._create_attempts(matches, REPORTED):
             parts.attempts.add_reused(attempt)
         for vertex, row, _ in matches:
-            output = self._plan.outputs[row]
+            if (output := self._candidates.outputs[row]) is not None:
+                parts.outputs.store_output(vertex, output)
             if self._may_be_needed[vertex] and (output is None or parts.outputs.find_blob(vertex)):
                 parts.holds.add_hold(vertex)
                 if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
@@ -162,30 +163,28 @@ class ResultReuse:
         parts.frontier.release_attempts(vertices)
 
     def _create_attempts(self, matches: list[Match], phase: int) -> list[Attempt]:
-        """Create the attempts that the TaskTable has just numbered, and store their outputs."""
-        parts, plan, key, digests = self._parts, self._plan, self._key, self._digests
+        """Create the attempts that the TaskTable has numbered."""
+        parts, candidates, key = self._parts, self._candidates, self._key
         first_task, numbers, hubs = parts.tasks.first_task, parts.tasks.attempt_numbers, parts.tasks.hubs
-        store_output, attempts = parts.outputs.store_output, []
+        attempts = []
         for vertex, row, input_digest in matches:
-            output = plan.outputs[row]
+            output = candidates.outputs[row]
             attempt = Attempt(
                 vertex,
                 numbers[vertex] << TASK_BITS | first_task + vertex,
                 key,
                 hubs[vertex],
                 phase=phase,
-                worker=self._workers[row],
-                auditor=self._auditors[row],
-                digest=digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES],
+                worker=candidates.workers[row],
+                auditor=candidates.auditors[row],
+                digest=candidates.get_digest(row),
                 input_digest=input_digest,
                 audit_files=output if type(output) is FileSet else None,
-                command=plan.commands.get(row),
-                reused_from=self._origins[row],
+                command=self._plan.commands.get(row),
+                reused_from=candidates.origins[row],
             )
-            if numbers[vertex] != self._attempt_numbers[row]:
-                parts.commits.set_original_attempt(attempt.id, self._attempt_numbers[row])
-            if output is not None:
-                store_output(vertex, output)
+            if numbers[vertex] != candidates.attempt_numbers[row]:
+                parts.commits.set_original_attempt(attempt.id, candidates.attempt_numbers[row])
             attempts.append(attempt)
         return attempts
 
@@ -251,13 +250,3 @@ class ResultReuse:
         """Run the task of a reused attempt whose bytes are gone."""
         self._has_candidates[attempt.vertex] = 0
         self._parts.rollbacks.supersede_attempt(attempt)
-
-
-def _find_inline_output(plan: ReusePlan, row_offsets: Sequence[int], vertex: int, digest: bytes) -> Output | None:
-    """Return a verified task's value if a candidate holds all of it. The task may no longer reproduce it."""
-    for row in range(row_offsets[vertex], row_offsets[vertex + 1]):
-        output = plan.outputs[row]
-        is_inline = not output.list_blob_digests() if isinstance(output, FileSet) else output is not None
-        if is_inline and plan.digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES] == digest:
-            return output
-    return None

@@ -16,6 +16,7 @@ from forerun.job.compiler import compile_tasks
 from forerun.job.reuse import REUSE_PLAN_FORMAT
 from forerun.job.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
+from forerun.partition.candidates import CandidateTable
 from forerun.sink.records import CommandRecord, CommitBatch
 
 RECORD = CommandRecord(0, 0, 0, b"", b"", b"programs", SANDBOX_VERSION, (b"stamp",))
@@ -138,4 +139,4 @@ def test_each_task_gets_its_own_output_in_any_partition_layout(layout):
 
     plans = [REUSE_PLAN_FORMAT.decode(planned.blobs[digest]) for digest in planned.manifest.reuse_digests]
     expected = [[outputs[name] for name in names if name in outputs] for names in layout.split()]
-    assert [plan.outputs for plan in plans] == expected
+    assert [CandidateTable(plan).outputs for plan in plans] == expected

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools
-from forerun.client.reuse.log_columns import IN_SINK
+from forerun.client.reuse.log_columns import IN_SINK, NOT_KEPT
 from forerun.client.reuse.planner import Selection
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array
@@ -19,8 +19,7 @@ from forerun.job.compiler import CompiledJob
 from forerun.job.graph import PUBLISH_FLAG
 from forerun.job.manifest import MANIFEST_FORMAT
 from forerun.job.reuse import REUSE_PLAN_FORMAT, ReusePlan
-
-THREAD_COUNT = 4  # Only gathering and hashing release the GIL.
+from forerun.worker.synthetic import wrap_as_file
 
 
 def attach_plans(
@@ -35,7 +34,7 @@ def attach_plans(
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))
         return sha256(blob).digest(), blob
 
-    with ThreadPoolExecutor(THREAD_COUNT) as executor:
+    with ThreadPoolExecutor() as executor:
         plans = list(executor.map(encode_plan, range(compiled.manifest.partition_count)))
     file_digests = set(compiled.manifest.file_digests)
     # The submission refers to the published files, so that deleting their job at once does not take them away.
@@ -57,33 +56,44 @@ def _build_plan(
     job: JobGraph, partition: int, sources: list[SourceJob], tools: ClusterTools, selection: Selection
 ) -> ReusePlan:
     start, stop = job.manifest.partition_starts[partition : partition + 2]
-    nodes, source_indices = (selection.rows[:, start:stop].T >= 0).nonzero()
-    rows = selection.rows[source_indices, start + nodes]
+    vertices, source_indices = (selection.rows[:, start:stop].T >= 0).nonzero()
+    rows = selection.rows[source_indices, start + vertices]
 
-    def gather_column(columns: list[Array]) -> Array:
+    def gather_column(columns: list[Array], plan_rows: Array | slice = slice(None)) -> Array:
+        source_rows = rows[plan_rows]
         if len(columns) == 1:
-            return columns[0].take(rows)
-        values = np.empty(len(rows), columns[0].dtype)
+            return columns[0].take(source_rows)
+        values = np.empty(len(source_rows), columns[0].dtype)
         for index, column in enumerate(columns):
-            positions = np.flatnonzero(source_indices == index)
-            values[positions] = column.take(rows[positions])
+            positions = np.flatnonzero(source_indices[plan_rows] == index)
+            values[positions] = column.take(source_rows[positions])
         return values
 
     site_offsets = np.array([0, *accumulate(len(each.sites) for each in sources)])[source_indices]
     job_offsets = np.array([0, *accumulate(len(each.job_ids) for each in sources)])[source_indices]
-    command_rows = np.flatnonzero(job.is_command[start + nodes])
-    commands = gather_column([each.commands for each in sources])[command_rows]
-    outputs = gather_column([each.other_outputs for each in sources])
+    command_rows = np.flatnonzero(job.is_command[start + vertices])
+    commands = gather_column([each.commands for each in sources], command_rows)
+    needs_file = job.has_command_consumer[start + vertices]
     is_short = gather_column([each.has_short_output for each in sources])
-    outputs[is_short] = gather_column([each.short_outputs for each in sources]).compress(is_short)
+    is_packed = is_short & ~needs_file
+    other_rows = np.flatnonzero(~is_packed & (gather_column([each.locations for each in sources]) != NOT_KEPT))
+    short_columns = [each.short_outputs for each in sources]
+    outputs = gather_column([each.other_outputs for each in sources], other_rows)
+    outputs[is_short[other_rows]] = gather_column(short_columns, is_short & needs_file)
+    other_outputs = dict(zip(other_rows.tolist(), outputs.tolist(), strict=True))
+    for row in np.flatnonzero(needs_file & ~job.is_command[start + vertices]).tolist():
+        if type(output := other_outputs.get(row)) is bytes:
+            other_outputs[row] = wrap_as_file(job.read_task_id(start + vertices[row]), output)
     return ReusePlan(
         mount_fingerprints=tools.mount_fingerprints,
         is_urgent=not selection.is_certain[start:stop].all() or bool(selection.is_certain.all()),
-        flags=selection.flags[job.node_tasks[partition]].tobytes(),
-        row_counts=pack_column(np.bincount(nodes, minlength=stop - start)),
+        flags=selection.flags[job.vertex_tasks[partition]].tobytes(),
+        row_counts=pack_column(np.bincount(vertices, minlength=stop - start)),
         input_digests=gather_column([each.input_digests for each in sources]).view(np.uint8).data,
         digests=gather_column([each.digests for each in sources]).view(np.uint8).data,
-        outputs=outputs.tolist(),
+        has_short_output=is_packed.view(np.uint8).data,
+        short_outputs=gather_column(short_columns, is_packed).view(np.uint8).data,
+        other_outputs=other_outputs,
         commands=dict(zip(command_rows.tolist(), commands.tolist(), strict=True)),
         attempts=pack_column(gather_column([each.attempts for each in sources])),
         origins=pack_column(gather_column([each.origins for each in sources]) + job_offsets),

@@ -27,9 +27,9 @@ class JobGraph:
         self._names_blobs = list(map(blobs.__getitem__, manifest.names_digests))
         self.manifest = manifest
         self.settings = msgpack.decode(manifest.settings, type=JobSettings)
-        self.node_tasks = list(map(_list_node_tasks, graphs))  # For each partition, the task index of each node.
+        self.vertex_tasks = list(map(_list_vertex_tasks, graphs))  # For each partition, the task index of each vertex.
         self.inputs = RaggedArray.concatenate(
-            [RaggedArray(np.diff(each.input_offsets), self.node_tasks[each.index][each.inputs]) for each in graphs]
+            [RaggedArray(np.diff(each.input_offsets), self.vertex_tasks[each.index][each.inputs]) for each in graphs]
         )
         self.specs = RaggedArray.concatenate(
             [RaggedArray(np.diff(each.spec_offsets), np.frombuffer(each.specs, np.uint8)) for each in graphs]
@@ -47,6 +47,10 @@ class JobGraph:
     @cached_property
     def consumers(self) -> RaggedArray:
         return self.inputs.transpose(len(self))
+
+    @cached_property
+    def has_command_consumer(self) -> Array:
+        return self.mark_tasks(self.list_inputs(np.flatnonzero(self.is_command)))
 
     def list_tasks(self, partitions: list[int]) -> Array:
         starts = self.manifest.partition_starts
@@ -101,6 +105,6 @@ def _unpack_ids(names_blob: bytes) -> PackedStrings:
     return PackedStrings(data, sizes.tobytes(), hashes.tobytes())
 
 
-def _list_node_tasks(graph: PartitionGraph) -> Array:
+def _list_vertex_tasks(graph: PartitionGraph) -> Array:
     own_tasks = np.arange(graph.first_task, graph.first_task + graph.task_count, dtype=np.int32)
     return np.concatenate([own_tasks, graph.remote_tasks])

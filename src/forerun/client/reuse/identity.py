@@ -21,6 +21,7 @@ FIELD_REASONS = {
     "files": Reason.FILES,
     "directories": Reason.FILES,
     "declared_files": Reason.NONE,  # The paths as submitted.
+    "as_file": Reason.NONE,  # The plan converts the output.
     "mtime_ranks": Reason.FILE_ORDER,
     "outputs": Reason.OUTPUTS,
     "timeout_s": Reason.RESOURCES,

@@ -4,13 +4,13 @@ from array import array
 from collections import defaultdict
 from itertools import count
 
-from forerun.outputs import FileSet, Output
+from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommandRecord, CommitBatch
 from forerun.sink.tasks import split_batches
 
 BATCHES_PER_READ = 64
-SHORT_OUTPUT_BYTES = 32  # The default size of a synthetic output. Those of this size are kept without an object each.
+SHORT_OUTPUT_BYTES = DIGEST_BYTES  # The size of job.reuse.SHORT_OUTPUT_TYPE.
 _NO_SHORT_OUTPUT = bytes(SHORT_OUTPUT_BYTES)
 
 # Where the bytes of a result are.

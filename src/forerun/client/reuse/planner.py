@@ -9,10 +9,10 @@ from forerun.client.reuse.graph import JobGraph, compute_closure
 from forerun.client.reuse.identity import ClusterTools, compare_jobs
 from forerun.client.reuse.log_columns import INLINE, NOT_KEPT, ON_WORKERS
 from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, RunReason
-from forerun.client.reuse.sources import DIGEST_TYPE, SourceJob
+from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, compute_offsets, sort_indices
 from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.reuse import DELAYED_FLAG, UNNEEDED_FLAG
+from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG
 
 EXAMPLE_COUNT = 3
 
@@ -50,13 +50,13 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
     exclude_candidates(will_run, Reason.OUTPUT_GONE)
     may_change = compute_closure(will_run, job.list_consumers)
 
-    # The sink lacks the bytes of a *fragile* result. If they are needed and gone, its task runs, with any output.
-    is_fragile = find_tasks(locations != INLINE) & ~is_published & (job.consumers.lengths > 0)
+    # The sink lacks the bytes of an *evictable* result. If they are needed and gone, its task runs, with any output.
+    is_evictable = find_tasks(locations != INLINE) & ~is_published & (job.consumers.lengths > 0)
     may_run = compute_closure(
         may_change | (is_published & find_tasks(locations == ON_WORKERS)),
-        lambda tasks: np.concatenate([job.list_consumers(tasks), _select_tasks(job.list_inputs(tasks), is_fragile)]),
+        lambda tasks: np.concatenate([job.list_consumers(tasks), _select_tasks(job.list_inputs(tasks), is_evictable)]),
     )
-    is_held = is_fragile & may_run
+    is_held = is_evictable & may_run
     is_read = job.mark_tasks(job.list_inputs(np.flatnonzero(will_run)))
     is_copied_at_once = is_read | job.is_exported | (job.flags & HUB_FLAG > 0)
     is_delayed = compute_closure(is_held & ~is_copied_at_once, job.list_consumers)
@@ -65,7 +65,7 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         reused_count=int((~may_change).sum()),
         run_count=int(will_run.sum()),
         conditional_count=int((may_change & ~will_run).sum()),
-        cached_count=int((is_fragile & ~may_change)[np.unique(job.list_inputs(np.flatnonzero(may_change)))].sum()),
+        cached_count=int((is_evictable & ~may_change)[np.unique(job.list_inputs(np.flatnonzero(may_change)))].sum()),
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
     flags = ~is_held * np.uint8(UNNEEDED_FLAG) | is_delayed * np.uint8(DELAYED_FLAG)

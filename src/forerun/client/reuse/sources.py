@@ -3,12 +3,10 @@
 import numpy as np
 
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, SHORT_OUTPUT_BYTES, LogColumns
+from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, LogColumns
 from forerun.job.graph import PUBLISH_FLAG
-from forerun.outputs import DIGEST_BYTES
+from forerun.job.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
 from forerun.sink.records import PinSet
-
-DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
 
 
 class SourceJob:
@@ -27,7 +25,7 @@ class SourceJob:
         published = self.rows[(graph.flags & PUBLISH_FLAG > 0) & (self.rows >= 0)]
         self.locations[published[self.locations[published] == ON_WORKERS]] = IN_SINK
 
-        self.short_outputs = np.concatenate([part.short_outputs for part in parts]).view(f"V{SHORT_OUTPUT_BYTES}")
+        self.short_outputs = np.concatenate([part.short_outputs for part in parts]).view(SHORT_OUTPUT_TYPE)
         self.has_short_output = self.locations == INLINE
         self.other_outputs = np.full(len(tasks), None, object)
         for part in parts:
