@@ -41,6 +41,7 @@ class Cluster:
         self.scheduler_names = [f"scheduler-{index}" for index in range(options.scheduler_count)]
         self.worker_options = {f"worker-{index}": each for index, each in enumerate(options.workers)}
         self.executions = {}  # Every ObservedExecution, by id.
+        self.early_jobs = {}  # By job id: those whose sources were started early, submitted or not.
         self.workers_with_lost_blobs = set()
         self.cached_blobs = set()  # (worker name, digest) of the blobs that ended jobs have left.
         self._blob_servers = {}  # The latest worker at each blob address.
@@ -66,6 +67,9 @@ class Cluster:
         job = Job(lines, **options)
         self.sink.submit_job(job)
         return job
+
+    def find_early_job(self, worker_name, request):
+        return self.early_jobs[internals.get_early_job_id(self.nodes[worker_name].slots, request.job_key)]
 
     # Faults
 
@@ -167,5 +171,6 @@ class Cluster:
 
     def _awaits_retry(self, pin):
         """A failed job's outputs stay for its retry. Those of its uncommitted tasks go unless a fault intervenes."""
-        job = self.sink.jobs[pin[0]]
+        if (job := self.sink.jobs.get(pin[0])) is None:
+            return False
         return job.record.state != "succeeded" and (job.tasks[pin[2]].committed_attempt or self.counts["faults"])

@@ -38,7 +38,7 @@ class Executor:
             self.pins.pop(key, None)
         self.blobs &= set().union(*self.pins.values(), *self._held_inputs)
 
-    def _pin_output(self, job_key, partition, task, output):
+    def pin_output(self, job_key, partition, task, output):
         if digests := list_blobs(output):
             self.pins[job_key, partition, task, compute_output_digest(output)] = set(digests)
 
@@ -48,7 +48,7 @@ class Executor:
     def replicate_outputs(self, request):
         """A routine that returns Replicated.replicas."""
         for task, output in zip(request.tasks, request.outputs, strict=True):
-            self._pin_output(*request.partition_key, task, output)
+            self.pin_output(*request.partition_key, task, output)
         yield 2 * self._cluster.network.draw_delay()
         try:
             self._fetch_inputs(request.partition_key.job_key, request.outputs)
@@ -60,7 +60,7 @@ class Executor:
     def hold_inputs(self, request):
         """A routine that may raise ExecutionError. release_inputs must follow its first step."""
         for input_task, value in zip(request.input_tasks, request.inputs, strict=False):
-            self._pin_output(request.job_key, request.partition, input_task, value)
+            self.pin_output(request.job_key, request.partition, input_task, value)
         self._held_inputs.append(input_blobs := list_input_blobs(request))
         if not self.blobs.issuperset(input_blobs):
             yield 2 * self._cluster.network.draw_delay()
@@ -72,8 +72,8 @@ class Executor:
 
     def run_request(self, request, role, slowdown):
         """A routine that returns (output, input digest) or raises ExecutionError."""
-        job = self._cluster.sink.jobs[request.job_key]
-        task = job.tasks[request.task]
+        job = self._cluster.sink.jobs.get(request.job_key) or self._cluster.find_early_job(self._worker_name, request)
+        task = job[request.spec.id]
         input_digests = list(map(compute_output_digest, request.inputs))
         has_corrupt_input = not job.correct_digests.issuperset(input_digests)
         if task.program.version in self.missing_versions:
@@ -87,7 +87,7 @@ class Executor:
         output = task.program.compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)
-            self._pin_output(request.job_key, request.partition, request.task, output)
+            self.pin_output(request.job_key, request.partition, request.task, output)
             output = replace(output, sources=[self._address])
         if self.misreports_files and isinstance(output, FileSet):
             output = self._misreport_files(output)
@@ -141,7 +141,7 @@ class Executor:
                 raise ExecutionError(ErrorKind.OUT_OF_MEMORY, "out of memory")
             case Behavior.FAILS_ONCE if len(task.attempts) == 1 and role != RECOMPUTE and self._rng.random() < 0.5:
                 raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
-            case Behavior.FAILS_UNTIL_RETRY if job.record.run == 1:
+            case Behavior.FAILS_UNTIL_RETRY if request.job_key < 0 or job.record.run == 1:
                 raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
             case Behavior.ALWAYS_FAILS:
                 raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")

@@ -58,6 +58,9 @@ class SchedulerProcess(Process):
     def get_status(self):
         return build_status(self.core, GetStatus(include_workers=True, include_levels=True))
 
+    def start_sources(self, request):
+        self.call_later(self._network.draw_delay(), self._deliver_event, self.core.start_sources, request)
+
     def _deliver_event(self, handler, *args, may_preempt=False):
         handler(*args)
         self.checker.check_event(may_preempt)

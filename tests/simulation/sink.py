@@ -66,10 +66,10 @@ class Sink:
 
     # Requests of clients
 
-    def submit_job(self, job):
+    def submit_job(self, job, job_id=None):
         key, partition_count = len(self.history), job.manifest.partition_count
         job.record = JobRecord(
-            id=f"job-{key}",
+            id=job_id or f"job-{key}",
             key=key,
             name=job.manifest.name,
             manifest_digest=b"",

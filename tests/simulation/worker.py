@@ -182,6 +182,9 @@ class WorkerProcess(Process):
             routine.close()
         self._release_inputs(execution)
 
+    def pin_output(self, key, task, output):
+        self.executor.pin_output(*key, task, output)
+
     def list_replicas(self, key):
         return self.executor.list_replicas(key)
 

@@ -25,6 +25,7 @@ MAX_PROCESS_COUNT = 24
 PIPE_BYTES = 1 << 20
 MIN_PARALLEL_CHUNK_COUNT = 8  # Starting a process takes about as long as parsing half this many chunks.
 PENDING_CHUNKS_PER_PROCESS = 2
+MAX_PENDING_CHUNK_COUNT = MAX_PROCESS_COUNT * PENDING_CHUNKS_PER_PROCESS
 
 
 def parse_chunks(chunks: Iterator[Chunk]) -> Generator[ParsedChunk, None, None]:

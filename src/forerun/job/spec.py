@@ -125,6 +125,14 @@ def encode_command(spec: CommandSpec) -> bytes:
 TaskSpec = SyntheticSpec | CommandSpec
 
 
+class SourceTask(Struct, array_like=True, frozen=True):
+    """A task without inputs, apart from its job."""
+
+    spec: bytes  # An encoded TaskSpec.
+    cpus: int
+    memory_mb: int
+
+
 class JobSettings(Struct, frozen=True):
     """Header fields that apply to every execution of a job."""
 

@@ -10,6 +10,7 @@ from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
 
+from forerun.job.spec import SourceTask
 from forerun.lineage.tags import TASK_MASK
 from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.sink.records import CommandRecord
@@ -75,6 +76,22 @@ class Dispatch(Message):
     urgent: bool = False
     cpus: int = 1
     memory_mb: int = 0
+    early_key: int = 0  # Claims that early execution for the only entry, if the two are identical.
+
+
+class StartEarly(Message):
+    """Starts an execution of a source task's first attempt before its job exists. Answered by EarlyOffers."""
+
+    job_id: str
+    settings: bytes
+    role: int
+    task: SourceTask
+
+
+class RenewEarly(Message):
+    """Renews the leases of a job's early executions."""
+
+    job_id: str
 
 
 class Cause(Struct, array_like=True, frozen=True, gc=False):
@@ -280,6 +297,19 @@ class Contained(Message):
     tainted_start_count: int  # Matching executions that started after the verdict.
 
 
+class EarlyOffer(Struct, array_like=True):
+    key: int
+    job_id: str
+    role: int
+    spec: bytes
+
+
+class EarlyOffers(Message):
+    """All of the worker's unclaimed early executions. Every scheduler gets it whenever they change."""
+
+    offers: list[EarlyOffer]
+
+
 class RetainedJobs(Message):
     """The jobs that have blobs, executions or results on the worker. Answered by EndedJobs."""
 
@@ -298,5 +328,29 @@ class Pong(Message):
 
 
 CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | Drained
-ToWorker = DefinePartition | ForgetPartition | Dispatch | Revoke | Cancel | Recall | Discard | CacheMessage | Ping
-FromWorker = Hello | Report | Inventory | Replicated | Mounts | Occupancy | Contained | RetainedJobs | Draining | Pong
+ToWorker = (
+    DefinePartition
+    | ForgetPartition
+    | Dispatch
+    | Revoke
+    | Cancel
+    | Recall
+    | Discard
+    | CacheMessage
+    | Ping
+    | StartEarly
+    | RenewEarly
+)
+FromWorker = (
+    Hello
+    | Report
+    | Inventory
+    | Replicated
+    | Mounts
+    | Occupancy
+    | Contained
+    | RetainedJobs
+    | Draining
+    | Pong
+    | EarlyOffers
+)

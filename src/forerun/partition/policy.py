@@ -149,6 +149,11 @@ class ReadyQueue:
             self._merge_short_waves(len(launched), now)
         return launched
 
+    def launch_source(self, vertex: int) -> None:
+        """Open an attempt for a WAITING task without inputs, whatever its rank."""
+        self._estimator.estimate_exposure(vertex, inf)
+        self._tasks.open_attempt(vertex)
+
     def _enqueue_tasks(self, vertices: list[int]) -> None:
         queued, buckets, task_ranks = self._queued, self._buckets, self._task_ranks
         for vertex in vertices:

@@ -70,6 +70,18 @@ class PartitionReactor:
             return attempts
         return [attempt for attempt in attempts if not parts.failures.defer_if_stalled(attempt, PRIMARY)]
 
+    def launch_sources(self, specs: Container[bytes], now: float) -> dict[bytes, Attempt]:
+        """Open and return the first attempt of each task without inputs that has one of specs. Nothing has run yet."""
+        parts = self.parts
+        if self._reuse or self.claim.ownership.epoch > 1:
+            return {}
+        sources = (vertex for vertex, count in enumerate(parts.tasks.missing_counts) if not count)
+        vertices = {spec: vertex for vertex in sources if (spec := parts.specs.read_spec(vertex)) in specs}
+        for vertex in vertices.values():
+            parts.queue.launch_source(vertex)
+        parts.statistics.add_counts(attempt_count=len(vertices))
+        return dict(zip(vertices, parts.attempts.open_attempts(vertices.values(), now), strict=True))
+
     def get_definition(self) -> DefinePartition:
         return self.parts.builder.get_definition()
 

@@ -34,5 +34,8 @@ class SpecTable:
         self.offsets = copy_to_array(graph.spec_offsets)
         self.data = graph.specs
 
+    def read_spec(self, vertex: int) -> bytes:
+        return self.data[self.offsets[vertex] : self.offsets[vertex + 1]]
+
     def read_task_id(self, vertex: int) -> str:
         return _decode_prefix(memoryview(self.data)[self.offsets[vertex] : self.offsets[vertex + 1]]).id

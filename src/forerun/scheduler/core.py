@@ -8,10 +8,12 @@ from collections import Counter
 from collections.abc import Sequence
 from math import inf
 
+from forerun.net.early_start import StartSources
 from forerun.net.messages import (
     Cancel,
     Contained,
     Draining,
+    EarlyOffers,
     EndedJobs,
     FromWorker,
     Hello,
@@ -30,6 +32,7 @@ from forerun.net.peer_messages import Demand, Envelope, Leaving, NotLoaded, Offe
 from forerun.partition.interfaces import Claim
 from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
+from forerun.placement.early_start import EarlyStarter
 from forerun.placement.preemption import Preemptor
 from forerun.placement.rebalancing import Rebalancer
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
@@ -67,6 +70,7 @@ class Scheduler:
         self._rebalancer = Rebalancer(tables, active)
         self._replicator = Replicator(tables, active)
         self._preemptor = Preemptor(tables, self._dispatcher, active)
+        self._early_starter = EarlyStarter(tables)
         self._handover = HandoverPlanner(name)
         self._pending_claims: set[PartitionKey] = set()
         self._next_check_at = 0.0
@@ -83,6 +87,7 @@ class Scheduler:
     def remove_worker(self, name: str) -> None:
         self.tables.registry.disconnect_worker(self.tables.registry.workers[name])
         self.tables.executions.mark_unconfirmed(name)
+        self._early_starter.record_offers(name, [])
         self._replicator.reset_worker(name)
         for takeover in self.partitions.takeovers.values():
             takeover.remove_worker(name)
@@ -115,6 +120,8 @@ class Scheduler:
                     registry.record_mounts(worker, message)
                 case RetainedJobs(job_keys) if now - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
+                case EarlyOffers(offers):
+                    self._early_starter.record_offers(name, offers)
                 case Draining():
                     registry.start_drain(worker)
                     self._replicator.copy_outputs(now)
@@ -155,6 +162,14 @@ class Scheduler:
         ]
         if unknown and len(self._active) == len(self.partitions.claims):
             self.tables.outbox.queue_message(worker.name, Cancel(unknown))
+
+    # Clients
+
+    def start_sources(self, request: StartSources) -> None:
+        """Nothing starts while a job runs, so a job that may never exist takes no slot from one that does."""
+        self._early_starter.renew_leases(request.job_id)
+        if request.tasks and not self.partitions.assignments.jobs:
+            self._early_starter.start_sources(request)
 
     # Other schedulers
 
@@ -245,6 +260,8 @@ class Scheduler:
 
     def add_partition(self, partition: Partition) -> None:
         self.partitions.add_partition(partition)
+        if self._active.get(partition.reactor.key) is partition:
+            self._early_starter.claim_executions(partition.reactor, self.effects.get_time())
         self._update_demand(force=False)
 
     def confirm_commit(self, claim: Claim) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Protocol
 
 from forerun.net.messages import CacheMessage, FromWorker, PartitionKey
+from forerun.outputs import FileSet
 from forerun.worker.execution import AcceptedExecution
 from forerun.worker.request import ExecutionRequest, ExecutionResult
 
@@ -26,6 +27,9 @@ class WorkerEffects(Protocol):
 
     def abort_execution(self, execution: AcceptedExecution) -> None:
         """Stop whatever is in progress for execution, and discard what was prepared."""
+
+    def pin_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
+        """Add a pin to an output that is pinned under another key."""
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         """Return Inventory.replicas."""

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from hashlib import sha256
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from forerun.job.spec import SyntheticSpec, TaskSpec
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
@@ -49,6 +49,14 @@ class AcceptedExecution(Struct, gc=False, eq=False):
 
     def matches(self, is_selected: Selector) -> bool:
         return is_selected(self.partition, self.id, self.entry.hubs)
+
+    def assume_identity(self, other: "AcceptedExecution") -> None:
+        """Continue, and be reported, as other, which is the same work."""
+        self.partition, self.dispatch, self.id, self.entry = other.partition, other.dispatch, other.id, other.entry
+        if isinstance(outcome := self.outcome, Result):
+            self.outcome = self.build_result(outcome.output, outcome.input_digest, outcome.command)
+        elif outcome is not None:
+            self.outcome = structs.replace(outcome, execution=self.id, attempt_id=self.entry.attempt_id)
 
     def draw_corruption(self) -> bytes | None:
         attempt_number = self.entry.attempt_id >> TASK_BITS

@@ -160,6 +160,9 @@ class Executor:
         if digests:
             self._start_background_task(hash_outputs())
 
+    def pin_file_set(self, job_key: int, partition: int, task: int, output: FileSet) -> None:
+        self._pins.pin_file_set(PinKey(job_key, partition, task, compute_output_digest(output)), output)
+
     def list_replicas(self, job_key: int, partition: int) -> list[tuple[int, bytes, bool]]:
         """Return the task and the output digest of each pin, and whether all of its blobs are present."""
         return self._pins.list_replicas(job_key, partition)

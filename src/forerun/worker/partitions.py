@@ -44,12 +44,16 @@ class PartitionTable:
     def is_fenced(self, key: PartitionKey, epoch: int) -> bool:
         return key in self.by_key and epoch < self.by_key[key].definition.epoch
 
+    def create_partition(self, definition: DefinePartition) -> WorkerPartition:
+        """Return a partition that has no owner and is not in this table."""
+        settings = msgpack.decode(definition.settings, type=JobSettings)
+        return WorkerPartition(definition, FaultInjector(settings, self._corrupt_rate, self._rng))
+
     def define_partition(self, scheduler: str, definition: DefinePartition) -> bool:
         """Apply a definition that is not fenced. Returns whether it is the first of its epoch or connection."""
         key = definition.partition_key
         if key not in self.by_key:
-            settings = msgpack.decode(definition.settings, type=JobSettings)
-            self.by_key[key] = WorkerPartition(definition, FaultInjector(settings, self._corrupt_rate, self._rng))
+            self.by_key[key] = self.create_partition(definition)
         partition = self.by_key[key]
         is_first = partition.owner != scheduler or partition.definition.epoch != definition.epoch
         partition.owner, partition.definition = scheduler, definition

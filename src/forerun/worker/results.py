@@ -185,21 +185,22 @@ class ResultTable:
                 if type(outcome) is Result:
                     report.ended_count += 1
                     report.busy_s += ended_at - started_at + mean_hashing_s
-                    self._add_result(report, execution, outcome, now)
+                    self._add_result(report, execution, outcome)
                 elif type(outcome) is Failure:
                     report.failures.append(outcome)
         self.ended.clear()
         return now
 
-    def _add_result(self, report: Report, execution: AcceptedExecution, result: Result, now: float) -> None:
+    def _add_result(self, report: Report, execution: AcceptedExecution, result: Result) -> None:
         role, remote_attempts = execution.dispatch.role, execution.entry.remote_attempts
         retained = _RetainedResult(execution.partition, role, remote_attempts, execution.started_at, result)
         if role == AUDIT and (delay_s := execution.spec.audit_delay_ms / 1000):
             slack_s = min(VERDICT_DELAY_FRACTION * delay_s, MAX_REPORT_DELAY_S)
-            heappush(self._delayed, (now + delay_s, execution.id, now + delay_s + slack_s, retained))
+            due_at = execution.ended_at + delay_s
+            heappush(self._delayed, (due_at, execution.id, due_at + slack_s, retained))
             report.delayed.append(execution.id)
             if execution.dispatch.urgent:
-                heappush(self._urgent_due_times, now + delay_s)
+                heappush(self._urgent_due_times, due_at)
         else:
             report.results.append(result)
             if role <= AUDIT:

@@ -31,6 +31,7 @@ from forerun.net.messages import (
     ToWorker,
 )
 from forerun.net.tls import Role
+from forerun.outputs import FileSet
 from forerun.worker.burner import CpuBurner
 from forerun.worker.execution import AcceptedExecution
 from forerun.worker.executor import Executor
@@ -146,6 +147,9 @@ class WorkerServer:
     def abort_execution(self, execution: AcceptedExecution) -> None:
         if execution in self._requests:
             self._requests[execution][0].cancel()
+
+    def pin_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
+        self._executor.pin_file_set(*key, task, output)
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         return self._executor.list_replicas(*key)

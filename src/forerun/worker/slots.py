@@ -31,13 +31,16 @@ from forerun.net.messages import (
     Pong,
     Recall,
     Release,
+    RenewEarly,
     Replicate,
     Revoke,
+    StartEarly,
     ToWorker,
     list_replicas,
 )
 from forerun.outputs import Output
 from forerun.sink.records import CommandRecord
+from forerun.worker.early_start import EarlyExecutions
 from forerun.worker.effects import WorkerEffects
 from forerun.worker.execution import AcceptedExecution, Selector, is_small_task
 from forerun.worker.partitions import PartitionTable, WorkerPartition
@@ -84,6 +87,7 @@ class WorkerSlots:
         self._finishing: dict[AcceptedExecution, None] = {}
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
         self._results = ResultTable(effects)
+        self._early = EarlyExecutions(effects, self._results)
         self._sequence = count()
         self._occupancy_at = inf
         self._step_hashing_s = 0.0
@@ -123,6 +127,10 @@ class WorkerSlots:
                 case Dispatch():
                     if partition := find_owned(message.partition_key, scheduler):
                         self._accept_dispatch(partition, message)
+                case StartEarly():
+                    self._start_early(message)
+                case RenewEarly(job_id):
+                    self._early.renew_leases(job_id)
                 case Discard(executions):
                     self._results.discard_results(executions)
                 case DefinePartition() | Revoke() if self._partitions.is_fenced(message.partition_key, message.epoch):
@@ -148,7 +156,7 @@ class WorkerSlots:
                     # An owned partition may belong to a retry that the sender has not seen.
                     orphans = [key for key, each in self._partitions.by_key.items() if each.owner is None]
                     self._remove_partitions([key for key in orphans if key.job_key in job_keys + resumable_keys])
-                    self._effects.handle_cache_message(scheduler, message)
+                    self._effects.handle_cache_message(scheduler, self._early.exclude_live_keys(message))
                 case _:
                     self._effects.handle_cache_message(scheduler, message)
 
@@ -189,7 +197,24 @@ class WorkerSlots:
                 self._effects.handle_cache_message("", Release(key, replicas))
             self._partitions.remove_partition(key)
 
+    def _start_early(self, start: StartEarly) -> None:
+        definition, dispatch = self._early.build_messages(start)
+        accepted = self._build_executions(self._partitions.create_partition(definition), dispatch)
+        self._early.add_execution(accepted[0], start.job_id)
+        self._queue.add_executions(accepted, dispatch.urgent)
+
+    def _check_early(self, now: float) -> None:
+        if expired_keys := self._early.take_expired(now):
+            self._drop_executions(lambda partition, _id, _hubs: partition.key.job_key in expired_keys)
+        for scheduler in self._foreign_slots:
+            self._results.add_message(scheduler, self._early.build_offers())
+
     def _accept_dispatch(self, partition: WorkerPartition, dispatch: Dispatch) -> None:
+        accepted = self._build_executions(partition, dispatch)
+        if not (dispatch.early_key and accepted and self._early.claim_execution(accepted[0])):
+            self._queue.add_executions(accepted, dispatch.urgent)
+
+    def _build_executions(self, partition: WorkerPartition, dispatch: Dispatch) -> list[AcceptedExecution]:
         shared_inputs, partitions = partition.definition.shared_inputs, self._partitions
         hub_lists = {entry.hubs for entry in dispatch.entries} if partitions.has_revocations else ()
         revoked = {hubs: hub for hubs in hub_lists if (hub := partitions.find_revoked_hub(partition.key.job_key, hubs))}
@@ -214,7 +239,7 @@ class WorkerSlots:
                     partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s, is_small
                 )
             )
-        self._queue.add_executions(accepted, dispatch.urgent)
+        return accepted
 
     def _revoke_hub(self, scheduler: str, revoke: Revoke) -> None:
         job_key, hub = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
@@ -273,6 +298,8 @@ class WorkerSlots:
     def run_step(self) -> float:
         """Do everything that is due, and return the time of the next step."""
         now = self._effects.get_time()
+        if self._early.check_at <= now:
+            self._check_early(now)
         sleeping, results, queue = self._sleeping, self._results, self._queue
         self._step_hashing_s = 0.0
         while sleeping and sleeping[0][0] <= now and self._step_hashing_s < MAX_HASHING_PER_STEP_S:
@@ -287,7 +314,8 @@ class WorkerSlots:
             results.flush_reports()
         if has_startable:
             return now
-        return min(self._occupancy_at + OCCUPANCY_SLACK_S, results.flush_at, sleeping[0][0] if sleeping else inf)
+        wake_at = sleeping[0][0] if sleeping else inf
+        return min(self._occupancy_at + OCCUPANCY_SLACK_S, results.flush_at, self._early.check_at, wake_at)
 
     def _prepare_queued(self, now: float) -> bool:
         """Returns whether an execution has begun its preparation."""
@@ -371,7 +399,10 @@ class WorkerSlots:
         else:  # Its preparation failed.
             self._queue.remove_execution(execution)
             execution.started_at = execution.ended_at = now
-        self._results.add_ended(execution, len(self._queue.executions))
+        if execution.dispatch.early_key:
+            self._early.end_execution(execution)
+        else:
+            self._results.add_ended(execution, len(self._queue.executions))
 
     def _free_slot(self, execution: AcceptedExecution, now: float) -> None:
         del self._running[execution]
