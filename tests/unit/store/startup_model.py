@@ -4,20 +4,25 @@ The decisions are the real ones of forerun.store.ordering.startup. Disks and etc
 string of write ids, and it grows while a majority of its voters runs. A decision is made on the reports of one instant,
 and each of its steps follows arbitrarily later, or never. Stores are interchangeable, so a state is a multiset of them.
 A bad disk has no fixed content: until it is repaired, each inspection may find any copy on it.
+
+No other store can observe when a decision was made. A store therefore collects every decision that it could have made
+since its last step, and selects one only when it begins to act. One state then stands for all combinations of them.
 """
 
 import itertools
 import math
-from functools import cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from forerun.store.ordering import startup
 from forerun.store.ordering.position import Head, Position
-from forerun.store.ordering.startup import Found, Join, MemberReport, Propose, Support, Wait
+from forerun.store.ordering.startup import Join, MemberReport, Propose, StartGeneration, Support, Wait
 
 MAX_GENERATION = 12
+_CACHE_SIZE = 1 << 17
+_IDLE_FIELDS = {"options": (), "decision": None, "step": "", "stopped_report": None, "is_member_running": False}
 
 
 class ViolationError(AssertionError):
@@ -29,8 +34,10 @@ class Store(NamedTuple):
     head: Head | None = None
     promise: int = 0
     is_faulty: bool = False  # Its disk has lost something, and has not been repaired yet.
+    options: tuple = ()  # The decisions that the store could have made since its last step, except Propose.
     decision: object = None
     step: str = ""  # The next step of decision.
+    stopped_report: MemberReport | None = None  # Until a Join is admitted. A refusal restores it, as StartPlanner does.
     member_generation: int = 0  # The etcd cluster that lists a member for this store.
     is_learner: bool = False
     is_member_running: bool = False
@@ -40,13 +47,17 @@ class Store(NamedTuple):
         return self.report is None or self.report.phase == "inspecting"
 
     @property
+    def is_deciding(self):
+        return self.decision is None and self.report is not None and self.report.phase in ("stopped", "proposing")
+
+    @property
     def is_proposing(self):
         return isinstance(self.decision, Propose) or (self.report is not None and self.report.phase == "proposing")
 
 
 class State(NamedTuple):
     stores: tuple[Store, ...]
-    logs: tuple[tuple[int, int, bytes], ...]  # (generation, its first length, write ids), in the order of foundation.
+    logs: tuple[tuple[int, int, bytes], ...]  # (generation, its first length, write ids), in the order of their start.
     acknowledged: bytes
     max_promise: int
     remaining_writes: int
@@ -80,14 +91,13 @@ class Model:
     """A fault is a crash of one store or of all, a spurious stop or a rival proposal. Disks fail at no extra cost.
 
     With exclusion, the operator has excluded every store that is down, and no disk fails. stale_promise is a
-    generation that an old disk may have promised in interrupted starts before the initial state. At most max_delayed
-    stores at a time have made a decision that their report does not show yet; the others report theirs at once.
+    generation that an old disk may have promised in interrupted starts before the initial state.
     """
 
-    def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0, max_delayed=math.inf):
+    def __init__(self, store_count, fault_count, write_count, exclusion=False, stale_promise=0):
         self.names = [str(index) for index in range(store_count)]
-        self.max_delayed = max_delayed
-        self._decide_by_rank = cache(self._decide_by_rank)
+        self._list_decisions = lru_cache(_CACHE_SIZE)(self._list_decisions)
+        self._decide_by_rank = lru_cache(_CACHE_SIZE)(self._decide_by_rank)
         self.fault_count = fault_count
         self.excluded = self.names if exclusion else []
         self.max_faulty_count = 0 if exclusion else store_count // 2
@@ -102,12 +112,46 @@ class Model:
         reports, indices = self._collect_reports(state), list_distinct_indices(state)
         steps = [step for index in indices for step in self._list_steps(state, reports, index)]
         if not steps and not is_serving(state):  # Only timeouts remain.
+            idle = state._replace(stores=tuple(store._replace(options=()) for store in state.stores))
             steps = [
-                ("time out", stop_member(state, i)) for i in indices if self._should_stop(state, reports, i, math.inf)
+                ("time out", stop_member(idle, i)) for i in indices if self._should_stop(idle, reports, i, math.inf)
             ]
         yield from ((label, True, successor) for label, successor in steps)
-        events = itertools.chain(self._list_writes(state), self._list_disk_faults(state, indices))
+        events = itertools.chain(
+            self._list_stale_steps(state, reports, indices),
+            self._list_writes(state),
+            self._list_disk_faults(state, indices),
+        )
         yield from ((label, False, successor) for label, successor in events)
+
+    def is_option(self, decision):
+        """Propose is recorded at once, because it fixes which of the interchangeable stores wins a tie."""
+        return not isinstance(decision, Propose)
+
+    def collect_options(self, state):
+        """Return state with the decisions that each store could make now added to its options."""
+        if not any(store.is_deciding for store in state.stores):
+            return state
+        stores = list(state.stores)
+        for index, decisions in enumerate(self._get_decisions(state, self._collect_reports(state))):
+            options = stores[index].options
+            if added := [each for each in decisions if each not in options and self.is_option(each)]:
+                stores[index] = stores[index]._replace(options=(*options, *added))
+        return State(tuple(stores), *state[1:])
+
+    def _get_decisions(self, state, reports):
+        flags = tuple([(store.is_deciding, store.is_proposing) for store in state.stores])
+        return self._list_decisions(tuple(reports.values()), flags)
+
+    def _list_decisions(self, report_values, flags):
+        """Return the decisions other than Wait that each store could make, with the proposers in any order."""
+        reports = dict(zip(self.names, report_values, strict=True))
+        orders = list(itertools.permutations(index for index, (_, is_proposing) in enumerate(flags) if is_proposing))
+        decisions = [
+            dict.fromkeys(self._decide(reports, index, order) for order in orders if is_deciding)
+            for index, (is_deciding, _) in enumerate(flags)
+        ]
+        return [[decision for decision in each if not isinstance(decision, Wait)] for each in decisions]
 
     def _collect_reports(self, state):
         reports = {name: store.report for name, store in zip(self.names, state.stores, strict=True)}
@@ -125,7 +169,11 @@ class Model:
         decision = startup.decide_start(self.names[index], dict(zip(self.names, reports, strict=True)), self.excluded)
         if isinstance(decision, Join):
             return Join(decision.generation, (), 1)
-        return Found(decision.generation, "", decision.head) if isinstance(decision, Found) else decision
+        return (
+            StartGeneration(decision.generation, "", decision.head)
+            if isinstance(decision, StartGeneration)
+            else decision
+        )
 
     def _list_steps(self, state, reports, index):
         store = state.stores[index]
@@ -134,10 +182,8 @@ class Model:
         elif store.decision:
             yield f"{store.step} {type(store.decision).__name__}", self._take_step(state, reports, index)
         elif store.report.phase != "running":
-            proposers = [i for i, each in enumerate(state.stores) if each.is_proposing]
-            for order in itertools.permutations(proposers):
-                if not isinstance(decision := self._decide(reports, index, order), Wait):
-                    yield "decide", self._record_decision(state, reports, index, decision)
+            for decision in self._get_decisions(state, reports)[index]:
+                yield f"decide {type(decision).__name__}", self._record_decision(state, reports, index, decision)
         elif self._should_stop(state, reports, index, 0):
             yield "stop", stop_member(state, index)
         elif state.has_quorum(generation := store.report.generation):
@@ -145,10 +191,15 @@ class Model:
             if store.head != head or store.is_faulty:
                 yield "flush", self._flush_copy(state, index, head)
 
+    def _list_stale_steps(self, state, reports, indices):
+        for index in indices:
+            for decision in state.stores[index].options:
+                if decision not in self._get_decisions(state, reports)[index]:
+                    yield f"stale {type(decision).__name__}", self._record_decision(state, reports, index, decision)
+
     def _record_decision(self, state, reports, index, decision):
-        may_delay = sum(store.step == "begin" for store in state.stores) < self.max_delayed
-        state = state.replace_store(index, decision=decision, step="begin")
-        return state if may_delay else self._take_step(state, reports, index)
+        state = state.replace_store(index, options=(), decision=decision, step="begin")
+        return self._take_step(state, reports, index) if self.is_option(decision) else state
 
     def _should_stop(self, state, reports, index, stalled_s):
         report = state.stores[index].report
@@ -170,7 +221,9 @@ class Model:
                 }
                 proposal_id = next(number for number in itertools.count(1) if number not in used_ids)
                 report = startup.apply_decision(store.report, store.decision, proposal_id)
-                has_effect = isinstance(store.decision, Support | Found | Join)
+                if isinstance(store.decision, Join):
+                    return state.replace_store(index, report=report, step="write", stopped_report=store.report)
+                has_effect = isinstance(store.decision, Support | StartGeneration)
                 return state.replace_store(index, report=report, **({"step": "write"} if has_effect else done))
             case Support(generation), _:
                 if generation > MAX_GENERATION:
@@ -178,22 +231,23 @@ class Model:
                 report = replace(store.report, promised_generation=generation)
                 state = state._replace(max_promise=max(state.max_promise, generation))
                 return state.replace_store(index, report=report, promise=generation, **done)
-            case Found(generation, _, head), "write":
+            case StartGeneration(generation, _, head), "write":
                 writes = head.position.digest
                 if not writes.startswith(state.acknowledged):
                     raise ViolationError(f"generation {generation} lost an acknowledged write")
                 if any(each == generation for each, _, _ in state.logs):
-                    raise ViolationError(f"generation {generation} was founded twice")
+                    raise ViolationError(f"generation {generation} was started twice")
                 state = state._replace(logs=(*state.logs, (generation, len(writes), writes)))
                 return self._flush_copy(state.replace_store(index, step="run"), index, create_head(generation, writes))
             case Join(generation), _ if not state.has_quorum(generation):
-                return stop_member(state, index)
+                return refuse_join(state, index) if store.stopped_report else stop_member(state, index)
             case Join(generation), "write":
                 return self._remove_members(state, reports, index, generation)
             case Join(generation), "add learner":
                 if any(each.is_learner and each.member_generation == generation for each in state.stores):
-                    return stop_member(state, index)
-                return state.replace_store(index, step="run", member_generation=generation, is_learner=True)
+                    return refuse_join(state, index)
+                learner = {"member_generation": generation, "is_learner": True}
+                return state.replace_store(index, step="run", stopped_report=None, **learner)
         report = replace(store.report, phase="running", sink_id=1)
         member = {"member_generation": report.generation, "is_learner": False, "is_member_running": True}
         return state.replace_store(index, report=report, **member, **done)
@@ -206,7 +260,7 @@ class Model:
         }
         removals = startup.decide_admission(self.names[index], generation, members, reports)
         if isinstance(removals, Wait):
-            return stop_member(state, index)
+            return refuse_join(state, index)
         for removed in map(self.names.index, removals):
             if state.stores[removed].is_member_running:
                 raise ViolationError("a running voter was removed")
@@ -255,7 +309,7 @@ class Model:
     def list_faults(self, state):
         """Yield the label and the successor of each transition that costs a fault."""
         reports, indices = self._collect_reports(state), list_distinct_indices(state)
-        down = {"report": None, "decision": None, "step": "", "is_member_running": False}
+        down = _IDLE_FIELDS | {"report": None}
         yield "power loss", state._replace(stores=tuple(store._replace(**down) for store in state.stores))
         for index in indices:
             if (store := state.stores[index]).report is None:
@@ -277,12 +331,16 @@ def inspect_disk(store, head, is_damaged=False):
     return startup.apply_inspection(store.report or MemberReport("inspecting"), head, is_damaged, store.promise)
 
 
+def refuse_join(state, index):
+    return state.replace_store(index, report=state.stores[index].stopped_report, **_IDLE_FIELDS)
+
+
 def stop_member(state, index, failure_count=0):
     store = state.stores[index]
     report = replace(startup.apply_stop(store.report), failure_count=failure_count)
     if not store.is_faulty:
         report = inspect_disk(store._replace(report=report), store.head)
-    return state.replace_store(index, report=report, decision=None, step="", is_member_running=False)
+    return state.replace_store(index, report=report, **_IDLE_FIELDS)
 
 
 def is_serving(state):

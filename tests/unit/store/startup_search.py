@@ -6,7 +6,6 @@ python -m tests.unit.store.startup_search STORE_COUNT FAULT_COUNT WRITE_COUNT [O
 import argparse
 import gc
 import logging
-import math
 import multiprocessing
 from array import array
 from functools import partial
@@ -14,8 +13,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tests.unit.store.startup_encoding import StateEncoder, UnknownValueError, is_converging, reduce_final_state
+from tests.unit.store.startup_encoding import StateEncoder, UnknownValueError
 from tests.unit.store.startup_model import Model, ViolationError, is_serving
+from tests.unit.store.startup_reductions import is_converging, reduce_final_state
 
 logger = logging.getLogger(__name__)
 
@@ -84,10 +84,11 @@ class Search:
             transitions = self._model.list_transitions(state)
         has_history = state.logs[0] == self._model.initial_state.logs[0]
         for label, is_recovery_step, successor in transitions:
+            successor = self._model.collect_options(successor)
             if not (has_history or is_converging(successor)):
                 raise ViolationError(f"{label} disrupted a generation that had a quorum")
             if is_last_layer:
-                successor = reduce_final_state(successor)
+                successor = self._model.collect_options(reduce_final_state(successor))  # It may end a decision.
             yield label, is_recovery_step, self._encoder.encode_state(successor)
 
     def _visit_successors(self, indices, is_fault, is_last_layer):
@@ -157,7 +158,6 @@ def main():
         parser.add_argument(name, type=int)
     parser.add_argument("--exclusion", action="store_true")
     parser.add_argument("--stale-promise", type=int, default=0)
-    parser.add_argument("--max-delayed", type=int, default=math.inf)
     parser.add_argument("--processes", type=int, default=1)
     arguments = vars(parser.parse_args())
     process_count = arguments.pop("processes")

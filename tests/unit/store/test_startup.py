@@ -12,17 +12,18 @@ import pytest
 from forerun.store.ordering import startup
 from forerun.store.ordering.position import Head, LegacyLog, PositionTracker, select_newest
 from forerun.store.ordering.startup import (
-    Found,
     MemberReport,
     Propose,
+    StartGeneration,
     Wait,
     decide_admission,
     decide_start,
     should_stop,
 )
 from tests.unit.store import startup_search
-from tests.unit.store.startup_encoding import StateEncoder, reduce_final_state
+from tests.unit.store.startup_encoding import StateEncoder
 from tests.unit.store.startup_model import Model, ViolationError, create_head
+from tests.unit.store.startup_reductions import is_converging, predict_proposals, reduce_cold_start, reduce_final_state
 from tests.unit.store.startup_search import Search
 
 # Name -> the function, a piece of its source, the replacement, and the arguments of the smallest Model that notices.
@@ -35,8 +36,13 @@ SEEDED_BUGS = {
         "max(_get_copy_generation(report) for",
         (3, 1, 0),
     ),
-    "founder waits for no support": ("decide_start", "if not isinstance(decision, Found):", "if True:", (3, 1, 0)),
-    "founder waits for no flush": ("decide_start", "len(present) - len(failed)", "len(present)", (3, 1, 0)),
+    "proposer waits for no support": (
+        "decide_start",
+        "if not isinstance(decision, StartGeneration):",
+        "if True:",
+        (3, 1, 0),
+    ),
+    "proposer waits for no flush": ("decide_start", "len(present) - len(failed)", "len(present)", (3, 1, 0)),
     "promise is forgotten": ("apply_inspection", "max(promise,", "max(0,", (3, 1, 0)),
     "old promise binds for ever": ("_decide_join", "if is_promise_void", "if False", (3, 1, 0, False, 3)),
     "member never stops": ("should_stop", "if not can_restart(name, reports, excluded)", "if True", (3, 1, 0)),
@@ -44,7 +50,12 @@ SEEDED_BUGS = {
 }
 
 
-@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 1, 0, False, 3), (5, 0, 1)])
+@pytest.fixture(autouse=True)
+def clear_predictions():
+    predict_proposals.cache_clear()  # They depend on the seeded bug.
+
+
+@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 1, 0, False, 3), (5, 0, 2), (5, 1, 0)])
 def test_no_interleaving_loses_a_write_or_stops_the_stores(bounds):
     assert Search(Model(*bounds)).explore_states() > 1_000
 
@@ -55,18 +66,44 @@ def test_state_count_depends_neither_on_hashing_nor_on_the_process_count():
     assert int(output.split()[0]) == Search(Model(3, 1, 1)).explore_states()
 
 
-def test_reduction_omits_no_state_and_adds_none(monkeypatch):
-    encoder = StateEncoder()
+def test_reduction_omits_no_state(monkeypatch):
+    encoder, model = StateEncoder(), Model(3, 1, 0)
+
+    def describe_state(state):
+        """Between a cold start and a quorum, generations have other numbers in the reduced search."""
+        if is_converging(state) or reduce_cold_start(state):
+            return encoder.encode_state(model.collect_options(reduce_final_state(state)))
+        stores = [(x.report and x.report.phase, type(x.decision), x.step, x.is_learner) for x in state.stores]
+        return tuple(sorted(map(repr, stores)))
 
     def collect_representatives():
-        search = Search(Model(3, 1, 0))
-        return search.explore_states(), {encoder.encode_state(reduce_final_state(x)) for x in search.list_states()}
+        search = Search(model)
+        return search.explore_states(), set(map(describe_state, search.list_states()))
 
     reduced_count, representatives = collect_representatives()
     monkeypatch.setattr(startup_search, "reduce_final_state", lambda state: state)
     full_count, expected = collect_representatives()
     assert reduced_count < full_count
-    assert len(representatives ^ expected) == 0
+    assert len(expected - representatives) == 0
+
+
+def test_options_reach_the_same_states_as_delayed_decisions(monkeypatch):
+    monkeypatch.setattr(startup_search, "reduce_final_state", lambda state: state)
+    encoder = StateEncoder()
+
+    def clear_choice(store):
+        is_delayed = store.step == "begin" and not isinstance(store.decision, Propose)
+        return store._replace(options=(), **({"decision": None, "step": ""} if is_delayed else {}))
+
+    def collect_states():
+        search = Search(Model(3, 1, 0))
+        search.explore_states()
+        states = (state._replace(stores=tuple(map(clear_choice, state.stores))) for state in search.list_states())
+        return set(map(encoder.encode_state, states))
+
+    actual = collect_states()
+    monkeypatch.setattr(Model, "is_option", lambda model, decision: False)
+    assert len(actual ^ collect_states()) == 0
 
 
 @pytest.mark.parametrize("bug", SEEDED_BUGS)
@@ -132,14 +169,14 @@ def test_empty_cluster_needs_bootstrap_and_no_damaged_disk():
     assert "c are damaged" in decide_start("a", reports).reason
 
 
-def test_store_with_a_full_disk_supplies_the_newest_copy_to_another_founder():
+def test_store_with_a_full_disk_supplies_the_newest_copy_to_another_proposer():
     old, new = create_head(1, b""), create_head(1, b"1")
     reports = {
         "a": MemberReport("stopped", new, promised_generation=1, proposal_id=7, failure_count=1),
         "b": MemberReport("proposing", old, promised_generation=1, proposal_id=7, generation=2),
         "c": MemberReport("stopped", old, promised_generation=2, proposal_id=7),
     }
-    assert decide_start("b", reports) == Found(2, "a", new)
+    assert decide_start("b", reports) == StartGeneration(2, "a", new)
 
 
 @pytest.mark.parametrize(

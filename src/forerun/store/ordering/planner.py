@@ -22,7 +22,7 @@ from forerun.store.ordering.files import RecordFile, StoredCopy, read_promise, w
 from forerun.store.ordering.position import Head
 from forerun.store.ordering.protocol import AdmitMember
 from forerun.store.ordering.reports import POLL_INTERVAL_S, ReportExchange
-from forerun.store.ordering.startup import Found, Join, Reports, Support, Wait
+from forerun.store.ordering.startup import Join, Reports, StartGeneration, Support, Wait
 from forerun.store.ordering.table import Snapshot
 from forerun.store.ordering.transfer import fetch_snapshot
 
@@ -34,8 +34,8 @@ _MAX_POLL_INTERVAL_S = 0.5
 @dataclass(frozen=True)
 class StartPlan:
     flags: dict[str, object]
-    snapshot: Snapshot | None = None  # Of the founder: the start of the generation.
-    sponsor: StoreLink | None = None  # Of any other store: the store that added its member as a learner.
+    snapshot: Snapshot | None = None  # Of the proposer: the start of the generation.
+    admitting_store: StoreLink | None = None  # Of any other store: the store that added its member as a learner.
     learner_id: int = 0
 
 
@@ -99,14 +99,14 @@ class StartPlanner:
         decision = startup.decide_start(self._store.name, reports, exchange.excluded_stores)
         exchange.set_report(startup.apply_decision(stopped_report, decision, _create_id()))
         match decision:
-            case Join(_, sponsors):
+            case Join(_, serving_stores):
                 try:
-                    return await self._plan_join(self._pool.links[secrets.choice(sponsors)])
+                    return await self._plan_join(self._pool.links[secrets.choice(serving_stores)])
                 except (ClusterUnavailableError, DiskFullError) as error:
                     exchange.set_report(stopped_report)
                     exchange.set_wait_reason(f"cannot join the cluster yet: {error}")
-            case Found():
-                return await self._plan_foundation(decision)
+            case StartGeneration():
+                return await self._plan_generation(decision)
             case Support(generation):
                 try:
                     await run_blocking(write_promise, self._data_dir, generation)
@@ -117,7 +117,7 @@ class StartPlanner:
                 exchange.set_wait_reason(reason)
         return None
 
-    async def _plan_foundation(self, decision: Found) -> StartPlan:
+    async def _plan_generation(self, decision: StartGeneration) -> StartPlan:
         origin = f"from the records of {decision.source}" if decision.head else "of a new cluster"
         self._exchange.set_wait_reason(f"starting generation {decision.generation} {origin}")
         if decision.head is None:
@@ -138,13 +138,13 @@ class StartPlanner:
         flags = self._build_flags(directory, "new", []) | {"initial-cluster-token": secrets.token_hex(16)}
         return StartPlan(flags, snapshot)
 
-    async def _plan_join(self, sponsor: StoreLink) -> StartPlan:
+    async def _plan_join(self, admitting_store: StoreLink) -> StartPlan:
         directory = await run_blocking(self._directories.allocate_directory)
-        members: list[EtcdMember] = await sponsor.call(AdmitMember(self._store.name), list[EtcdMember])
-        self._exchange.set_wait_reason(f"joining the cluster through {sponsor.name}")
+        members: list[EtcdMember] = await admitting_store.call(AdmitMember(self._store.name), list[EtcdMember])
+        self._exchange.set_wait_reason(f"joining the cluster through {admitting_store.name}")
         (learner,) = (member for member in members if get_peer_url(self._store) in member.peer_urls)
         members.remove(learner)
-        return StartPlan(self._build_flags(directory, "existing", members), None, sponsor, learner.id)
+        return StartPlan(self._build_flags(directory, "existing", members), None, admitting_store, learner.id)
 
     def _build_flags(self, directory: Path, state: str, others: Sequence[EtcdMember]) -> dict[str, object]:
         urls = [f"{self._store.name}={get_peer_url(self._store)}"]

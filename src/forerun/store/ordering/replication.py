@@ -147,7 +147,7 @@ class ReplicatedRecords:
         return self._get_copy(generation).take_durable_snapshot()
 
     async def follow_generation(self, generation: int, first_snapshot: Snapshot | None) -> NoReturn:
-        """Follow the running etcd member. Only the generation's founder has first_snapshot.
+        """Follow the running etcd member. Only the generation's proposer has first_snapshot.
 
         Raises DamagedMemberError. After any other fault, the records are loaded again from a durable position.
         """

@@ -5,17 +5,16 @@ A disk may be old, empty or damaged and the store cannot always tell, so a membe
     inspecting -> stopped -------- Join --------> joining -> running -> inspecting
                    |   ^                             ^
            Propose v   | Withdraw                    |
-                 proposing ------- Found ------------+
+                 proposing --- StartGeneration ------+
 
 - If another store has a quorum, the member joins it as a new learner.
 - Otherwise every member stops, and one store proposes a generation. Once every store supports that proposal and a
-  majority has flushed its promise, the proposer founds the generation from the newest copy, and the others join it.
+  majority has flushed its promise, the proposer starts the generation from the newest copy, and the others join it.
 
 tests/unit/store/startup_model.py explores these decisions exhaustively.
 """
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
 from typing import Literal
 
 from msgspec import Struct
@@ -49,33 +48,28 @@ class MemberReport(Struct, frozen=True):
 Reports = Mapping[str, MemberReport | None]  # Every store by name, this one included; None if it did not answer.
 
 
-@dataclass(frozen=True)
-class Join:
+class Join(Struct, frozen=True):
     generation: int
-    sponsors: tuple[str, ...]  # Stores that have a quorum in generation.
+    serving_stores: tuple[str, ...]  # They have a quorum in generation.
     sink_id: int
 
 
-@dataclass(frozen=True)
-class Propose:
+class Propose(Struct, frozen=True):
     generation: int
 
 
-@dataclass(frozen=True)
-class Withdraw:
+class Withdraw(Struct, frozen=True):
     """Abandon this store's proposal."""
 
 
-@dataclass(frozen=True)
-class Support:
+class Support(Struct, frozen=True):
     """Flush a promise to join no generation before this one."""
 
     generation: int
     proposal_id: int
 
 
-@dataclass(frozen=True)
-class Found:
+class StartGeneration(Struct, frozen=True):
     """Flush the copy of source as the start of generation, and start a new etcd cluster of one."""
 
     generation: int
@@ -83,27 +77,26 @@ class Found:
     head: Head | None  # Of that copy. None creates an empty sink.
 
 
-@dataclass(frozen=True)
-class Wait:
+class Wait(Struct, frozen=True):
     reason: str
 
 
-StartDecision = Join | Propose | Withdraw | Support | Found | Wait
+StartDecision = Join | Propose | Withdraw | Support | StartGeneration | Wait
 
 
 def decide_start(name: str, reports: Reports, excluded: Collection[str] = ()) -> StartDecision:
     """Decide the next step of store name, which is stopped or proposing. The operator has declared excluded lost."""
     present = {store: report for store, report in reports.items() if report is not None}
     own = present[name]
-    decision = _decide_join(own, reports) or _find_obstacle(reports, excluded) or _decide_cold_start(name, reports)
-    if own.phase == "proposing" and not isinstance(decision, Found):
+    decision = _decide_join(own, reports) or _check_cold_start(reports, excluded) or _decide_cold_start(name, reports)
+    if own.phase == "proposing" and not isinstance(decision, StartGeneration):
         return Withdraw()
-    if not isinstance(decision, Found):
+    if not isinstance(decision, StartGeneration):
         return decision
     others = {store: report for store, report in present.items() if store != name}
     if undecided := [store for store, report in others.items() if report.proposal_id != own.proposal_id]:
         return Wait(f"waiting for {', '.join(undecided)} to support generation {own.generation}")
-    # The founder's own promise is the copy that it flushes.
+    # The proposer's own promise is the copy that it flushes.
     failed = [store for store, report in others.items() if report.promised_generation < own.generation]
     if len(present) - len(failed) < compute_majority(len(reports)):
         return Wait(f"waiting for {', '.join(failed)} to flush the promise of generation {own.generation}")
@@ -116,7 +109,7 @@ def apply_decision(report: MemberReport, decision: StartDecision, new_proposal_i
     match decision:
         case Join(generation, _, sink_id):
             return replace(joining, generation=generation, sink_id=sink_id)
-        case Found(generation):
+        case StartGeneration(generation):
             return replace(joining, generation=generation)
         case Propose(generation):
             return replace(report, phase="proposing", generation=generation, proposal_id=new_proposal_id)
@@ -142,19 +135,21 @@ def _decide_join(own: MemberReport, reports: Reports) -> Join | Wait | None:
     if not running:
         return None
     generation = max(report.generation for report in running.values())
-    sponsors = tuple(store for store, report in running.items() if report.generation == generation)
-    sink_id = running[sponsors[0]].sink_id
+    serving_stores = tuple(store for store, report in running.items() if report.generation == generation)
+    sink_id = running[serving_stores[0]].sink_id
     if own.head and own.head.is_used and own.head.sink_id != sink_id:
-        return Wait(f"the data directories of this store and of {', '.join(sponsors)} belong to different clusters")
+        return Wait(
+            f"the data directories of this store and of {', '.join(serving_stores)} belong to different clusters"
+        )
     # An old disk may hold a promise from an interrupted start. Had that start succeeded, no majority would run this.
-    is_promise_void = len(sponsors) >= compute_majority(len(reports))
+    is_promise_void = len(serving_stores) >= compute_majority(len(reports))
     min_generation = _get_copy_generation(own) if is_promise_void else own.promised_generation
     if generation < max(min_generation, *(report.generation for report in reports.values() if report)):
-        return Wait(f"waiting for {', '.join(sponsors)} to leave the outdated generation {generation}")
-    return Join(generation, sponsors, sink_id)
+        return Wait(f"waiting for {', '.join(serving_stores)} to leave the outdated generation {generation}")
+    return Join(generation, serving_stores, sink_id)
 
 
-def _find_obstacle(reports: Reports, excluded: Collection[str]) -> Wait | None:
+def _check_cold_start(reports: Reports, excluded: Collection[str]) -> Wait | None:
     """Return why there can be no cold start now."""
     present = {store: report for store, report in reports.items() if report is not None}
     if absent := list_required_absent_stores(reports, excluded):
@@ -174,25 +169,25 @@ def _find_obstacle(reports: Reports, excluded: Collection[str]) -> Wait | None:
 
 
 def _decide_cold_start(name: str, reports: Reports) -> StartDecision:
-    """Return Found for a proposal that is still valid, whether or not the other stores support it yet."""
+    """Return StartGeneration for a proposal that is still valid, whether or not the other stores support it yet."""
     present = {store: report for store, report in reports.items() if report is not None}
     logs = [report.legacy_log for report in present.values() if report.legacy_log]
     newest_log = select_newest_log(logs) if logs else None
     heads = [report.head for report in present.values() if report.head and report.legacy_log in (None, newest_log)]
     newest = select_newest([head for head in heads if head.is_used] or heads) if heads else None
-    # Any store can found the generation, so one that cannot start etcd does not block the others.
+    # Any store can start the generation, so one that cannot start etcd does not block the others.
     ranking = sorted(present, key=lambda store: (present[store].failure_count, present[store].head != newest, store))
-    own, founder = present[name], present[ranking[0]]
+    own, proposer = present[name], present[ranking[0]]
     if name != ranking[0]:
-        if founder.phase == "proposing" and founder.generation > own.promised_generation:
-            return Support(founder.generation, founder.proposal_id)
+        if proposer.phase == "proposing" and proposer.generation > own.promised_generation:
+            return Support(proposer.generation, proposer.proposal_id)
         return Wait(f"waiting for {ranking[0]} to start the next generation")
     if own.phase == "stopped":
         return Propose(max(report.promised_generation for report in present.values()) + 1)
     for report in present.values():
         if report.promised_generation >= own.generation and report.proposal_id != own.proposal_id:
             return Withdraw()
-    return Found(own.generation, next(store for store in ranking if present[store].head == newest), newest)
+    return StartGeneration(own.generation, next(store for store in ranking if present[store].head == newest), newest)
 
 
 def should_stop(
@@ -214,7 +209,7 @@ def should_stop(
         return stalled_s >= MAJORITY_STALL_TIMEOUT_S
     active = {store for store, report in reports.items() if is_active(report, own.generation)}
     if len(active - {name}) < compute_majority(len(voters)) and list_required_absent_stores(reports, excluded):
-        return False  # The sponsors would lose their quorum with this vote, and no cold start could follow.
+        return False  # The others would lose their quorum with this vote, and no cold start could follow.
     is_quorum_possible = len(active.intersection(voters)) >= compute_majority(len(voters))
     has_any_quorum = any(report and report.has_quorum for report in reports.values())
     return stalled_s >= QUORUM_STALL_TIMEOUT_S or not (is_quorum_possible or has_any_quorum)
@@ -225,8 +220,8 @@ def can_restart(name: str, reports: Reports, excluded: Collection[str]) -> bool:
     own = reports[name]
     assert own is not None
     min_generation = own.generation + 1 if own.has_quorum else own.generation
-    has_sponsor = any(each and each.has_quorum and each.generation >= min_generation for each in reports.values())
-    return has_sponsor or not list_required_absent_stores(reports, excluded)
+    can_join = any(each and each.has_quorum and each.generation >= min_generation for each in reports.values())
+    return can_join or not list_required_absent_stores(reports, excluded)
 
 
 def describe_stall(name: str, reports: Reports) -> str:

@@ -80,7 +80,7 @@ class Supervisor:
         self.start_count += 1
 
         async def promote_and_operate() -> str | None:
-            if plan.sponsor and await self._promote_learner(plan.sponsor, plan.learner_id):
+            if plan.admitting_store and await self._promote_learner(plan.admitting_store, plan.learner_id):
                 # etcd serves once it has applied an entry of its own. If the leader's snapshot covers that entry, it
                 # waits for 6 s, which restarting its process avoids.
                 try:
@@ -93,25 +93,25 @@ class Supervisor:
         reason = await self._launcher.run_etcd(plan.flags, promote_and_operate)
         return reason or await self._launcher.run_etcd(plan.flags, lambda: self._operate_member(plan, serve))
 
-    async def _promote_learner(self, sponsor: StoreLink, learner_id: int) -> bool:
+    async def _promote_learner(self, admitting_store: StoreLink, learner_id: int) -> bool:
         """Return whether the member may have received a snapshot."""
         request = PromoteMember(learner_id)
-        return bool(await self._retry_join_step(lambda: sponsor.call(request, bool), sponsor))
+        return bool(await self._retry_join_step(lambda: admitting_store.call(request, bool), admitting_store))
 
-    async def _retry_join_step(self, step: Callable[[], Awaitable[T]], sponsor: StoreLink | None) -> T:
+    async def _retry_join_step(self, step: Callable[[], Awaitable[T]], admitting_store: StoreLink | None) -> T:
         deadline = time.monotonic() + _JOIN_TIMEOUT_S
         while True:
             try:
                 return await step()
             except EtcdError:
-                reports = await self._exchange.collect_reports([sponsor.name] if sponsor else [])
+                reports = await self._exchange.collect_reports([admitting_store.name] if admitting_store else [])
                 generation = self._exchange.report.generation
                 if time.monotonic() > deadline or not all(startup.is_active(x, generation) for x in reports.values()):
                     raise
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _operate_member(self, plan: StartPlan, serve: Service) -> str:
-        await self._retry_join_step(self._etcd.probe_quorum, plan.sponsor)
+        await self._retry_join_step(self._etcd.probe_quorum, plan.admitting_store)
         self._exchange.update_report(phase="running")
         majority_reached = asyncio.Event()
 
