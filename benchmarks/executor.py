@@ -3,14 +3,18 @@
 python -m benchmarks.executor inputs    # per execution: a 100 MB input, and chains of 16 KiB outputs
 python -m benchmarks.executor restart   # a restart with 50,000 pinned outputs
 python -m benchmarks.executor mounts    # fingerprints of 100,000 small files and of a sparse terabyte
+python -m benchmarks.executor slot      # commands like those of `lab` back to back, on one slot and one core
 """
 
 import argparse
 import asyncio
 import os
+import statistics
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from itertools import chain
 from pathlib import Path
 from unittest.mock import patch
 
@@ -18,7 +22,8 @@ import psutil
 import uvloop
 
 from forerun.job.spec import SyntheticSpec
-from tests.unit.executor.harness import JOB_KEY, Harness, Worker, create_request
+from forerun.worker.request import Slot
+from tests.unit.executor.harness import JOB_KEY, Harness, Worker, create_command, create_request
 
 
 def measure_calls(label: str, function: Callable[[], object], call_count: int = 1) -> None:
@@ -53,6 +58,53 @@ def measure_inputs(harness: Harness) -> None:
         outputs.append(worker.run(request).output)
 
     measure_calls("synthetic task with 16 KiB", extend_chain, 3000)
+
+
+class LockedSlot(Slot):
+    def __init__(self, lock: asyncio.Lock) -> None:
+        self._lock = lock
+
+    async def acquire(self) -> None:
+        if not self.acquired_at:
+            await self._lock.acquire()
+            self.acquired_at = time.monotonic()
+
+    def release(self) -> None:
+        self._lock.release()
+
+
+def measure_slot(harness: Harness, round_count: int = 60, prepared_count: int = 3) -> None:
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    worker, lock = harness.start_worker(), asyncio.Lock()
+    data = worker.run_command("head -c 1000000 /dev/zero > out")
+    pipeline = "{ printf x; head -c 4096 inputs/task/out; } | sha256sum > out"
+
+    async def run_commands(command: str) -> list[float]:
+        durations_s = []
+        for _ in range(round_count):
+            request = create_command(command, inputs=[data], memory_mb=512)
+            request.slot = LockedSlot(lock)
+            durations_s.append((await worker.executor.run(request)).command.duration_s)
+        return durations_s
+
+    async def fill_slot(command: str) -> list[list[float]]:
+        return await asyncio.gather(*(run_commands(command) for _ in range(prepared_count)))
+
+    (harness.directory / "inputs/task").mkdir(parents=True)
+    (harness.directory / "inputs/task/out").write_bytes(bytes(4096))
+    for name, command in ("busy", pipeline), ("sleeping", f"sleep 0.08 & {pipeline}; wait"):
+        started_at, cpu_s = time.perf_counter(), time.process_time()
+        durations_s = list(chain.from_iterable(harness.runner.run(fill_slot(command))))
+        slot_ms = 1e3 * (time.perf_counter() - started_at) / len(durations_s)
+        worker_ms = 1e3 * (time.process_time() - cpu_s) / len(durations_s)
+        started_at = time.perf_counter()
+        for _ in range(round_count):
+            subprocess.run(["bash", "-c", command], cwd=harness.directory, env={"LANG": "C.UTF-8"}, check=True)
+        bash_ms = 1e3 * (time.perf_counter() - started_at) / round_count
+        print(
+            f"{name}: bash {bash_ms:.2f} ms, script +{1e3 * statistics.mean(durations_s) - bash_ms:.2f} ms, "
+            f"slot +{slot_ms - bash_ms:.2f} ms; {worker_ms:.2f} ms of CPU in the worker's process"
+        )
 
 
 def measure_restart(harness: Harness) -> None:
@@ -99,7 +151,7 @@ def measure_mounts(harness: Harness) -> None:
 
 
 def main() -> None:
-    scenarios = {"inputs": measure_inputs, "restart": measure_restart, "mounts": measure_mounts}
+    scenarios = {"inputs": measure_inputs, "restart": measure_restart, "mounts": measure_mounts, "slot": measure_slot}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=scenarios)
     scenario = scenarios[parser.parse_args().scenario]
