@@ -26,7 +26,7 @@ from forerun.worker.command.launcher.protocol import (
 )
 
 # A worker without commands keeps no second Python process and no copy of /etc in memory.
-LAUNCHER_IDLE_TIMEOUT_S = 3.0
+LAUNCHER_IDLE_TIMEOUT_S = 30.0
 
 _EXIT_TIMEOUT_S = 10
 _FULL_QUEUE_DELAY_S = 0.01

@@ -7,9 +7,10 @@ import stat
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
+from typing import BinaryIO
 from zlib import crc32
 
 from msgspec import Struct
@@ -37,16 +38,19 @@ _IGNORED_NAMES = ("__pycache__", "*.jsa", ".uuid", ".git")  # Caches that differ
 # A line has what identifies the entry, two NULs, and its ctime. That of a file or a link starts with its path.
 _DIRECTORY_MARK, _IGNORED_MARK = b"d", b"i"
 _LISTING_EXPRESSION = (
+    *("-printf", r"i%h\0\0%f %i\n", "-o"),
     *("-type", "f", "-printf", r"%p\0%s %m %T@\0\0%C@\n", "-o"),
     *("-type", "l", "-printf", r"%p\0->%l\0\0%C@\n", "-o"),
     *("-type", "d", "-printf", r"d%p\0\0%C@\n"),
 )
-_IGNORING_ACTIONS = ("-prune", "-printf", r"i%h\0\0%f %i\n", "-o")
 _FILE_LINE = re.compile(rb"([^\0]*)\0(\d+) \d+ -?\d+\.(\d+)\n")
 
 # The smallest files are identified by content up to this total, each counting a block more; the rest by mtime.
 _CONTENT_BUDGET_BYTES = 64 << 20
 _BLOCK_BYTES = 16 << 10
+# With cold caches, a listing mostly waits for the disk. So the subtrees at this depth are listed concurrently.
+_SPLIT_DEPTH = 4
+_PROCESS_COUNT = 16
 _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
 _LOCK_TIMEOUT_S = 5.0
@@ -173,26 +177,43 @@ class HostScanner:
 
     def _list_files(self) -> Iterator[bytes]:
         """Yield a line for each entry, sorted. Other processes do that without holding this one's GIL."""
-        arguments = ["find", *self._roots]
-        for path in (*(HOST_ROOT + name for name in _IGNORED_PATHS), *self._private_paths):
-            arguments += ["-path", glob.escape(path), *_IGNORING_ACTIONS]
-        for name in _IGNORED_NAMES:
-            arguments += ["-name", name, *_IGNORING_ACTIONS]
-        environment = {"PATH": os.defpath, "LC_ALL": "C"}
-        with (
-            subprocess.Popen(
-                [*arguments, *_LISTING_EXPRESSION], env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
-            ) as find,
-            subprocess.Popen(
-                ["sort", "-S", "256M"], env=environment, stdin=find.stdout, stdout=subprocess.PIPE
-            ) as sort,
-        ):
-            assert sort.stdout is not None
-            yield (first_line := sort.stdout.readline())
-            yield from sort.stdout
-        # find exits with 1 after a directory that this user, and so a command, cannot read.
-        if not first_line or find.returncode not in (0, 1) or sort.returncode:
-            raise OSError(f"find exited with status {find.returncode}, and sort with {sort.returncode}")
+        ignored_paths = [*(HOST_ROOT + name for name in _IGNORED_PATHS), *self._private_paths]
+        tests = [
+            *(("-path", glob.escape(path)) for path in ignored_paths),
+            *(("-name", each) for each in _IGNORED_NAMES),
+        ]
+        pruning = ["(", "-false", *(word for test in tests for word in ("-o", *test)), ")", "-prune"]
+        listing = [*pruning, *_LISTING_EXPRESSION]
+        top_levels = ["find", *self._roots, "-maxdepth", str(_SPLIT_DEPTH)]
+        with ExitStack() as files:
+            (directories,) = _run_programs([[*top_levels, *pruning, "-o", "-type", "d", "-printf", r"%d%p\0"]], files)
+            subtrees = [
+                os.fsdecode(each[1:]) for each in directories.read().split(b"\0") if each[:1] == b"%d" % _SPLIT_DEPTH
+            ]
+            parts = filter(None, (subtrees[index::_PROCESS_COUNT] for index in range(_PROCESS_COUNT)))
+            commands = [[*top_levels, *listing], *(["find", *part, "-mindepth", "1", *listing] for part in parts)]
+            paths = [f"/proc/{os.getpid()}/fd/{file.fileno()}" for file in _run_programs(commands, files)]
+            (lines,) = _run_programs([["sort", "-S", "256M", *paths]], files)
+            if not (first_line := lines.readline()):
+                raise OSError(f"find has listed nothing in {self._roots}")
+            yield first_line
+            yield from lines
+
+
+def _run_programs(commands: list[list[str]], files: ExitStack) -> list[BinaryIO]:
+    """Run commands concurrently, and return their outputs, which files closes."""
+    outputs: list[BinaryIO] = [files.enter_context(open(os.memfd_create("listing"), "rb")) for _ in commands]  # noqa: SIM115
+    environment = {"PATH": os.defpath, "LC_ALL": "C"}
+    processes = [
+        subprocess.Popen(command, env=environment, stdout=output, stderr=subprocess.DEVNULL)
+        for command, output in zip(commands, outputs, strict=True)
+    ]
+    # find exits with 1 after a directory that this user, and so a command, cannot read.
+    if statuses := {process.wait() for process in processes} - {0, 1}:
+        raise OSError(f"{commands[0][0]} exited with status {statuses.pop()}")
+    for output in outputs:
+        output.seek(0)
+    return outputs
 
 
 def _hash_content(path: bytes) -> bytes:

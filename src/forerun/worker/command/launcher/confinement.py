@@ -168,7 +168,7 @@ def _add_mount(mount: Mount) -> None:
 
 
 def _create_parents(path: str) -> None:
-    if not os.access(parent := path.rpartition("/")[0], os.F_OK):
+    if (parent := path.rpartition("/")[0]) != _ROOT and not os.access(parent, os.F_OK):
         _create_parents(parent)
         os.mkdir(parent)
 

@@ -22,6 +22,7 @@ _NOTIFICATION = struct.Struct("QI4xiI8x6Q")  # Id, thread id, call number, archi
 _RESPONSE = struct.Struct("QqiI")  # Id, return value, negative errno, flags.
 _SYSTEM_INFORMATION = struct.Struct("32x2Q56xI4x")  # struct sysinfo: totalram, freeram, mem_unit.
 _MAX_PATH_BYTES = 4096
+_DEVICE_PATHS = (b"/dev/null", b"/dev/tty")  # Nearly every script opens them for writing.
 _PROBE_TIMEOUT_S = 10
 _AT_FDCWD = 0xFFFF_FF9C  # As an unsigned argument.
 
@@ -56,7 +57,7 @@ def can_intercept() -> bool:
 
 
 class Interceptor:
-    """Filters this process and its later children. It must itself make no intercepted call, which would deadlock."""
+    """Filters this process and its later children. An intercepted call of the calling thread would deadlock."""
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch
@@ -66,13 +67,17 @@ class Interceptor:
         self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[launch.guard, launch.memory_mb > 0])
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
-        self.detect_lost_calls()
+        self._probe_lock = _thread.allocate_lock()
+        if launch.guard:
+            self._probe_lock.acquire()
+            _thread.start_new_thread(self._make_probe_calls, ())
+            self.detect_lost_calls()
 
     def detect_lost_calls(self) -> None:
         """Update has_lost_call while no child exists. Ids are consecutive, so a call of another thread shows a gap."""
         if self._launch.guard:
             previous_id = self._last_call_id
-            _thread.start_new_thread(os.access, ("/", os.W_OK))
+            self._probe_lock.release()
             if select.select([self.fd], [], [], _PROBE_TIMEOUT_S)[0]:
                 self.handle_call()
             self.has_lost_call |= self._last_call_id == previous_id
@@ -102,6 +107,10 @@ class Interceptor:
             self._last_call_id = call_id
         return None
 
+    def _make_probe_calls(self) -> None:
+        while self._probe_lock.acquire():
+            os.access(os.devnull, os.W_OK)
+
     def _report_resources(self, name: str, pid: int, arguments: list[int]) -> int:
         if name == "sysinfo":
             memory_bytes = self._launch.memory_mb << 20
@@ -121,6 +130,8 @@ class Interceptor:
         for effect, descriptor_index, text_index in call.paths:
             descriptor = _AT_FDCWD if descriptor_index is None else arguments[descriptor_index] & 0xFFFF_FFFF
             path = _read_path(pid, descriptor, 0 if text_index is None else arguments[text_index])
+            if path in _DEVICE_PATHS:
+                continue
             if effect == "remove" or not os.access(path, os.F_OK):
                 if effect in ("change", "test") or self._launch.guard < Guard.DIRECTORIES:
                     continue

@@ -36,8 +36,16 @@ _FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG
 _WAIT_KILLABLE_RECV = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
 
 _libc = ctypes.CDLL(None, use_errno=True)
+# Looked up before the forks, each of which would repeat that.
+_FUNCTIONS = {
+    name: getattr(_libc, name)
+    for name in (
+        *("unshare", "setns", "prctl", "capset", "mount", "umount2", "pivot_root", "syscall"),
+        *("process_vm_readv", "process_vm_writev"),
+    )
+}
 _BUFFER_BYTES = 4096
-_buffer = ctypes.create_string_buffer(_BUFFER_BYTES)  # Shared, because a supervisor has one thread.
+_buffer = ctypes.create_string_buffer(_BUFFER_BYTES)  # Only one thread of a supervisor calls this module.
 
 
 def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
@@ -45,7 +53,7 @@ def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
         ctypes.c_long(value) if isinstance(value, int) else os.fsencode(value) if isinstance(value, str) else value
         for value in arguments
     ]
-    result: int = getattr(_libc, name)(*values)
+    result: int = _FUNCTIONS[name](*values)
     if result < 0:
         error_number = ctypes.get_errno()
         paths = ", ".join(repr(value) for value in arguments if isinstance(value, str))

@@ -7,6 +7,7 @@ import os
 import signal
 import socket
 import sys
+import time
 from contextlib import suppress
 
 from forerun.worker.command.launcher.confinement import Confinement
@@ -24,6 +25,7 @@ from forerun.worker.command.launcher.protocol import (
 from forerun.worker.command.launcher.supervisor import Supervisor
 
 _TIOCSCTTY = 0x540E
+_EXIT_DELAY_S = 0.025  # An exit unmounts the sandbox, which would compete for the CPU with the next command's start.
 
 
 def serve_worker(arguments: list[str]) -> None:
@@ -95,7 +97,8 @@ def _serve_connection(
     except Exception as error:  # A supervisor has no stderr.
         result = ProcessResult("lost", repr(error))
     connection.sendall(encode_message(result))
-    connection.shutdown(socket.SHUT_RDWR)  # The worker need not wait for the exit, in which the kernel unmounts.
+    connection.shutdown(socket.SHUT_RDWR)
+    time.sleep(_EXIT_DELAY_S)
 
 
 def _run_command(

@@ -19,7 +19,7 @@ _MAX_PIPE_BYTES = 1 << 20
 _POLL_INTERVAL_S = 0.1
 # After a failure, lets `exec 2> >(tee log >&2)` pass the error message on.
 _FAILURE_GRACE_PERIOD_S = 0.5
-_RESETTABLE_SIGNALS = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP}
+_IGNORED_SIGNALS = [int(each) for each in signal.valid_signals() if signal.getsignal(each) == signal.SIG_IGN]
 
 
 class Supervisor:
@@ -59,7 +59,7 @@ class Supervisor:
                 (os.POSIX_SPAWN_DUP2, fd, index) for index, fd in enumerate(standard_fds or self._standard_fds)
             ],
             setpgroup=os.getpgrp() if self._is_shell else 0,  # A shell must start in the terminal's foreground.
-            setsigdef=_RESETTABLE_SIGNALS,
+            setsigdef=_IGNORED_SIGNALS,
             setsigmask=(),
         )
         for fd in (*self._standard_fds, *standard_fds):
@@ -127,10 +127,12 @@ class Supervisor:
         for fd in ready_fds.keys() - {self._worker_fd}:
             if self._interceptor is not None and fd == self._interceptor.fd:
                 self._blocked_file = self._blocked_file or self._interceptor.handle_call()
-            elif not (data := os.read(fd, _MAX_PIPE_BYTES)):
+            elif not ready_fds[fd] & select.POLLIN:
                 self._poller.unregister(fd)
             elif fd in self._tails:
-                self._tails[fd] = (self._tails[fd] + data)[-_TAIL_BYTES:]
+                self._tails[fd] = (self._tails[fd] + os.read(fd, _MAX_PIPE_BYTES))[-_TAIL_BYTES:]
+            else:
+                os.read(fd, _TAIL_BYTES)
         return self._worker_fd not in ready_fds
 
     def _reap_children(self) -> bool:
