@@ -88,7 +88,7 @@ def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harn
         echo /proc/[0-9]*
     """
     for files in ([], [harness.store_file("stored", bytes(100_000))]):
-        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/2"]
+        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/3"]
     assert " ro," in worker.read_stdout("grep ' /dev/null ' /proc/self/mountinfo")
 
 

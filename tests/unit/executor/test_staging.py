@@ -106,6 +106,12 @@ def test_last_call_of_a_process_cannot_hide_an_interruption(harness, worker):
     assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "20000"
 
 
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="the script has a system call number")
+def test_command_whose_emulated_calls_are_always_interrupted_fails(worker):
+    script = "$SIG{ALRM} = sub {}; $m = 0 x 8; ualarm 100, 100; 1 while syscall(204, 0, 8, $m) > 0; ualarm 0"
+    assert "signals keep interrupting" in str(worker.get_error(f"perl -MTime::HiRes=ualarm -e '{script}' > out"))
+
+
 def test_only_the_changed_file_is_copied(harness, worker):
     files = [harness.share_file(name, LARGE_DATA) for name in "ab"]
     inode = worker.read_stdout("echo x >> a; stat -c %i b", files=files)

@@ -100,6 +100,9 @@ class CommandExecution:
             ),
         )
 
+    def needs_restart(self, result: ProcessResult) -> bool:
+        return result.outcome == "blocked" or (result.outcome == "interrupted" and self._policy.tolerates_interruption)
+
     def prepare_restart(self, staged: StagedFiles, result: ProcessResult) -> None:
         """Adapt the staging to a command that was blocked or interrupted. Being confined, it has had no side effect."""
         if result.outcome == "interrupted":

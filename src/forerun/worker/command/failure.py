@@ -53,7 +53,10 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
                 f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
-        case "exited" | "blocked" | "interrupted":
+        case "interrupted":
+            reason = "signals keep interrupting the command's calls of sched_getaffinity or sysinfo, which are emulated"
+            return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
+        case "exited" | "blocked":
             return _classify_exit_status(result, launch, scratch_directory)
 
 

@@ -91,7 +91,7 @@ class CommandRunner:
                     await request.slot.acquire()
                     with self._startup_window.track_command():
                         results.append(result := await supervisor.run_command())
-                if result.outcome not in ("blocked", "interrupted"):
+                if not execution.needs_restart(result):
                     break
                 await run_blocking(execution.prepare_restart, staged, result)
             request.slot.release()

@@ -32,7 +32,7 @@ MAX_FILE_MOUNT_COUNT = 50_000  # Further files are copies. Linux allows 100,000 
 
 _MAX_SINGLE_COPY_COUNT = 2
 _COPIED_SIZE_FACTOR = 16
-_MAX_INTERRUPTION_COUNT = 8
+_MAX_INTERRUPTION_COUNT = 16  # At most half of them with mounts.
 _COPY_BYTES_PER_S = 200e6
 
 
@@ -44,6 +44,10 @@ class StagingPolicy:
     max_copied_bytes: float = 0
     copied_names: set[str] = field(default_factory=set)
     interrupted_durations_s: list[float] = field(default_factory=list)
+
+    @property
+    def tolerates_interruption(self) -> bool:
+        return len(self.interrupted_durations_s) < _MAX_INTERRUPTION_COUNT
 
     def mounts_file(self, file: StagedFile) -> bool:
         return not (file.is_small or file.size <= self.max_copied_bytes or file.name in self.copied_names)
@@ -57,7 +61,7 @@ class StagingPolicy:
     def record_interruption(self, duration_s: float, mounted_bytes: int) -> None:
         """Without mounts, no open is intercepted. Give them up once restarts have taken longer than copies would."""
         (durations_s := self.interrupted_durations_s).append(duration_s)
-        if len(durations_s) >= _MAX_INTERRUPTION_COUNT or sum(durations_s) > mounted_bytes / _COPY_BYTES_PER_S:
+        if len(durations_s) >= _MAX_INTERRUPTION_COUNT // 2 or sum(durations_s) > mounted_bytes / _COPY_BYTES_PER_S:
             self.copy_everything()
 
     def expand_directories(self) -> None:

@@ -68,19 +68,17 @@ class Interceptor:
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
         self._probe_lock = _thread.allocate_lock()
-        if launch.guard:
-            self._probe_lock.acquire()
-            _thread.start_new_thread(self._make_probe_calls, ())
-            self.detect_lost_calls()
+        self._probe_lock.acquire()
+        _thread.start_new_thread(self._make_probe_calls, ())
+        self.detect_lost_calls()
 
     def detect_lost_calls(self) -> None:
         """Update has_lost_call while no child exists. Ids are consecutive, so a call of another thread shows a gap."""
-        if self._launch.guard:
-            previous_id = self._last_call_id
-            self._probe_lock.release()
-            if select.select([self.fd], [], [], _PROBE_TIMEOUT_S)[0]:
-                self.handle_call()
-            self.has_lost_call |= self._last_call_id == previous_id
+        previous_id = self._last_call_id
+        self._probe_lock.release()
+        if select.select([self.fd], [], [], _PROBE_TIMEOUT_S)[0]:
+            self.handle_call()
+        self.has_lost_call |= self._last_call_id == previous_id
 
     def handle_call(self) -> FileIdentity | None:
         """Answer the pending call. If it would change a mounted input, leave it blocked and return that input."""
@@ -103,13 +101,13 @@ class Interceptor:
                     return UNKNOWN_FILE
             fields = (0, 0, _CONTINUE) if result is None else (result, min(result, 0), 0)
             fcntl.ioctl(self.fd, _SEND, _RESPONSE.pack(call_id, *fields))
-            self.has_lost_call |= bool(self._launch.guard) and self._last_call_id not in (None, call_id - 1)
+            self.has_lost_call |= self._last_call_id not in (None, call_id - 1)
             self._last_call_id = call_id
         return None
 
     def _make_probe_calls(self) -> None:
         while self._probe_lock.acquire():
-            os.access(os.devnull, os.W_OK)
+            linux.query_affinity()
 
     def _report_resources(self, name: str, pid: int, arguments: list[int]) -> int:
         if name == "sysinfo":

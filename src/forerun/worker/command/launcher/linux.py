@@ -41,7 +41,7 @@ _FUNCTIONS = {
     name: getattr(_libc, name)
     for name in (
         *("unshare", "setns", "prctl", "capset", "mount", "umount2", "pivot_root", "syscall"),
-        *("process_vm_readv", "process_vm_writev"),
+        *("process_vm_readv", "process_vm_writev", "sched_getaffinity"),
     )
 }
 _BUFFER_BYTES = 4096
@@ -134,6 +134,11 @@ def install_filter(seccomp_number: int, program: bytes) -> int:
         if error.errno != errno.EINVAL:
             raise
     return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
+
+
+def query_affinity() -> None:
+    """Make a call that every filter intercepts. Unlike os.sched_getaffinity, this releases the GIL."""
+    _FUNCTIONS["sched_getaffinity"](0, 0, None)
 
 
 def read_memory(pid: int, address: int, size: int) -> bytes:
