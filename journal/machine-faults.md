@@ -31,5 +31,4 @@ The price: with exactly two domains, one of them broken, the job waits instead o
 | End the oldest quarantine when too few workers are live | Every restart, where workers connect one by one, ended it. Quarantined workers are the last tier of placement instead. |
 | Cap a memory retry at the largest known worker | It waited for workers that had left. The doubled figure is now a preference, and placement grants what two present domains have. |
 
-Health still pools the verdicts of all jobs. With concurrent jobs whose injected failure rates were 0 to 30%, 2 of 6
-healthy workers were quarantined, which cost time but no result.
+Health at first pooled the verdicts of all jobs; see [quarantine.md](quarantine.md#jobs-and-steps-with-different-failure-rates).

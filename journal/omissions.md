@@ -37,6 +37,29 @@ A task can be blocked by two failures of which one is omissible. Whichever arriv
 change the order. Blocking the consumer on the other kind would break the rule that no failover unblocks a task. The
 consumer is *failed* instead, which is logged and also tells the user why it did not run.
 
+## A machine's fault behind a plain exit status
+
+Two hosts that lack a Python module exit with 1, like a tool that reads a truncated file. The first guess was that the
+retries never reached a healthy host. They do: three attempts cover six domains, and with 12 of 14 hosts broken the
+simulator already finished the job. The omissions had two other causes:
+
+- A broken host fails in a millisecond. Two such errors end the attempt, which cancels the execution on the healthy host,
+  so its success is never seen.
+- The healthy hosts were restarting.
+
+| Option | Outcome |
+| --- | --- |
+| Count an error only where a sibling has succeeded | Rejected: a task without siblings could never be omitted. |
+| Try every domain | Rejected by arithmetic: a typo in 40,000 tasks would run 24 million times on 600 hosts. |
+| After the last retry, keep the attempt open and direct it to machines that differ | Chosen (`partition/attribution.py`). Siblings and fingerprints only select further machines, so a wrong grouping costs executions and no result. |
+
+A probe uses no retry and cancels no partner. It ends because each round adds a domain, at most 16, or counts as
+repeated, at most 24 times. On equal hosts that have run the step, a bad sample costs no further execution. The
+fingerprints come from verified results, which needed no message; a host that has run nothing is probed blindly, until
+one task of the step has failed everywhere.
+
+A fault that every reachable host shares, in a task without siblings, remains indistinguishable from bad data.
+
 ## Retry
 
 The partition of an omitted input must know, before it launches anything in the next run, that a consumer in another

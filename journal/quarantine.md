@@ -60,6 +60,31 @@ a window that spans a takeover, the previous owner's workers then seem never to 
 Verdicts and mismatches are now both ignored while a takeover is applied. The thresholds are unchanged.
 `test_takeover_of_many_matching_results_quarantines_no_worker` reproduces the fault. The large job was not run again.
 
+## Jobs and steps with different failure rates
+
+With concurrent jobs whose injected rates were 0 to 30%, 2 of 6 healthy workers were quarantined. Placement is not random:
+memory, mounts, locality and batches all give some workers more of one job or step. The simulator reproduces it with
+a job that only four of twelve workers can run.
+
+| Option | Outcome |
+| --- | --- |
+| One test for each job and step | Rejected by arithmetic: the main job has 50 steps, so a worker needs about ten failures in one of them. |
+| Keep each worker's verdicts by step for every window | Rejected by arithmetic: about a million counters on the main job. |
+| Keep the pooled test, and confirm its result against the steps of the worker's mismatches | Chosen. It needs only totals by step and worker, and runs only when the pooled test has passed. |
+
+The second baseline is a direct standardization: the other workers' rates in those steps, weighted by this worker's
+mismatches, with the sample size that has the same variance. A step that only one pair has run is no evidence, which
+leaves that case to blame.
+
+Two mistakes showed in the first tests:
+
+- Retries belonged to their task's step. They avoid the first workers, so one worker got nearly all of them, and its 3
+  mismatches in 65 verdicts lowered the baseline. Retries are now counted apart.
+- Blame in a step that fails everywhere was skipped for both workers. Whether it is skipped depends on the worker, so one of
+  two equally blamed partners lost its evidence in favour. The partner is now always credited.
+
+All 15 maxima of the table under Detection are unchanged, and so are the medians, except 31 instead of 30 for 4 workers at 5%.
+
 ## What it saves
 
 `python -m experiments.policy.bad_worker nightly --samples 400`: 24 one-slot workers, 2 schedulers, sleeping tasks, on a

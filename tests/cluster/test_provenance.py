@@ -218,6 +218,17 @@ def test_logs_of_committed_and_failed_tasks(client, job_id, tmp_path):
     )
 
 
+def test_explain_names_the_failures_that_block_a_task(client, tmp_path):
+    tasks = [create_task(f"{name}/read", "exit 3") for name in ("bob", "carol")]
+    tasks += [create_task(f"{name}/call", "true", f"{name}/read") for name in ("bob", "carol")]
+    tasks.append(create_task("cohort", "true", "bob/call", "carol/call", max_failed_inputs=1))
+    job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
+
+    assert client.explain_task(job_id, "bob/call").failed_ancestors == ["bob/read"]
+    text = run_forerun("explain", job_id, "cohort").stdout
+    assert "2 of its inputs are failed or blocked, and max_failed_inputs is 1" in text and "carol/read" in text
+
+
 def test_report_summarizes_the_ledger_by_step(client, job_id, monkeypatch):
     monkeypatch.setattr("forerun.client.steps.MAX_IMPLICIT_TASK_COUNT", 5)
     assert client.get_report(job_id).steps is None

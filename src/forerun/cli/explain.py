@@ -39,6 +39,9 @@ def _format_explanation(explanation: Explanation) -> Iterator[str]:
     if explanation.duration_s is not None:
         yield f"  {format_usage(explanation.duration_s, explanation.cpu_s, explanation.peak_memory_mb)}"
     yield from (f"  {reason}" for reason in explanation.wait_reasons)
+    if explanation.failed_ancestors:
+        yield f"failed ancestors: {len(explanation.failed_ancestors):,}"
+        yield from _format_first_rows(("TASK",), [(task_id,) for task_id in explanation.failed_ancestors])
     if explanation.history:
         yield "failed attempts:"
         yield from indent_text("\n".join(explanation.history), "  ")
@@ -84,6 +87,7 @@ def _format_tools(tools: Tools) -> Iterator[str]:
     if tools.host_programs:
         yield f"  host programs {tools.host_programs}"
     yield from (f"  mount {path} {fingerprint}".rstrip() for path, fingerprint in tools.mounts.items())
+    yield from (f"  large files of mount {path} {version}" for path, version in tools.large_files.items())
     if tools.environment:
         yield f"  environment variables {', '.join(tools.environment)}"
     if not tools.confined:

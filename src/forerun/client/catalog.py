@@ -3,6 +3,7 @@
 import asyncio
 from bisect import bisect_right
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import chain, islice
@@ -53,7 +54,7 @@ class PartitionInputs:
 
 @dataclass(frozen=True)
 class JobNames:
-    """The id and the group, or None, of each task index."""
+    """The id and the group, or None, by task index. Only the tasks that JobCatalog has loaded are set."""
 
     ids: NDArray[np.object_]
     groups: NDArray[np.object_]
@@ -64,10 +65,6 @@ class JobNames:
         del sizes[None]
         return sizes
 
-    @cached_property
-    def group_name_table(self) -> NameTable:
-        return NameTable(self.group_sizes)
-
 
 class JobCatalog:
     """Loads each partition's names and inputs from the sink on first use."""
@@ -76,9 +73,9 @@ class JobCatalog:
         self.job = job
         self.settings = msgpack.decode(manifest.settings, type=JobSettings)
         self._sink = sink
-        self._job_names: JobNames | None = None
+        self._has_name = np.zeros(job.task_count, np.bool_)
+        self._group_name_table: NameTable | None = None
         self._manifest = manifest
-        self._names: dict[int, PartitionNames] = {}
         self._name_indexes: dict[int, PartitionNameIndex] = {}
         self._inputs: dict[int, PartitionInputs] = {}
 
@@ -104,21 +101,36 @@ class JobCatalog:
         return range(*self._manifest.partition_starts[partition : partition + 2])
 
     async def load_names(self, partition: int) -> PartitionNames:
-        if partition not in self._names:
-            self._names[partition] = decode_names(await self._sink.read_blob(self._manifest.names_digests[partition]))
-        return self._names[partition]
+        return decode_names(await self._sink.read_blob(self._manifest.names_digests[partition]))
 
-    async def load_all_names(self) -> list[PartitionNames]:
-        return await asyncio.gather(*map(self.load_names, range(self.job.partition_count)))
+    @cached_property
+    def _names(self) -> JobNames:
+        return JobNames(np.empty(self.job.task_count, object), np.empty(self.job.task_count, object))
 
-    async def load_job_names(self) -> JobNames:
-        if self._job_names is None:
-            names = await self.load_all_names()
-            self._job_names = JobNames(
-                np.fromiter(chain.from_iterable(part.ids for part in names), object, self.job.task_count),
-                np.fromiter(chain.from_iterable(part.groups for part in names), object, self.job.task_count),
-            )
-        return self._job_names
+    async def load_all_names(self) -> JobNames:
+        parts = await asyncio.gather(*map(self.load_names, range(self.job.partition_count)))
+        for start, part in zip(self._manifest.partition_starts, parts, strict=False):
+            tasks = slice(start, start + len(part.ids))
+            self._names.ids[tasks] = np.fromiter(part.ids, object)
+            self._names.groups[tasks] = np.fromiter(part.groups, object)
+        self._has_name[:] = True
+        return self._names
+
+    async def load_task_names(self, tasks: Iterable[int]) -> JobNames:
+        indices = np.fromiter(tasks, np.int64)
+        for partition, missing in self.split_by_partition(indices[~self._has_name[indices]]).items():
+            index = await self._load_name_index(partition)
+            vertices = (missing - self._manifest.partition_starts[partition]).tolist()
+            self._names.ids[missing] = np.fromiter(map(index.ids.get_name, vertices), object)
+            self._names.groups[missing] = np.fromiter(map(index.get_group, vertices), object)
+            self._has_name[missing] = True
+        return self._names
+
+    async def load_group_name_table(self) -> NameTable:
+        if self._group_name_table is None:
+            indexes = await self._load_name_indexes()
+            self._group_name_table = NameTable(chain.from_iterable(each.group_names.list_names() for each in indexes))
+        return self._group_name_table
 
     async def read_graph(self, partition: int) -> PartitionGraph:
         return decode_graph(await self._sink.read_blob(self._manifest.graph_digests[partition]))

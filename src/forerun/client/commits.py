@@ -59,7 +59,7 @@ async def iterate_commits(
     """Yield the job's commits at one revision of the sink; with follow, also later ones until the job ends."""
     catalog = await JobCatalog.load(sink, job)
     log_lengths = dict.fromkeys(range(job.partition_count), 0)
-    names, logs = await asyncio.gather(catalog.load_job_names(), sink.read_logs(job, log_lengths))
+    names, logs = await asyncio.gather(catalog.load_all_names(), sink.read_logs(job, log_lengths))
     merger = _LogMerger(sink, catalog, names, follow, track_groups)
     while True:
         async for commits in merger.merge_logs(logs, published_only):

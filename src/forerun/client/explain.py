@@ -10,6 +10,7 @@ from forerun.client.entries import get_row_digest
 from forerun.client.index import JobIndex
 from forerun.client.ledger import ExternalSource, Tools
 from forerun.client.monitor import ClusterMonitor
+from forerun.client.release import read_release_state
 from forerun.job.graph import COMMAND_FLAG
 from forerun.net.status import ExplainTasks, TaskExplanation, TaskState
 from forerun.sink.records import CommitBatch, JobRecord
@@ -58,6 +59,7 @@ class Explanation(Struct):
     record: list[UnverifiedAttempt]  # The unverified attempts in the task's ancestry, the unaudited ones first.
     record_truncated: bool
     wait_reasons: list[str]
+    failed_ancestors: list[str] = []  # Of an uncommitted task.
     # The remaining fields are those of the ledger. Until the commit, only the first four are set, without fingerprints.
     group: str | None = None
     command: str | None = None
@@ -92,22 +94,35 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
 
     status = statuses[task]
     history = list(live[task].history) if task in live else []
-    reasons = []
+    reasons, failed_ancestors = [], []
     if status.state == "committed":
         record = []
     else:
         report = await monitor.create_report(job, summaries)
         if task in failures:
             history.append(failures[task].message)
-        elif task not in live and not failures.keys().isdisjoint(inputs):
+        else:
+            ancestry = await read_release_state(monitor, index, job, summaries, [task])
+            failed_ancestors = [failure.id for failure in ancestry.failures.values()]
+        lost_count = sum(statuses[each].state in ("failed", "blocked") for each in inputs)
+        limit = await _read_max_failed_inputs(catalog, task) if lost_count else 0
+        if status.state == "uncommitted" and lost_count > limit:
             status.state = "blocked"
-        if status.state != "uncommitted":
+        if status.state != "uncommitted" and (status.attempt or status.state != "failed"):
             reasons.append(STATE_REASONS[status.state])
+        if lost_count > limit > 0:
+            reasons.append(f"{lost_count:,} of its inputs are failed or blocked, and max_failed_inputs is {limit:,}.")
         reasons += report.wait_reasons if job.state == "running" else [f"The job has ended as {job.state}."]
     input_statuses = [statuses[each] for each in inputs]
     explanation = Explanation(status, input_statuses, history, record, len(record) >= MAX_RECORD_LENGTH, reasons)
+    explanation.failed_ancestors = failed_ancestors
     await _add_provenance(index, task, explanation)
     return explanation
+
+
+async def _read_max_failed_inputs(catalog: JobCatalog, task: int) -> int:
+    graph = await catalog.read_graph(catalog.find_partition(task))
+    return graph.max_failed_inputs.get(task - graph.first_task, 0)
 
 
 async def _add_provenance(index: JobIndex, task: int, explanation: Explanation) -> None:
@@ -158,11 +173,12 @@ async def _collect_record(
 
 
 def _apply_commit_records(batch: CommitBatch, statuses: dict[int, TaskStatus]) -> None:
+    attempts = batch.list_executed_attempts()
     for row, task in enumerate(batch.tasks):
         statuses[task] = TaskStatus(
             id=statuses[task].id,
             state="committed",
-            attempt=batch.list_executed_attempts()[row],
+            attempt=attempts[row],
             worker=batch.workers[row],
             auditor=batch.auditors[row],
             digest=get_row_digest(batch, row).hex(),

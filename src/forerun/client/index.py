@@ -73,9 +73,11 @@ class JobIndex:
 
     async def read_entries(self, tasks: Collection[int]) -> dict[int, CommittedTask]:
         """Return the ledger entries of the committed ones among tasks."""
-        names, found = await self.catalog.load_job_names(), {}
+        found = {}
         async for batch in self.read_records(tasks):
             partition = await self.catalog.load_inputs(self.catalog.find_partition(batch.tasks[0]))
+            inputs, _ = partition.gather_inputs(np.array(batch.tasks))
+            names = await self.catalog.load_task_names(batch.tasks + inputs.tolist())
             entries, published_files = create_entries(self.catalog, names, partition, batch)
             for task, entry in zip(batch.tasks, entries, strict=True):
                 found[task] = CommittedTask(entry, published_files.get(entry.id, []))

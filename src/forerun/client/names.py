@@ -8,6 +8,7 @@ import numpy as np
 
 from forerun.job.arrays import Array
 from forerun.job.codec import NAMES_FORMAT, unpack_column
+from forerun.job.strings import unpack_strings
 
 
 class PackedNames:
@@ -22,6 +23,9 @@ class PackedNames:
 
     def get_name(self, index: int) -> str:
         return self._data[self._separators[index] + 1 : self._separators[index + 1]].decode()
+
+    def list_names(self) -> list[str]:
+        return unpack_strings(self._data[1:])
 
     def find_index(self, name: str) -> int | None:
         offset = -1 if "\0" in name else self._data.find(f"\0{name}\0".encode(errors="surrogatepass"))

@@ -26,29 +26,30 @@ class GroupLedger:
 
 async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
     """Return the committed part of a group's ledger at one revision of the sink."""
-    names = await index.catalog.load_job_names()
+    name_table = await index.catalog.load_group_name_table()
     members = await index.catalog.find_group(group)
-    other_names = OtherNames([group], names.group_name_table)
+    other_names = OtherNames([group], name_table)
     inputs = await _collect_ancestry(index, members, other_names)
     committed = await index.find_committed(set(inputs).union(*inputs.values()))
     if index.omitted_inputs:  # They are known only now, and an omitted input is no ancestor.
         inputs = await _collect_ancestry(index, members, other_names)
+    names = await index.catalog.load_task_names(set(inputs).union(*inputs.values()))
     records = await index.read_entries(committed & inputs.keys())
 
     # A group may be named like a step, as "qc" is beside "s1/qc". The group's own ids are exported anyway.
-    unrelated_names = OtherNames([group, *names.ids[members]], names.group_name_table)
+    unrelated_names = OtherNames([group, *names.ids[members]], name_table)
     scope = Scope(group, len(inputs))
     entries, published_files = [], {}
-    hidden_ancestors: dict[int, set[int]] = {}
+    mixed_tasks: set[int] = set()  # Those that descend from another group.
+    paired_groups: dict[int, set[str]] = {}  # By own task: the groups that it, or an own ancestor, reads directly.
     for task in TopologicalSorter({task: inputs[task] for task in sorted(records)}).static_order():
         if task not in records:
             continue
         entry, files = records[task]
         omitted = set(index.omitted_inputs.get(task, ()))
         hidden = [each for each in inputs[task] if each not in inputs]
-        ancestors = hidden_ancestors[task] = set(hidden).union(
-            *(hidden_ancestors.get(each, ()) for each in inputs[task])
-        )
+        if hidden or not mixed_tasks.isdisjoint(inputs[task]):
+            mixed_tasks.add(task)
         aliases = {
             names.ids[each]: DIGEST_INPUT_PREFIX + (OMITTED_DIGEST if each in omitted else index.get_digest(each)).hex()
             for each in hidden
@@ -56,10 +57,11 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         shown = _hide_inputs(entry, aliases)
         _mask_tools(shown, other_names)
         if entry.group != group:
-            _redact_shared_task(shown, other_names, bool(ancestors))
+            _redact_shared_task(shown, other_names, task in mixed_tasks)
         else:
-            ancestor_groups = set(names.groups[list(ancestors)]) - {None}
-            _mask_command(shown, aliases, OtherNames([group], NameTable(ancestor_groups)))
+            inherited = (paired_groups.get(each, ()) for each in inputs[task])
+            paired_groups[task] = set(filter(None, names.groups[hidden])).union(*inherited)
+            _mask_command(shown, aliases, OtherNames([group], NameTable(paired_groups[task])))
             _redact_own_task(shown, unrelated_names)
         if entry.group == group and entry.published:
             published_files[entry.id] = files
@@ -69,7 +71,6 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
 
 async def _collect_ancestry(index: JobIndex, members: list[int], other_names: OtherNames) -> dict[int, list[int]]:
     """Return the inputs of each task that gets a line: members, and their ancestors as far as those have no group."""
-    names = await index.catalog.load_job_names()
     inputs: dict[int, list[int]] = {}
     frontier = set(members)
     while frontier:
@@ -77,6 +78,7 @@ async def _collect_ancestry(index: JobIndex, members: list[int], other_names: Ot
         candidates: set[int] = set()
         for task in frontier:
             candidates |= set(inputs[task]).difference(index.omitted_inputs.get(task, ()))
+        names = await index.catalog.load_task_names(candidates)
         frontier = {
             task
             for task in candidates
