@@ -138,6 +138,10 @@ def get_execution_role(execution):
     return execution.dispatch.role
 
 
+def get_early_job_id(slots, early_key):
+    return slots._early._entries[early_key].job_id
+
+
 def list_retained_results(slots, job_key):
     return [key for key, each in slots._results._retained.items() if each.partition.key.job_key == job_key]
 
@@ -170,6 +174,7 @@ def find_scheduler_leaks(core):
         executions=[name for name, assigned in executions.by_worker.items() if assigned],
         reservations=[name for name, load in core.tables.loads.by_name.items() if load.cpus or load.memory_mb],
         mounts=core.tables.registry.mounts,
+        early_offers=core._early_starter.offers,
     )
 
 
@@ -177,6 +182,7 @@ def find_worker_leaks(slots, hello):
     return _select_nonempty(
         executions=not slots.is_idle,
         jobs=slots.list_job_keys(),
+        early_executions=list(slots._early._entries),
         results=list(slots._results._retained),
         slots=hello.slots - slots._free_slots,
         memory_mb=hello.memory_mb - slots._free_memory_mb,

@@ -6,6 +6,7 @@ from random import Random
 
 from tests.simulation import internals
 from tests.simulation.cluster import Cluster, ClusterOptions
+from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import Behavior
@@ -24,7 +25,7 @@ def run_seed(seed, is_tracing=False):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)
         feature_rng = Random(f"features {seed}")
-        has_faults = _run_with_faults(cluster, rng, partial(_submit_new_jobs, feature_rng))
+        has_faults = _run_with_faults(cluster, rng, partial(_submit_new_jobs, feature_rng, Random(f"early {seed}")))
         _run_to_completion(cluster, has_faults)
         jobs = [feature_rng.choice(list(cluster.sink.jobs.values()))]
         for _ in range(feature_rng.choice([0, 0, 0, 1, 1, 3])):
@@ -58,11 +59,11 @@ def _draw_cluster_options(rng):
     )
 
 
-def _submit_new_jobs(feature_rng, cluster, rng, is_slow, interval_s):
+def _submit_new_jobs(feature_rng, early_rng, cluster, rng, is_slow, interval_s):
     max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
     for index in range(rng.choice([1, 1, 1, 1, 2, 3])):
         delay_s = rng.uniform(0, interval_s) if index else 0
-        cluster.loop.call_later(delay_s, cluster.sink.submit_job, draw_job(rng, feature_rng, max_cpus, is_slow))
+        draw_submission(cluster, early_rng, draw_job(rng, feature_rng, max_cpus, is_slow), delay_s, interval_s)
 
 
 def _submit_next_night(jobs, cluster, rng, _is_slow, _interval_s):

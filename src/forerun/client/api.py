@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, BinaryIO, Self
 from forerun.client.catalog import JobCatalog
 from forerun.client.cluster_status import ClusterStatus
 from forerun.client.commits import iterate_commits
+from forerun.client.early_start import run_sources
 from forerun.client.explain import Explanation, explain_task
 from forerun.client.export import export_results
 from forerun.client.files import check_inline_data, open_file_exporter
@@ -31,6 +32,8 @@ from forerun.cluster.options import ClusterOptions, ClusterSize
 from forerun.cluster.state import read_state
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
+from forerun.job.spec import SourceTask
+from forerun.net.early_start import StartSources
 from forerun.outputs import OutputFile, create_directory_entry
 from forerun.sink.records import JobRecord, JobState
 from forerun.sink.schema import check_job_id
@@ -38,8 +41,7 @@ from forerun.sink.schema import check_job_id
 if TYPE_CHECKING:
     from forerun.client.reuse.submission import Planner
     from forerun.job.builder import Job
-    from forerun.job.compiler import CompiledJob
-    from forerun.job.pinning import FileListener
+    from forerun.job.compiler import CompiledJob, Listeners
 
 StrPath = str | os.PathLike[str]
 
@@ -55,14 +57,14 @@ class PreparedJob:
     compile_s: float  # Counts toward submit_s.
 
 
-def prepare_job(job: "Job | StrPath", scheduler_count: int, listener: "FileListener | None" = None) -> PreparedJob:
+def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None) -> PreparedJob:
     from forerun.job.compiler import compile_job_file  # Only a submission pays for importing the compiler.
 
     started_at = time.monotonic()
     if isinstance(job, str | os.PathLike):
-        compiled = compile_job_file(job, scheduler_count, listener)
+        compiled = compile_job_file(job, scheduler_count, listeners)
     else:
-        compiled = job.compile(scheduler_count, listener)
+        compiled = job.compile(scheduler_count, listeners)
     return PreparedJob(compiled, time.monotonic() - started_at)
 
 
@@ -158,7 +160,7 @@ class Client:
         with ExitStack() as stack:
             is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
             plan_job = stack.enter_context(self._start_planning(reuse)) if is_new else None
-            prepared, upload_key = (job, b"") if isinstance(job, PreparedJob) else self._prepare_and_upload(job, job_id)
+            prepared, upload_key = self._prepare_submission(job, job_id, not reuse, stack)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
                 from forerun.client.requirements import JobRequirements
@@ -168,7 +170,8 @@ class Client:
                 compiled, preview = plan_job(compiled)
                 if on_preview:
                     on_preview(preview)
-        record = self._loop.run(self._sink.submit_job(job_id, compiled, speculation, started_at, priority, upload_key))
+            submission = self._sink.submit_job(job_id, compiled, speculation, started_at, priority, upload_key)
+            record = self._loop.run(submission)
         prefix = f"the submission changed nothing: job {job_id!r} already exists"
         if record.speculation != speculation:
             warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)
@@ -184,11 +187,25 @@ class Client:
             prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
             return plan_job(prepared.compiled)[1]
 
-    def _prepare_and_upload(self, job: "Job | StrPath", job_id: str) -> tuple[PreparedJob, bytes]:
-        """Compile job, uploading each large file as soon as it is hashed. Also return JobRecord.upload_key."""
+    def _prepare_submission(
+        self, job: "Job | StrPath | PreparedJob", job_id: str, starts_early: bool, stack: ExitStack
+    ) -> tuple[PreparedJob, bytes]:
+        """Compile job, uploading each large file as soon as it is hashed. Also return JobRecord.upload_key.
+
+        With starts_early, the job's source tasks start meanwhile, and their leases are renewed until stack closes.
+        """
+        from forerun.job.compiler import Listeners
+
+        def start_sources(settings: bytes, tasks: list[SourceTask]) -> None:
+            stack.callback(self._loop.start(run_sources(self._monitor, StartSources(job_id, settings, tasks))).cancel)
+
+        if isinstance(job, PreparedJob):
+            return job, b""
         uploader = self._sink.blobs.create_uploader(job_id)
-        prepared = prepare_job(job, self._scheduler_count, lambda *file: self._loop.start(uploader.upload_file(*file)))
-        return prepared, uploader.upload_key
+        listeners = Listeners(
+            lambda *file: self._loop.start(uploader.upload_file(*file)), start_sources if starts_early else None
+        )
+        return prepare_job(job, self._scheduler_count, listeners), uploader.upload_key
 
     def _start_planning(self, reuse: str | Sequence[str]) -> AbstractContextManager["Planner"]:
         from forerun.client.reuse.submission import start_planning

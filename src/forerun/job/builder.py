@@ -11,9 +11,8 @@ from msgspec import UNSET, ValidationError, convert, json
 
 from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
-from forerun.job.compiler import CompiledJob, compile_blocks
+from forerun.job.compiler import CompiledJob, Listeners, compile_blocks
 from forerun.job.paths import normalize_output
-from forerun.job.pinning import FileListener
 from forerun.job.reader import is_compressed, split_blocks
 from forerun.job.schema import Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
 from forerun.job.script import RenderingState, Script, render_plain_command
@@ -196,9 +195,9 @@ class Job(TaskGroup):
         with open_atomically(path) as file:
             file.write(gzip.compress(lines, 1, mtime=0) if is_compressed(path) else lines)
 
-    def compile(self, scheduler_count: int = 1, listener: FileListener | None = None) -> CompiledJob:
+    def compile(self, scheduler_count: int = 1, listeners: Listeners | None = None) -> CompiledJob:
         """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""
-        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listener)
+        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listeners)
 
 
 def _separate_tools(values: dict[str, Value], template: Template, **keywords: Any) -> dict[str, Any]:

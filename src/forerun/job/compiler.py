@@ -7,8 +7,9 @@ from contextlib import closing
 from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
+from itertools import chain, islice
 from pathlib import Path
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 import numpy as np
 from msgspec import json, msgpack
@@ -16,12 +17,13 @@ from msgspec import json, msgpack
 from forerun.errors import InvalidInputError
 from forerun.job.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
 from forerun.job.arrays import Array
+from forerun.job.early_start import SourceListener, find_first_sources, list_sources
 from forerun.job.encoder import PartitionEncoder
-from forerun.job.graph import COMMAND_FLAG, HUB_FLAG, PUBLISH_FLAG
+from forerun.job.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
 from forerun.job.groups import number_groups
 from forerun.job.images import ImagePinner
 from forerun.job.manifest import MANIFEST_FORMAT, JobManifest
-from forerun.job.parser import PUBLISH_UNSET
+from forerun.job.parser import PUBLISH_UNSET, ToolDeclaration
 from forerun.job.parser_pool import parse_chunks
 from forerun.job.partitioning import choose_partition_count, create_layout, partition_tasks
 from forerun.job.pinning import FileListener, FilePinner
@@ -38,6 +40,14 @@ T = TypeVar("T")
 MIN_THREADED_TASK_COUNT = 20_000
 MAX_THREAD_COUNT = 16
 MAX_QUOTED_CYCLE_LENGTH = 8
+MIN_EARLY_START_CHUNK_COUNT = 6  # More than 4 MiB. A smaller job is submitted too quickly to gain from it.
+
+
+class Listeners(NamedTuple):
+    """What a submission overlaps with the compilation."""
+
+    on_file: FileListener | None = None
+    on_sources: SourceListener | None = None
 
 
 @dataclass(frozen=True)
@@ -72,22 +82,23 @@ class _InlineExecutor(Executor):
 
 
 def compile_job_file(
-    path: str | os.PathLike[str], scheduler_count: int, listener: FileListener | None = None
+    path: str | os.PathLike[str], scheduler_count: int, listeners: Listeners | None = None
 ) -> CompiledJob:
     """Validate and compile the job file at path, or raise InvalidInputError."""
     path = Path(path)
-    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listener)
+    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listeners)
 
 
 def compile_blocks(
-    blocks: Iterable[bytes], base_directory: Path, scheduler_count: int, listener: FileListener | None = None
+    blocks: Iterable[bytes], base_directory: Path, scheduler_count: int, listeners: Listeners | None = None
 ) -> CompiledJob:
     """Compile the job file that blocks form. Paths of external files are relative to base_directory."""
     if scheduler_count < 1:
         raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
-    header, table = _load_table(blocks)
+    on_file, on_sources = listeners or Listeners()
+    header, table = _load_table(blocks, on_sources)
     partition_count = choose_partition_count(len(table), scheduler_count)
-    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, listener)
+    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, on_file)
 
 
 def compile_tasks(
@@ -109,10 +120,15 @@ def compile_tasks(
     return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach)
 
 
-def _load_table(blocks: Iterable[bytes]) -> tuple[ParsedHeader, TaskTable]:
+def _load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
     header, chunks = read_job(blocks)
-    with closing(parse_chunks(chunks)) as parsed_chunks:
-        return header, build_table(parsed_chunks)
+    first_chunks = list(islice(chunks, MIN_EARLY_START_CHUNK_COUNT))
+    with closing(parse_chunks(chain(first_chunks, chunks))) as parsed_chunks:
+        first_parsed = list(islice(parsed_chunks, 1))
+        is_large = len(first_chunks) == MIN_EARLY_START_CHUNK_COUNT
+        if on_sources and is_large and (sources := list_sources(header, first_parsed[0])):
+            on_sources(_encode_settings(header, [], None), sources)
+        return header, build_table(chain(first_parsed, parsed_chunks))
 
 
 def _compile_table(
@@ -126,7 +142,7 @@ def _compile_table(
     """partitions is either a partition count or the partition of each row."""
     images = ImagePinner(header, base_directory)
     images.pin_task_images(table)
-    settings = _encode_settings(header, table, images.pin_default_image())
+    settings = _encode_settings(header, table.tool_declarations, images.pin_default_image())
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
     try:
@@ -175,8 +191,8 @@ def _compile_table(
     return CompiledJob(manifest, manifest_digest, blobs, files, *requirements, compute_expanded_digest)
 
 
-def _encode_settings(header: ParsedHeader, table: TaskTable, image: ExternalFile | None) -> bytes:
-    task_mounts = {path for _, mounts in table.tool_declarations for path in mounts}
+def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], image: ExternalFile | None) -> bytes:
+    task_mounts = {path for _, mounts in tools for path in mounts}
     settings = JobSettings(
         header.inject.audit_failure_rate,
         header.inject.seed,
@@ -209,6 +225,7 @@ def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Arr
     is_published = np.where(table.publish == PUBLISH_UNSET, backward.depths == 0, table.publish)
     flags: Array = is_published * np.uint8(PUBLISH_FLAG) | table.is_command * np.uint8(COMMAND_FLAG)
     flags[select_hubs(table.inputs, backward.shares, hub_reach)] |= HUB_FLAG
+    flags[find_first_sources(table.inputs.lengths)] |= EARLY_FLAG
     return flags
 
 

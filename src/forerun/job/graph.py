@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 PUBLISH_FLAG = 1
 HUB_FLAG = 2
 COMMAND_FLAG = 4
+EARLY_FLAG = 8  # The task may have started before the job's size was known.
 
 
 @dataclass(frozen=True)

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG, PartitionGraph
+from forerun.job.graph import EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable
 from forerun.net.messages import AUDIT, COMPARE, RECOMPUTE, DefinePartition, DispatchEntry
 from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
@@ -48,7 +48,7 @@ class DispatchBuilder:
         self._replicas = replicas
         self._specs = specs
         self._inline_bytes_by_flags = [
-            MAX_INLINE_BYTES if flags & (PUBLISH_FLAG | HUB_FLAG) else compute_inline_bytes(job_task_count)
+            MAX_INLINE_BYTES if flags & (PUBLISH_FLAG | HUB_FLAG | EARLY_FLAG) else compute_inline_bytes(job_task_count)
             for flags in range(256)
         ]
         remote_edges = np.concatenate(([0], np.cumsum(graph.inputs >= graph.task_count)))

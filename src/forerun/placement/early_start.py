@@ -23,13 +23,17 @@ class EarlyStarter:
         else:
             self.offers.pop(worker, None)
 
-    def renew_leases(self, job_id: str) -> None:
-        for worker, offers in self.offers.items():
-            if any(offer.job_id == job_id for offer in offers):
-                self._tables.outbox.queue_message(worker, RenewEarly(job_id))
+    def renew_leases(self, job_id: str) -> bool:
+        """Returns whether the job has early executions."""
+        workers = [name for name, offers in self.offers.items() if any(offer.job_id == job_id for offer in offers)]
+        for worker in workers:
+            self._tables.outbox.queue_message(worker, RenewEarly(job_id))
+        return bool(workers)
 
     def start_sources(self, request: StartSources) -> None:
         """Start both executions of each task for which two failure domains have room. No job may be running."""
+        if self.renew_leases(request.job_id):
+            return
         free_sizes = {each: each.size for each in self._list_workers(None) if each.name not in self.offers}
         for task in request.tasks:
             for role, worker in zip((PRIMARY, AUDIT), _find_pair(free_sizes, task), strict=False):

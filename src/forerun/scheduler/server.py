@@ -20,6 +20,7 @@ from forerun.machine import fix_mmap_threshold
 from forerun.metrics import serve_metrics
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
+from forerun.net.early_start import StartSources
 from forerun.net.fingerprints import GetFingerprints
 from forerun.net.listener import Listener
 from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
@@ -94,6 +95,7 @@ class SchedulerServer:
         rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), [Role.CLIENT])
         rpc.register(GetFingerprints, self._fingerprints.query_workers, [Role.CLIENT])
         rpc.register(StoreOutputs, partial(store_outputs, self._sink, core.tables.registry), [Role.CLIENT])
+        rpc.register(StartSources, lambda request: self._deliver_event(core.start_sources, request), [Role.CLIENT])
         acceptors = {
             Role.WORKER: self._workers.accept_connection,
             Role.SCHEDULER: self._greet_peer,

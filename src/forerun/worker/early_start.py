@@ -16,7 +16,6 @@ from math import inf
 
 from msgspec.structs import replace
 
-from forerun.job.spec import SyntheticSpec
 from forerun.lineage.tags import TASK_BITS, TASK_MASK, make_attempt_id
 from forerun.net.early_start import LEASE_S
 from forerun.net.messages import (
@@ -127,5 +126,4 @@ def _describe_work(execution: AcceptedExecution) -> tuple[object, ...]:
     """Return everything that an execution's outcome can depend on."""
     dispatch, entry, definition = execution.dispatch, execution.entry, execution.partition.definition
     request = dispatch.role, dispatch.cpus, dispatch.memory_mb, entry.attempt_id >> TASK_BITS, entry.spec, entry.inputs
-    is_inline = isinstance(execution.spec, SyntheticSpec) and execution.spec.output_bytes <= entry.inline_bytes
-    return *request, is_inline, definition.settings, definition.mount_fingerprints
+    return *request, entry.inline_bytes, definition.settings, definition.mount_fingerprints

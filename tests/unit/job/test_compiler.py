@@ -16,7 +16,7 @@ from forerun.job import compiler, parser, parser_pool, reader
 from forerun.job.arrays import RaggedArray
 from forerun.job.codec import decode_graph, decode_manifest, decode_names, pack_column, unpack_column
 from forerun.job.compiler import compile_job_file, compile_tasks
-from forerun.job.graph import COMMAND_FLAG, PUBLISH_FLAG
+from forerun.job.graph import COMMAND_FLAG, EARLY_FLAG, PUBLISH_FLAG
 from forerun.job.spec import CommandSpec, JobSettings, SyntheticSpec
 from forerun.workloads.generate import Workload
 from tests.unit.job.support import create_task, decode_tasks, write_job_file
@@ -74,7 +74,7 @@ def test_fields_reach_specs_and_settings():
     assert a.spec == SyntheticSpec("a", 0, 3, 2, 1.5, 5 << 30, as_file=False)
     assert b.spec == SyntheticSpec("b", 0.25, as_file=True)
     assert c.spec == CommandSpec("c", 0, 0, "true", ["x", "d"], [], 1.5)
-    assert (a.flags, a.cpus, a.memory_mb) == (0, 1, 0)
+    assert (a.flags, a.cpus, a.memory_mb) == (EARLY_FLAG, 1, 0)
     assert (c.flags, c.cpus, c.memory_mb) == (COMMAND_FLAG | PUBLISH_FLAG, 300, 70_000)
     assert msgpack.decode(job.manifest.settings, type=JobSettings) == JobSettings(0, 7, ["/opt"], {"A": "b c"}, False)
 
