@@ -1,5 +1,7 @@
 """Estimates when a job ends from its recorded history, so that every client gives the same answer at once."""
 
+import math
+
 import numpy as np
 
 from forerun.monitoring.history import JobHistory
@@ -8,8 +10,8 @@ MIN_WINDOW_S = 30.0
 WINDOW_FRACTION = 0.5  # Of the time for which the job has run.
 
 
-def estimate_remaining_s(history: JobHistory, task_count: int) -> float | None:
-    """Add the time to execute the remaining tasks to the present delay between execution and commit.
+def estimate_remaining_s(history: JobHistory, task_count: int, audit_failure_count: int) -> float | None:
+    """Add the time to execute the remaining tasks, the delay until their commit, and the time to redo failed audits.
 
     task_count excludes failed and blocked tasks. The commit rate alone is useless: it is zero until the first audits
     return, and then comes in bursts.
@@ -33,8 +35,12 @@ def estimate_remaining_s(history: JobHistory, task_count: int) -> float | None:
 
     commit_time = times[np.searchsorted([point.committed_count for point in points], last.committed_count)]
     commit_delay_s = float(commit_time) - find_execution_time(last.committed_count)
+    # The job ends with the last task whose audit has failed most often.
+    failure_rate = audit_failure_count / max(last.committed_count + audit_failure_count, last.executed_count, 1)
+    redo_count = sum(1 - math.exp(-last.unverified_count * failure_rate**count) for count in range(1, 10))
+    redo_s = redo_count * commit_delay_s
     if (unexecuted_count := task_count - last.executed_count) <= 0:
-        remaining_s = find_execution_time(task_count) + commit_delay_s
+        remaining_s = find_execution_time(task_count) + commit_delay_s + redo_s
         return remaining_s if remaining_s > 0 else None
     if not last.executed_count:
         return None
@@ -44,4 +50,4 @@ def estimate_remaining_s(history: JobHistory, task_count: int) -> float | None:
     if (ended_count := ended_counts[-1] - np.interp(-window_s, times, ended_counts)) <= 0:
         return None
     oldest_unverified_s = -find_execution_time(last.committed_count + 1)
-    return float(unexecuted_count * window_s / ended_count) + max(commit_delay_s, oldest_unverified_s)
+    return float(unexecuted_count * window_s / ended_count) + max(commit_delay_s, oldest_unverified_s) + redo_s

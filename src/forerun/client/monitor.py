@@ -214,5 +214,6 @@ def _build_progress_report(
 ) -> Report:
     report = build_report(job, summaries, nodes.schedulers)
     if job.state == "running" and any(scheduler.worker_count >= 2 for scheduler in nodes.schedulers):
-        report.remaining_s = estimate_remaining_s(history, job.task_count - report.failed_count - report.blocked_count)
+        task_count = job.task_count - report.failed_count - report.blocked_count
+        report.remaining_s = estimate_remaining_s(history, task_count, report.audit_failure_count)
     return report
