@@ -57,6 +57,10 @@ def open_page(url):
     assert [each for each in requested_urls if not each.startswith(url)] == []
 
 
+def locate_statistic(page, label):
+    return page.locator(f"#summary dt:text-is('{label}') + dd")
+
+
 class StubMonitor(ClusterMonitor):
     """Replaces the sink and the scheduler: 1,000 workers run a job of 2M tasks and 1M levels in two partitions."""
 

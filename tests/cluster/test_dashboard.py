@@ -11,7 +11,14 @@ from playwright.sync_api import expect
 
 from forerun.dashboard.query_cache import MAX_AGE_S
 from forerun.sink.records import Counters, PartitionSummary
-from tests.cluster.dashboard_harness import MARKUP, StubMonitor, open_page, requires_chromium, serve_monitor
+from tests.cluster.dashboard_harness import (
+    MARKUP,
+    StubMonitor,
+    locate_statistic,
+    open_page,
+    requires_chromium,
+    serve_monitor,
+)
 from tests.harness.support import TIMEOUT_S, run_forerun, start_forerun, wait_until, write_job_file
 
 
@@ -23,10 +30,6 @@ def send_request(url, method="GET", **headers):
         response = connection.getresponse()
         response.body = response.read().decode()
     return response
-
-
-def locate_statistic(page, label):
-    return page.locator(f"#summary dt:text-is('{label}') + dd")
 
 
 @requires_chromium

@@ -36,6 +36,7 @@ OUTAGE_CHECK_INTERVAL_S = 0.25
 ELECTION_TIMEOUT_S = 2.0
 REFUSAL_TIMEOUT_S = 0.9  # A store that is found unreachable within this time has refused, and is not merely slow.
 DEFAULT_ENDED_JOB_LIMIT = 50
+MAX_HISTORY_AGE_S = 60.0  # An older history of a running job ends at an outage that the stores have yet to record.
 MAX_CACHED_REPORTS = 1000
 
 
@@ -179,7 +180,8 @@ class ClusterMonitor:
         history = decode_history(job, data)
         if job.state == "running":
             health = assess_health(nodes.stores, self.schedulers, nodes.schedulers, now)
-            return extend_history(history, observe_job(job, summaries, nodes.schedulers, health))
+            observing_since = now if now - history.recorded_at > MAX_HISTORY_AGE_S else history.recorded_at
+            return extend_history(history, observe_job(job, summaries, nodes.schedulers, health, observing_since))
         # The time of a cancellation is known only from the history.
         ended_at = max(job.submitted_at, *(summary.committed_at for summary in summaries))
         ended_at = max(ended_at, history.recorded_at) if job.state == "cancelled" else ended_at

@@ -102,7 +102,7 @@ def observe_job(
     summaries: Sequence[PartitionSummary],
     schedulers: Sequence[SchedulerStatus],
     health: ClusterHealth,
-    observing_since: float = -math.inf,
+    observing_since: float,
 ) -> Observation:
     live = select_live_partitions(job, schedulers)
     mismatch_count = sum(part.input_mismatch_count for part in select_counters(summaries, live))

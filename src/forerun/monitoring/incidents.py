@@ -23,7 +23,7 @@ class Incident(Struct, frozen=True):
     node: str  # Empty if the kind concerns no single node.
     started_at: float
     ended_at: float | None = None
-    detail: str = ""
+    detail: str = ""  # As first observed.
 
 
 class ClusterHealth(NamedTuple):
@@ -67,7 +67,8 @@ def update_incidents(incidents: Iterable[Incident], health: ClusterHealth) -> li
         key = incident.kind, incident.node
         ended_at = math.inf if incident.ended_at is None else incident.ended_at
         if key in faults and faults[key].started_at <= ended_at + MERGE_INTERVAL_S:
-            updated.append(replace(incident, ended_at=None, detail=faults.pop(key).detail))
+            del faults[key]
+            updated.append(replace(incident, ended_at=None))
         elif incident.ended_at is None and _is_disproved(incident, health):
             updated.append(replace(incident, ended_at=health.observed_at))
         else:

@@ -7,7 +7,7 @@ gap when that one dies, and a store that outlasts an outage records it afterward
 
 from collections.abc import Iterable
 from functools import reduce
-from itertools import dropwhile
+from itertools import dropwhile, pairwise
 
 from forerun.monitoring.history import MAX_GAP_S, JobHistory, Observation, decode_history, extend_history
 from forerun.monitoring.incidents import update_incidents
@@ -15,7 +15,9 @@ from forerun.sink.records import JobRecord
 
 MAX_PENDING_OBSERVATIONS = 120
 MAX_WRITE_INTERVAL_S = MAX_GAP_S / 2
-STORE_DELAY_S = 2.5
+STORE_DELAY_S = 1.5
+OUTAGE_DELAY_S = 3 * STORE_DELAY_S  # If this store was only cut off, one of the first three is in the majority.
+RESTART_DELAY_S = OUTAGE_DELAY_S + 5 * STORE_DELAY_S  # Any store that has kept running knows more.
 
 
 class JobRecorder:
@@ -37,7 +39,12 @@ class JobRecorder:
         self.job = job
         self._pending.append(observation)
         if len(self._pending) > MAX_PENDING_OBSERVATIONS:
-            del self._pending[1:-1:2]
+            # Drop the observation that follows its predecessor soonest, preferably one with as many faults.
+            ranks = [
+                (len(earlier.health.faults) != len(later.health.faults), later.point.time - earlier.point.time)
+                for earlier, later in pairwise(self._pending[:-1])
+            ]
+            del self._pending[ranks.index(min(ranks)) + 1]
 
     def apply_stored_history(self, data: bytes) -> None:
         """Drop the observations that data covers."""
@@ -50,16 +57,21 @@ class JobRecorder:
             pending = dropwhile(lambda observation: observation.health.has_outage, pending)
         self._pending = list(pending)
 
-    def is_write_due(self, store_index: int) -> bool:
+    def is_write_due(self, store_index: int, now: float) -> bool:
         if not self._pending or self._pending[-1].health.has_outage:
             return False
-        first, last = self._pending[0], self._pending[-1]
-        has_changed = update_incidents(self._stored.incidents, last.health) != self._stored.incidents
-        interval_s = min((last.point.time - self.job.submitted_at) / 10, MAX_WRITE_INTERVAL_S)
-        delay_s = store_index * STORE_DELAY_S
-        if store_index or not (has_changed or self.job.state != "running"):
-            delay_s += interval_s
-        return last.point.time - first.point.time >= delay_s
+        first, incidents = self._pending[0], self._stored.incidents
+        outage_times = [each.point.time for each in self._pending if each.health.has_outage]
+        if first.observing_since > self.recorded_at + STORE_DELAY_S and first.run == self._stored.run:
+            due_at = max([first.point.time, *outage_times]) + RESTART_DELAY_S
+        elif outage_times:
+            due_at = outage_times[-1] + OUTAGE_DELAY_S
+        else:
+            due_at = first.point.time + min((first.point.time - self.job.submitted_at) / 10, MAX_WRITE_INTERVAL_S)
+            changes = (each for each in self._pending if update_incidents(incidents, each.health) != incidents)
+            if urgent := next(changes, None if self.job.state == "running" else self._pending[-1]):
+                due_at = min(due_at, urgent.point.time)
+        return now >= due_at + store_index * STORE_DELAY_S
 
     def build_history(self) -> JobHistory:
         return reduce(extend_history, self._pending, self._stored)

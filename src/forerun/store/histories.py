@@ -79,7 +79,9 @@ class HistoryService:
                 logger.info("writing a job's history will be retried: %s", error)
 
     def _list_due_recorders(self) -> list[JobRecorder]:
-        due = [recorder for recorder in self._recorders.values() if recorder.is_write_due(self._store_index)]
+        due = [
+            recorder for recorder in self._recorders.values() if recorder.is_write_due(self._store_index, time.time())
+        ]
         return sorted(due, key=lambda recorder: recorder.recorded_at)
 
     def _read_jobs(self) -> None:

@@ -6,7 +6,7 @@ import { formatCompact, formatCount, formatQuantity } from "./format.js";
 
 const STATES = ["committed", "unverified", "running"];
 const HEADING_HEIGHT = 20;
-const ROWS_HEIGHT = 352;
+const ROWS_HEIGHT = 512;
 const MAX_ROW_HEIGHT = 24;
 const COLUMN_WIDTH = 46;
 const CHARACTER_WIDTH = 6.5;
