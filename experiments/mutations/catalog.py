@@ -17,13 +17,15 @@ MUTATIONS = {
     "skip-audited-descendant": edit_source(
         "lineage/tasks", "if RUNNING <= state <= AUDITED:", "if RUNNING <= state < AUDITED:"
     ),
-    "release-on-own-audit": edit_source("lineage/tasks", "or not unverified_counts[vertex]]", "or True]"),
+    "release-on-own-audit": edit_source(
+        "lineage/tasks", "filterfalse(self.unverified_counts.__getitem__, candidates)", "candidates"
+    ),
     "release-without-own-audit": edit_source(
         "lineage/tasks", "and state == AUDITED:", "and state in (PRODUCED, AUDITED):"
     ),
     "record-only-direct-inputs": edit_source("lineage/tasks", "if input_vertex < self.task_count:", "if False:"),
     "tag-only-last-input": edit_source("lineage/tasks", "rebuild_list(hubs + input_hubs)", "rebuild_list(input_hubs)"),
-    "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self._hub_table.mark_verified(verified_hubs)", "pass"),
+    "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self._hub_table.mark_verified(hubs)", "pass"),
     "unbounded-tag": edit_source("lineage/tags", "unverified[:MAX_HUBS]", "unverified"),
     "pass-every-audit": edit_source("partition/reactor", "attempt.digest == attempt.audit_digest and ", ""),
     "audit-ignores-sizes": edit_source("partition/reactor", " and value.files == audit_files.files", ""),
@@ -48,7 +50,7 @@ MUTATIONS = {
     "snapshot-omits-running-attempts": edit_source("partition/edges", ".union(snapshot.running_ids)", ""),
     "audit-in-same-domain": edit_source("placement/selection", "yield {excluded_domain}\n", "yield set()\n"),
     "accept-results-from-one-domain": edit_source(
-        "partition/attempts", "partner.domain == site.domain or partner.worker == site.worker", "False"
+        "partition/attempts", "partner.domain != site.domain and partner.worker != site.worker", "True"
     ),
     "count-speculative-errors": edit_source(
         "partition/failures", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
@@ -130,7 +132,7 @@ MUTATIONS = {
     "reuse-ignores-host-programs": edit_source("client/reuse/identity", "if has_same_programs or", "if True or"),
     "reuse-ignores-pinned-mounts": edit_source("partition/reuse", "not expected.items() <= pinned.items()", "False"),
     "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= len(self.job_ids)", "= 0"),
-    "commit-reused-result-at-once": edit_source("partition/frontier", "if vertex in self._holds.held:", "if False:"),
+    "commit-reused-result-at-once": edit_source("partition/frontier", "if vertex in held or", "if"),
     "hold-ignores-other-inputs": edit_source(
         "partition/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
     ),

@@ -20,6 +20,7 @@ STATE_NAMES = {
 }
 
 STATE_MACHINE_PACKAGES = (
+    "forerun.lineage.",
     "forerun.net.peer_messages",
     "forerun.partition.",
     "forerun.placement.",
@@ -30,6 +31,7 @@ STATE_MACHINE_PACKAGES = (
 # Limits that only large jobs reach, and values that make small jobs reach them.
 SMALL_LIMITS = {
     "MAX_BATCH_TASKS": 2,
+    "MIN_VECTORIZED_COUNT": 2,
     "MAX_UNCOMMITTED_TASKS": 4,
     "MIN_SHARED_BYTES": 16,
     "MIN_SHARED_CONSUMERS": 2,

@@ -9,7 +9,7 @@ serve as the lineage edges. An attempt's record is the closure over them. It is 
 itself, when unverified_counts is 0.
 
 | From                       | To         | Method            | When                                         |
-| WAITING                    | RUNNING    | open_attempt      | An attempt is launched                       |
+| WAITING                    | RUNNING    | open_attempts     | An attempt is launched                       |
 | WAITING                    | RUNNING    | adopt_attempt     | An earlier epoch or another partition has one|
 | RUNNING                    | PRODUCED   | mark_produced     | Its primary output exists                    |
 | PRODUCED                   | AUDITED    | mark_audited      | Its audit agrees                             |
@@ -27,6 +27,7 @@ itself, when unverified_counts is 0.
 from array import array
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
+from itertools import filterfalse, repeat
 from typing import Any
 
 import numpy as np
@@ -48,10 +49,18 @@ SUPERSEDED = 6
 FAILED = 7
 BLOCKED = 8
 
+MIN_VECTORIZED_COUNT = 48  # Fewer vertices do not repay the fixed cost of numpy's calls.
+
 
 def copy_to_array(values: NDArray[Any]) -> "array[int]":
     """Copy values into an array.array, whose scalar reads and slices are several times faster than numpy's."""
     return array(values.dtype.char, values.tobytes())
+
+
+def copy_to_narrow_array(values: NDArray[Any]) -> "array[int]":
+    """Like copy_to_array, for integers that never change: the item type is the smallest that holds them."""
+    limit = max(int(values.max(initial=0)), -int(values.min(initial=0)))
+    return copy_to_array(values.astype(np.min_scalar_type(-limit - 1)))
 
 
 def _gather_rows(offsets: "array[int]", values: "array[int]", rows: NDArray[np.int32]) -> RaggedArray:
@@ -76,7 +85,7 @@ class TaskTable:
         self.flags = graph.flags.tobytes()
         self.states = bytearray((committed * np.uint8(COMMITTED)).tobytes())
         self.attempt_numbers = copy_to_array(attempt_numbers)  # Of the latest attempt.
-        self.hubs = [b""] * len(committed)  # Of the live attempt's tag.
+        self.hubs: dict[int, bytes] = {}  # By vertex, for the live attempts whose tag has any.
         self.running_count = 0  # This and live_count count own tasks only.
         self.live_count = 0
         self._hub_table = HubTable()
@@ -95,6 +104,14 @@ class TaskTable:
 
     def get_consumers(self, vertex: int) -> "array[int]":
         return self.consumers[self.consumer_offsets[vertex] : self.consumer_offsets[vertex + 1]]
+
+    def _list_consumers(self, vertices: list[int]) -> list[int]:
+        """Return the consumer of each edge that leaves one of vertices."""
+        offsets, consumers = self.consumer_offsets, self.consumers
+        if len(vertices) < MIN_VECTORIZED_COUNT:
+            return [each for vertex in vertices for each in consumers[offsets[vertex] : offsets[vertex + 1]]]
+        listed: list[int] = _gather_rows(offsets, consumers, np.fromiter(vertices, np.int32)).values.tolist()
+        return listed
 
     def count_consumers(self, vertex: int) -> int:
         return self.consumer_offsets[vertex + 1] - self.consumer_offsets[vertex]
@@ -125,27 +142,35 @@ class TaskTable:
         runnable, self._runnable = self._runnable, []
         return runnable
 
-    def open_attempt(self, vertex: int) -> None:
-        """Number and tag the next attempt of a WAITING task whose inputs all have an output."""
-        self.attempt_numbers[vertex] += 1
-        hubs_by_vertex = self.hubs
+    def open_attempts(self, vertices: list[int]) -> None:
+        """Number and tag the next attempts of WAITING tasks whose inputs all have an output."""
+        states, numbers, flags = self.states, self.attempt_numbers, self.flags
+        hubs_by_vertex, unverified_counts = self.hubs, self.unverified_counts
+        for vertex in vertices:
+            numbers[vertex] += 1
+            states[vertex] = RUNNING
+            if (hubs_by_vertex and unverified_counts[vertex]) or flags[vertex] & HUB_FLAG:
+                self._set_hubs(vertex, self._collect_hubs(vertex))
+        self.running_count += len(vertices)
+        self.live_count += len(vertices)
+
+    def _collect_hubs(self, vertex: int) -> bytes:
         hubs = b""
-        if self.unverified_counts[vertex]:
-            for input_vertex in self.get_inputs(vertex):
-                input_hubs = hubs_by_vertex[input_vertex]
-                if input_hubs and input_hubs != hubs:
-                    hubs = self._hub_table.rebuild_list(hubs + input_hubs)
+        for input_hubs in map(self.hubs.get, self.get_inputs(vertex)):
+            if input_hubs and input_hubs != hubs:
+                hubs = self._hub_table.rebuild_list(hubs + input_hubs)
         if self.flags[vertex] & HUB_FLAG and len(hubs) < MAX_HUBS * HUB_BYTES:
             hubs += encode_hub(self.get_attempt_id(vertex))
-        hubs_by_vertex[vertex] = hubs
-        self.states[vertex] = RUNNING
-        self.running_count += 1
-        self.live_count += 1
+        return hubs
+
+    def _set_hubs(self, vertex: int, hubs: bytes) -> None:
+        if hubs:
+            self.hubs[vertex] = hubs
 
     def adopt_attempt(self, vertex: int, attempt_id: int, hubs: bytes) -> None:
         """Make an attempt of an earlier epoch, or of another partition, the live attempt of a vertex."""
         self.attempt_numbers[vertex] = attempt_id >> TASK_BITS
-        self.hubs[vertex] = hubs
+        self._set_hubs(vertex, hubs)
         self.states[vertex] = RUNNING
         if vertex < self.task_count:
             self.running_count += 1
@@ -156,56 +181,54 @@ class TaskTable:
         if vertices[0] < self.task_count:
             self.running_count -= len(vertices)
         states, missing_counts, runnable = self.states, self.missing_counts, self._runnable
-        offsets, consumers = self.consumer_offsets, self.consumers
         for vertex in vertices:
             states[vertex] = PRODUCED
-            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
-                count = missing_counts[consumer] = missing_counts[consumer] - 1
-                if not count:
-                    runnable.append(consumer)
+        for consumer in self._list_consumers(vertices):
+            count = missing_counts[consumer] = missing_counts[consumer] - 1
+            if not count:
+                runnable.append(consumer)
 
     def mark_audited(self, vertices: list[int]) -> None:
         for vertex in vertices:
             self.states[vertex] = AUDITED
 
-    def advance_frontier(self, candidates: list[int], may_release: Callable[[int], bool]) -> list[int]:
+    def advance_frontier(self, candidates: list[int], select_released: Callable[[list[int]], list[int]]) -> list[int]:
         """Verify the candidates whose record is empty, and every attempt whose record that empties.
 
-        A candidate is an AUDITED task or a remote input that is committed. may_release has the last word on each own
-        task. Returns those, inputs before consumers.
+        The candidates are all AUDITED tasks, or all remote inputs that are committed. select_released has the last
+        word on the own tasks. Returns those, inputs before consumers.
         """
-        states, hubs_by_vertex, task_count = self.states, self.hubs, self.task_count
-        unverified_counts, missing_counts = self.unverified_counts, self.missing_counts
-        offsets, consumers = self.consumer_offsets, self.consumers
-        frontier = [vertex for vertex in candidates if vertex >= task_count or not unverified_counts[vertex]]
+        if candidates and candidates[0] >= self.task_count:
+            frontier = self._release_vertices(candidates, COMMITTED)
+        else:
+            frontier = list(filterfalse(self.unverified_counts.__getitem__, candidates))
         verified = []
-        verified_hubs = b""
-        for vertex in frontier:
-            if vertex >= task_count:
-                states[vertex] = COMMITTED
-            elif may_release(vertex):
-                states[vertex] = VERIFIED
-                verified.append(vertex)
-            else:
-                continue
-            if hubs := hubs_by_vertex[vertex]:
-                hubs_by_vertex[vertex] = b""
-                if hubs is not verified_hubs:
-                    verified_hubs = hubs
-                    self._hub_table.mark_verified(verified_hubs)
-            for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
-                count = unverified_counts[consumer] = unverified_counts[consumer] - 1
-                state = states[consumer]
-                if state == WAITING:
-                    if not missing_counts[consumer]:
-                        self._runnable.append(consumer)
-                elif not count and state == AUDITED:
-                    frontier.append(consumer)
+        while frontier:
+            verified += (released := select_released(frontier))
+            frontier = self._release_vertices(released, VERIFIED)
         self.live_count -= len(verified)
         return verified
 
+    def _release_vertices(self, vertices: list[int], new_state: int) -> list[int]:
+        """Returns the AUDITED consumers whose record becomes empty."""
+        states, unverified_counts, missing_counts = self.states, self.unverified_counts, self.missing_counts
+        for hubs in set(map(self.hubs.pop, vertices, repeat(b""))) if self.hubs else ():
+            self._hub_table.mark_verified(hubs)
+        frontier = []
+        for vertex in vertices:
+            states[vertex] = new_state
+        for consumer in self._list_consumers(vertices):
+            count = unverified_counts[consumer] = unverified_counts[consumer] - 1
+            state = states[consumer]
+            if state == WAITING:
+                if not missing_counts[consumer]:
+                    self._runnable.append(consumer)
+            elif not count and state == AUDITED:
+                frontier.append(consumer)
+        return frontier
+
     def verify_reused(self, vertices: NDArray[np.int32]) -> None:
-        """Combine the transitions from open_attempt to advance_frontier, for distinct tasks on verified inputs."""
+        """Combine the transitions from open_attempts to advance_frontier, for distinct tasks on verified inputs."""
         np.frombuffer(self.attempt_numbers, np.int64)[vertices] += 1
         np.frombuffer(self.states, np.uint8)[vertices] = VERIFIED
         edges = _gather_rows(self.consumer_offsets, self.consumers, vertices).values
@@ -231,7 +254,7 @@ class TaskTable:
             states[root] = SUPERSEDED if root < self.task_count else WAITING
         # Even a RUNNING attempt can have live consumers: adopted ones, which read an output that is no longer known.
         for vertex, had_output in zip(superseded, had_outputs, strict=True):
-            hubs_by_vertex[vertex] = b""
+            hubs_by_vertex.pop(vertex, None)
             for consumer in consumers[offsets[vertex] : offsets[vertex + 1]]:
                 missing_counts[consumer] += had_output
                 state = states[consumer]

@@ -4,22 +4,23 @@
 | (new)                | AWAITS_BOTH    | open_attempts                |
 | (new)                | AWAITS_PRIMARY | open_auxiliary               |
 | (new)                | REPORTED       | add_reused                   |
-| AWAITS_BOTH          | AWAITS_AUDIT   | record_result of the primary |
-| AWAITS_BOTH          | AWAITS_PRIMARY | record_result of the audit   |
-| AWAITS_AUDIT/PRIMARY | REPORTED       | record_result of the other   |
+| AWAITS_BOTH          | AWAITS_AUDIT   | record_results: the primary  |
+| AWAITS_BOTH          | AWAITS_PRIMARY | record_results: the audit    |
+| AWAITS_AUDIT/PRIMARY | REPORTED       | record_results: the other    |
 | Any                  | CLOSED         | close_attempts               |
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Struct
 
 from forerun.job.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tags import TASK_BITS
-from forerun.lineage.tasks import TaskTable, copy_to_array
+from forerun.lineage.tasks import TaskTable, copy_to_narrow_array
 from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Result
-from forerun.outputs import FileSet, compute_output_digest
+from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.retries import Site, TaskHistory
 from forerun.sink.records import CommandRecord
 
@@ -75,6 +76,21 @@ class Attempt(Struct, gc=False, eq=False):
         return bool(self.phase & PHASE_BITS[role])
 
 
+class EndedExecution(Protocol):
+    """A current execution whose result has arrived."""
+
+    attempt: Attempt
+    role: int
+
+
+class RecordedResults(NamedTuple):
+    produced: list[Attempt]  # The attempts that have gained their primary result.
+    outputs: list[Output]  # Of produced.
+    compared: list[Attempt]  # The attempts that have gained their second result.
+    # Superseded results, auxiliary ones, and those whose domain has supplied the attempt's other result.
+    unrecorded: list[tuple[EndedExecution | None, Result]]
+
+
 class AttemptTable:
     """Holds the live attempts by vertex, and the history of each task that has had a failure."""
 
@@ -84,8 +100,8 @@ class AttemptTable:
         self.histories: dict[int, TaskHistory] = {}
         self._key = key
         self._tasks = tasks
-        self._cpus = copy_to_array(graph.cpus)
-        self._memory_mb = copy_to_array(graph.memory_mb)
+        self._cpus = copy_to_narrow_array(graph.cpus)
+        self._memory_mb = copy_to_narrow_array(graph.memory_mb)
         vertices = graph.mount_set_indices.nonzero()[0]
         mount_sets = map(
             [tuple(each) for each in graph.mount_sets].__getitem__, graph.mount_set_indices[vertices].tolist()
@@ -104,7 +120,7 @@ class AttemptTable:
         opened = []
         for vertex in vertices:
             attempt_id = numbers[vertex] << TASK_BITS | first_task + vertex
-            attempt = live[vertex] = Attempt(vertex, attempt_id, key, hubs[vertex], now)
+            attempt = live[vertex] = Attempt(vertex, attempt_id, key, hubs.get(vertex, b""), now)
             if has_requirements[vertex] or vertex in histories:
                 self.update_requirements(attempt)
             opened.append(attempt)
@@ -133,35 +149,50 @@ class AttemptTable:
             is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
         )
 
-    def record_result(
-        self, attempt: Attempt, role: int, site: Site, result: Result, primary_output: object, now: float
-    ) -> bool:
-        """Record an awaited result. Returns False, having changed nothing, if its domain has supplied the other."""
-        partner = attempt.worker if role == AUDIT else attempt.auditor
-        if partner is None:
-            attempt.input_digest = result.input_digest
-            attempt.reported_at = now
-        elif partner.domain == site.domain or partner.worker == site.worker:
-            return False
-        elif attempt.input_digest != result.input_digest:
-            attempt.input_digest = b""
-        output = result.output
-        if role == AUDIT:
-            attempt.phase -= AWAITS_AUDIT
-            attempt.auditor, attempt.audit_execution = site, result.execution
-            # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
-            is_equal = type(output) is bytes and output == primary_output
-            attempt.audit_digest = attempt.digest if is_equal else compute_output_digest(output)
-            if isinstance(output, FileSet):
-                attempt.audit_files = output
-                if result.command and result.command.file_checksums:
-                    attempt.audit_command = result.command
-        else:
-            attempt.phase -= AWAITS_PRIMARY
-            attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
-            digest = compute_output_digest(output)
-            attempt.digest = attempt.audit_digest if digest == attempt.audit_digest else digest
-        return True
+    def record_results(
+        self,
+        site: Site,
+        executions: Sequence[EndedExecution | None],
+        results: list[Result],
+        primary_outputs: Sequence[object],
+        now: float,
+    ) -> RecordedResults:
+        """Record one worker's results, given the current execution of each. primary_outputs is by vertex."""
+        produced, outputs, compared, unrecorded = recorded = RecordedResults([], [], [], [])
+        independent_site = None
+        for execution, result in zip(executions, results, strict=True):
+            if execution is None or (role := execution.role) > AUDIT:
+                unrecorded.append((execution, result))
+                continue
+            attempt, output = execution.attempt, result.output
+            partner = attempt.worker if role == AUDIT else attempt.auditor
+            if partner is None:
+                attempt.input_digest, attempt.reported_at = result.input_digest, now
+            elif partner is independent_site or (partner.domain != site.domain and partner.worker != site.worker):
+                independent_site = partner
+                compared.append(attempt)
+                if attempt.input_digest != result.input_digest:
+                    attempt.input_digest = b""
+            else:
+                unrecorded.append((execution, result))
+                continue
+            if role == AUDIT:
+                attempt.phase -= AWAITS_AUDIT
+                attempt.auditor, attempt.audit_execution = site, result.execution
+                # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
+                if type(output) is FileSet:
+                    attempt.audit_digest, attempt.audit_files = compute_output_digest(output), output
+                elif output == primary_outputs[attempt.vertex]:
+                    attempt.audit_digest = attempt.digest
+                else:
+                    attempt.audit_digest = compute_output_digest(output)
+            else:
+                attempt.phase -= AWAITS_PRIMARY
+                attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
+                attempt.digest = compute_output_digest(output)
+                produced.append(attempt)
+                outputs.append(output)
+        return recorded
 
     def close_attempts(self, vertices: list[int]) -> list[Attempt]:
         """Remove and return the live attempts of vertices that are verified or superseded."""

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from forerun.job.graph import EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable
-from forerun.net.messages import AUDIT, COMPARE, RECOMPUTE, DefinePartition, DispatchEntry
+from forerun.net.messages import AUDIT, COMPARE, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
 from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
 from forerun.partition.attempts import Attempt
 from forerun.partition.failures import FailureHandler
@@ -47,6 +47,7 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
+        self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [
             MAX_INLINE_BYTES if flags & (PUBLISH_FLAG | HUB_FLAG | EARLY_FLAG) else compute_inline_bytes(job_task_count)
             for flags in range(256)
@@ -71,9 +72,13 @@ class DispatchBuilder:
         values: list[Any] = self._outputs.values
         shared, has_remote_inputs = self._outputs.shared, self._has_remote_inputs
         flags, inline_bytes = tasks.flags, self._inline_bytes_by_flags
+        audit_entries = self._audit_entries
         entries: list[DispatchEntry | None] = []
         for attempt in attempts:
             vertex = attempt.vertex
+            if role == AUDIT and (entry := audit_entries.pop(vertex, None)) and entry.attempt_id == attempt.id:
+                entries.append(entry)
+                continue
             input_vertices = edges[offsets[vertex] : offsets[vertex + 1]]
             inputs, is_inline = [], True
             for input_vertex in input_vertices:
@@ -98,7 +103,10 @@ class DispatchBuilder:
                     continue
                 elif not is_inline:
                     input_tasks = list(map(tasks.get_task, input_vertices))
-            entries.append(DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit))
+            entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit)
+            entries.append(entry)
+            if role == PRIMARY and is_inline:
+                audit_entries[vertex] = entry
         return entries
 
     def _locate_inputs(self, inputs: list[Any], input_vertices: Sequence[int], worker: str) -> list[int]:

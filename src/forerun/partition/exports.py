@@ -6,7 +6,7 @@ import numpy as np
 from msgspec import msgpack
 
 from forerun.job.graph import PartitionGraph
-from forerun.lineage.tasks import COMMITTED, RUNNING, TaskTable, copy_to_array
+from forerun.lineage.tasks import COMMITTED, RUNNING, TaskTable, copy_to_narrow_array
 from forerun.net.messages import Cause, Message
 from forerun.net.peer_messages import (
     MAX_MESSAGE_BYTES,
@@ -44,8 +44,8 @@ class Exports:
         self._exposures = exposures
         self._replicas = replicas
         self._instructions = instructions
-        self._offsets = copy_to_array(graph.export_offsets)
-        self._partitions = copy_to_array(graph.export_partitions)
+        self._offsets = copy_to_narrow_array(graph.export_offsets)
+        self._partitions = copy_to_narrow_array(graph.export_partitions)
         self._subscribers: dict[int, Ownership] = {}
         self._blocked_vertices: dict[int, bool] = {}  # Whether each is omissible.
         # For each consuming partition: the vertices that it consumes, ascending, and whether it still needs each.
@@ -131,7 +131,7 @@ class Exports:
         blob = outputs.find_blob(vertex)
         return RemoteOutput(
             attempt_id=tasks.get_attempt_id(vertex),
-            hubs=tasks.hubs[vertex],
+            hubs=tasks.hubs.get(vertex, b""),
             exposure=self._exposures.get_exposure(vertex),
             output=outputs.get_output(vertex),
             # A verified attempt stays unverified for other partitions until it is committed, so that the union of

@@ -45,7 +45,7 @@ class Frontier:
 
     def release_attempts(self, candidates: list[int]) -> None:
         """Advance the frontier from audited tasks and committed remote inputs."""
-        if verified := self._tasks.advance_frontier(candidates, self._may_release):
+        if verified := self._tasks.advance_frontier(candidates, self._select_released):
             self._commits.add_verified(self._attempts.close_attempts(verified))
         while self._rejected:
             attempt = self._rejected.pop()
@@ -55,23 +55,36 @@ class Frontier:
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
 
-    def _may_release(self, vertex: int) -> bool:
-        attempt, outputs, tasks = self._attempts.live[vertex], self._outputs, self._tasks
-        # Independent of the tags: both executions must have read exactly the inputs' verified bytes.
-        digests, input_digests = outputs.digests, []
-        for input_vertex in tasks.get_inputs(vertex):
-            offset = input_vertex * DIGEST_BYTES
-            input_digests.append(digests[offset : offset + DIGEST_BYTES])
-        if combine_input_digests(input_digests) != attempt.input_digest:
-            self._rejected.append(attempt)
-            return False
-        assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
-        if vertex in self._holds.held:
-            return False
-        has_published_blobs = tasks.flags[vertex] & PUBLISH_FLAG and outputs.find_blob(vertex)
-        if has_published_blobs and not (attempt.reused_from or self._publisher.ensure_stored(attempt)):
-            return False
-        outputs.set_digest(vertex, attempt.digest)
-        if vertex in self._attempts.histories:
-            self._failures.assign_blame(attempt)
-        return True
+    def _select_released(self, vertices: list[int]) -> list[int]:
+        live, histories, held = self._attempts.live, self._attempts.histories, self._holds.held
+        edges, offsets = self._tasks.inputs, self._tasks.input_offsets
+        digests, has_blobs = self._outputs.digests, self._outputs.has_blobs
+        released, released_digests = [], []
+        previous_digests, input_digest = None, b""
+        for vertex in vertices:
+            attempt, input_digests = live[vertex], []
+            # Independent of the tags: both executions must have read exactly the inputs' verified bytes.
+            for input_vertex in edges[offsets[vertex] : offsets[vertex + 1]]:
+                offset = input_vertex * DIGEST_BYTES
+                input_digests.append(digests[offset : offset + DIGEST_BYTES])
+            if input_digests != previous_digests:  # The tasks of a fan-out have the same inputs.
+                previous_digests, input_digest = input_digests, combine_input_digests(input_digests)
+            if input_digest != attempt.input_digest:
+                self._rejected.append(attempt)
+                continue
+            assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
+            if vertex in held or (has_blobs and not self._ensure_published(attempt)):
+                continue
+            released.append(vertex)
+            released_digests.append(attempt.digest)
+            if vertex in histories:
+                self._failures.assign_blame(attempt)
+        self._outputs.set_digests(released, released_digests)
+        return released
+
+    def _ensure_published(self, attempt: Attempt) -> bool:
+        """Returns whether the stores have every blob that attempt publishes."""
+        has_published_blobs = self._tasks.flags[attempt.vertex] & PUBLISH_FLAG and self._outputs.find_blob(
+            attempt.vertex
+        )
+        return bool(not has_published_blobs or attempt.reused_from or self._publisher.ensure_stored(attempt))

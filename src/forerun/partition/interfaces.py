@@ -37,13 +37,6 @@ class Append(Struct):
     published: PublishedBlobs
 
 
-class EndedExecution(Protocol):
-    """A current execution whose result has arrived."""
-
-    attempt: Attempt
-    role: int
-
-
 class Instructions(Protocol):
     """No method blocks or calls back into the partition. Outcomes arrive later as events."""
 

@@ -61,7 +61,13 @@ class OutputTable:
         return self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES]
 
     def set_digest(self, vertex: int, digest: bytes) -> None:
-        self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES] = digest
+        self.set_digests([vertex], [digest])
+
+    def set_digests(self, vertices: list[int], digests: list[bytes]) -> None:
+        table = self.digests
+        for vertex, digest in zip(vertices, digests, strict=True):
+            offset = vertex * DIGEST_BYTES
+            table[offset : offset + DIGEST_BYTES] = digest
 
     def get_output(self, vertex: int) -> Output | None:
         value = self.values[vertex]
@@ -80,17 +86,23 @@ class OutputTable:
         return layout & INLINE_SIZE_MASK if layout else MAX_INLINE_BYTES
 
     def store_output(self, vertex: int, output: Output) -> None:
-        self.values[vertex] = output
-        if not isinstance(output, bytes):
-            return self._store_file_set(vertex, output)
-        if self._layouts[vertex]:  # From a superseded attempt. An unconditional write would allocate every page.
-            self._layouts[vertex] = 0
-        if (
-            len(output) >= MIN_SHARED_BYTES
-            and self._tasks.count_consumers(vertex) >= MIN_SHARED_CONSUMERS
-            and len(self.shared) < MAX_SHARED_INPUTS
-        ):
-            self.shared = self.shared | {vertex: output}
+        self.store_outputs([vertex], [output])
+
+    def store_outputs(self, vertices: list[int], outputs: list[Output]) -> None:
+        values, layouts = self.values, self._layouts
+        for vertex, output in zip(vertices, outputs, strict=True):
+            values[vertex] = output
+            if not isinstance(output, bytes):
+                self._store_file_set(vertex, output)
+                continue
+            if layouts[vertex]:  # From a superseded attempt. An unconditional write would allocate every page.
+                layouts[vertex] = 0
+            if (
+                len(output) >= MIN_SHARED_BYTES
+                and self._tasks.count_consumers(vertex) >= MIN_SHARED_CONSUMERS
+                and len(self.shared) < MAX_SHARED_INPUTS
+            ):
+                self.shared = self.shared | {vertex: output}
 
     def store_verified(
         self, vertices: NDArray[np.int32], digests: NDArray[np.void], values: list[Output | None]

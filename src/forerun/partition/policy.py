@@ -118,41 +118,44 @@ class ReadyQueue:
 
     def launch_tasks(self, count: int, now: float) -> list[int]:
         """Open attempts for up to count of the best tasks. Fewer are returned only if the queue is empty."""
-        tasks, queued, buckets, bucket_ranks = self._tasks, self._queued, self._buckets, self._bucket_ranks
-        limit = self.estimates.exposure_limit
-        levels, last_level = self._window_levels, self._last_level
+        buckets, bucket_ranks = self._buckets, self._bucket_ranks
         launched: list[int] = []
         while bucket_ranks and len(launched) < count:
             bucket = buckets[bucket_ranks[0]]
-            vertex = bucket.popleft()
+            vertices = [bucket.popleft() for _ in range(min(count - len(launched), len(bucket)))]
             if not bucket:
                 del buckets[heappop(bucket_ranks)]
-            queued[vertex] = 0
-            self.ready_count -= 1
-            if tasks.missing_counts[vertex] or tasks.states[vertex] != WAITING:
-                continue
-            if vertex in self._suspect_inputs:
-                if tasks.unverified_counts[vertex] and self._suspect_inputs[vertex] == self._list_input_attempts(
-                    vertex
-                ):
-                    continue
-                del self._suspect_inputs[vertex]
-            if (
-                self._estimator.estimate_exposure(vertex, limit, last_level > 0 and levels[vertex] <= last_level)
-                > limit
-            ):
-                self._throttled[vertex] = None
-                continue
-            tasks.open_attempt(vertex)
-            launched.append(vertex)
+            self.ready_count -= len(vertices)
+            launched += self._select_launchable(vertices)
+        self._tasks.open_attempts(launched)
         if launched and self._wave_count > 1:
             self._merge_short_waves(len(launched), now)
         return launched
 
+    def _select_launchable(self, dequeued: list[int]) -> list[int]:
+        tasks, queued, suspect_inputs = self._tasks, self._queued, self._suspect_inputs
+        states, missing_counts = tasks.states, tasks.missing_counts
+        limit, estimate_exposure = self.estimates.exposure_limit, self._estimator.estimate_exposure
+        levels, last_level = self._window_levels, self._last_level
+        launchable = []
+        for vertex in dequeued:
+            queued[vertex] = 0
+            if missing_counts[vertex] or states[vertex] != WAITING:
+                continue
+            if vertex in suspect_inputs:
+                if tasks.unverified_counts[vertex] and suspect_inputs[vertex] == self._list_input_attempts(vertex):
+                    continue
+                del suspect_inputs[vertex]
+            if estimate_exposure(vertex, limit, last_level > 0 and levels[vertex] <= last_level) > limit:
+                self._throttled[vertex] = None
+            else:
+                launchable.append(vertex)
+        return launchable
+
     def launch_source(self, vertex: int) -> None:
         """Open an attempt for a WAITING task without inputs, whatever its rank."""
         self._estimator.estimate_exposure(vertex, inf)
-        self._tasks.open_attempt(vertex)
+        self._tasks.open_attempts([vertex])
 
     def _enqueue_tasks(self, vertices: list[int]) -> None:
         queued, buckets, task_ranks = self._queued, self._buckets, self._task_ranks

@@ -18,10 +18,10 @@ from forerun.net.messages import (
 )
 from forerun.net.peer_messages import Envelope
 from forerun.outputs import FileSet, Output, compute_output_digest
-from forerun.partition.attempts import CLOSED, REPORTED, Attempt
+from forerun.partition.attempts import CLOSED, Attempt, EndedExecution
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges import apply_envelope
-from forerun.partition.interfaces import Claim, EndedExecution, Instructions, Replicas
+from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.outputs import BlobOutput
 from forerun.partition.retries import Site
 from forerun.partition.reuse import ResultReuse
@@ -112,37 +112,37 @@ class PartitionReactor:
     ) -> list[int]:
         """Apply a worker's results, given the current execution of each. Returns the refused execution ids."""
         parts = self.parts
-        outputs, values, record_result = parts.outputs, parts.outputs.values, parts.attempts.record_result
-        produced, compared, refused = [], [], []
-        for execution, result in zip(executions, results, strict=True):
-            output = result.output
-            if type(output) is FileSet and output.list_blob_digests():
-                self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), site.worker, True)
-            if execution is None:
-                refused.append(result.execution)
+        produced, outputs, compared, unrecorded = parts.attempts.record_results(
+            site, executions, results, parts.outputs.values, now
+        )
+        if has_file_sets := FileSet in {type(result.output) for result in results}:
+            outputs = list(map(self._name_output, produced, outputs))
+        vertices = [attempt.vertex for attempt in produced]
+        parts.outputs.store_outputs(vertices, outputs)
+        if has_file_sets or parts.outputs.has_blobs:
+            self._add_pins(site.worker, executions, results)
+        refused = []
+        for execution, result in unrecorded:
+            if execution and execution.role > AUDIT:
+                self._accept_recomputation(execution.attempt, site, result.output)
                 continue
-            attempt, role = execution.attempt, execution.role
-            if outputs.has_blobs:
-                for blob in outputs.list_blob_inputs(attempt.vertex):
-                    parts.replicas.add_pin(blob.task, blob.digest, site.worker, is_complete=True)
-            if role > AUDIT:
-                self._accept_recomputation(attempt, site, output)
-            elif record_result(attempt, role, site, result, values[attempt.vertex], now):
-                if role == PRIMARY:
-                    outputs.store_output(
-                        attempt.vertex, output if type(output) is bytes else self._name_output(attempt, output)
-                    )
-                    produced.append(attempt)
-                if attempt.phase == REPORTED:
-                    compared.append(attempt)
-            else:
-                refused.append(result.execution)
-                self._instructions.request_executions([attempt], role)
+            refused.append(result.execution)
+            if execution:
+                self._instructions.request_executions([execution.attempt], execution.role)
         if produced:
-            self._announce_produced(produced)
+            self._announce_produced(produced, vertices)
         if compared:
             self._apply_verdicts(compared, now)
         return refused
+
+    def _add_pins(self, worker: str, executions: Sequence[EndedExecution | None], results: list[Result]) -> None:
+        """Record the blobs that worker has written and read."""
+        for execution, result in zip(executions, results, strict=True):
+            output = result.output
+            if type(output) is FileSet and output.list_blob_digests():
+                self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True)
+            for blob in self.list_blob_inputs(execution.attempt) if execution else ():
+                self.parts.replicas.add_pin(blob.task, blob.digest, worker, is_complete=True)
 
     def _name_output(self, attempt: Attempt, output: Output) -> Output:
         """Return output with every field that the audit does not compare taken from the job."""
@@ -151,8 +151,8 @@ class PartitionReactor:
         is_synthetic = not self.parts.tasks.flags[attempt.vertex] & COMMAND_FLAG
         return FileSet(output.files, self.parts.specs.read_task_id(attempt.vertex), is_synthetic)
 
-    def _announce_produced(self, attempts: list[Attempt]) -> None:
-        parts, vertices = self.parts, [attempt.vertex for attempt in attempts]
+    def _announce_produced(self, attempts: list[Attempt], vertices: list[int]) -> None:
+        parts = self.parts
         parts.statistics.count_tags(attempts)
         parts.tasks.mark_produced(vertices)
         parts.exports.announce_outputs(vertices)

@@ -146,8 +146,7 @@ class ResultReuse:
 
     def _open_attempts(self, matches: list[Match]) -> None:
         parts, tasks, vertices = self._parts, self._parts.tasks, [vertex for vertex, _, _ in matches]
-        for vertex in vertices:
-            tasks.open_attempt(vertex)
+        tasks.open_attempts(vertices)
         for attempt in self._create_attempts(matches, REPORTED):
             parts.attempts.add_reused(attempt)
         for vertex, row, _ in matches:
@@ -173,7 +172,7 @@ class ResultReuse:
                 vertex,
                 numbers[vertex] << TASK_BITS | first_task + vertex,
                 key,
-                hubs[vertex],
+                hubs.get(vertex, b""),
                 phase=phase,
                 worker=candidates.workers[row],
                 auditor=candidates.auditors[row],

@@ -5,7 +5,7 @@ from msgspec import Struct, msgpack
 
 from forerun.job.arrays import Array
 from forerun.job.graph import PartitionGraph
-from forerun.lineage.tasks import copy_to_array
+from forerun.lineage.tasks import copy_to_narrow_array
 
 
 class _SpecPrefix(Struct, array_like=True):
@@ -31,7 +31,7 @@ def locate_task_ids(graph: PartitionGraph) -> tuple[Array, Array]:
 
 class SpecTable:
     def __init__(self, graph: PartitionGraph) -> None:
-        self.offsets = copy_to_array(graph.spec_offsets)
+        self.offsets = copy_to_narrow_array(graph.spec_offsets)
         self.data = graph.specs
 
     def read_spec(self, vertex: int) -> bytes:

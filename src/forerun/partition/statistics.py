@@ -1,9 +1,9 @@
 """A partition's counters, and the measurements of its rollbacks."""
 
 from collections.abc import Iterable
-from copy import deepcopy
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.lineage.tags import BASE_TAG_BYTES, MAX_TAG_BYTES
 from forerun.net.messages import Contained, Message
@@ -68,7 +68,7 @@ class Statistics:
 
     def copy_counters(self) -> Counters:
         self._counters.tag_size_counts = {size: count for size, count in enumerate(self._tag_size_counts) if count}
-        return deepcopy(self._counters)
+        return replace(self._counters, rollbacks=list(map(replace, self._counters.rollbacks)))
 
     def _find_stats(self, root: int) -> RollbackStats:
         return next((stats for stats in self._counters.rollbacks if stats.root == root), None) or RollbackStats(root)

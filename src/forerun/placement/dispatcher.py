@@ -222,8 +222,7 @@ class Dispatcher:
         """Send attempts with equal requirements to a worker, and then place the audits of primaries."""
         reactor, site, role = self._partitions[key.partition_key].reactor, load.worker.site, key.role
         attempts = self._executions.select_current(key, attempts)
-        reused = self._executions.take_partner_entries(attempts) if role == AUDIT else None
-        built = reused or reactor.build_entries(attempts, role, site.worker)
+        built = reactor.build_entries(attempts, role, site.worker)
         entries = list(filter(None, built))
         if len(entries) < len(built):
             attempts = [attempt for attempt, entry in zip(attempts, built, strict=True) if entry]

@@ -12,16 +12,13 @@
 """
 
 from collections.abc import Iterable, Iterator
-from itertools import count, repeat
 
 from msgspec import Struct
 
 from forerun.net.messages import (
     AUDIT,
-    PRIMARY,
     Cancel,
     Dispatch,
-    DispatchEntry,
     Failure,
     InventoryEntry,
     PartitionKey,
@@ -46,7 +43,6 @@ class Execution(Struct, gc=False, eq=False):
     memory_mb: int
     changed_at: float  # When it was assigned or delayed.
     original: "Execution | None" = None  # The execution that this one duplicates.
-    entry: DispatchEntry | None = None  # Kept while its partner can be sent the same one.
     is_suspect: bool = False
 
 
@@ -106,26 +102,14 @@ class ExecutionTable:
                     self.request_executions([attempt], key.role)
         return current
 
-    def take_partner_entries(self, attempts: list[Attempt]) -> list[DispatchEntry | None] | None:
-        """Return what the primaries of attempts were sent, if the audits can be sent the same."""
-        primaries, entries = self._latest[False], []
-        for attempt in attempts:
-            primary = primaries.get(attempt)
-            if primary is None or primary.entry is None or primary.entry.input_tasks:
-                return None
-            entries.append(primary.entry)
-            primary.entry = None
-        return [*entries]
-
     def assign_executions(self, load: WorkerLoad, attempts: list[Attempt], dispatch: Dispatch, now: float) -> None:
         """dispatch.first_execution must be next_id."""
         role, cpus, memory_mb = dispatch.role, dispatch.cpus, dispatch.memory_mb
         site, latest = load.worker.site, self._latest[role == AUDIT]
         assigned = self.by_worker.setdefault(site.worker, {})
-        entries = dispatch.entries if role == PRIMARY else repeat(None)
-        for execution_id, attempt, entry in zip(count(self.next_id), attempts, entries):
+        for execution_id, attempt in enumerate(attempts, self.next_id):
             assigned[execution_id] = latest[attempt] = Execution(
-                execution_id, attempt, role, site, cpus, memory_mb, now, latest.get(attempt), entry
+                execution_id, attempt, role, site, cpus, memory_mb, now, latest.get(attempt)
             )
         self.next_id += len(attempts)
         self._loads.add_load(load, cpus * len(attempts), memory_mb * len(attempts), now)
@@ -156,28 +140,28 @@ class ExecutionTable:
         Every result, verdict and error passes this check. An execution is withdrawn when its attempt is superseded,
         its partition's epoch ends, or a duplicate has a result.
         """
-        assigned, latest = self.by_worker.get(worker, {}), self._latest
+        assigned, (others, audits) = self.by_worker.get(worker, {}), self._latest
         ended: list[Execution | None] = []
         cpus = memory_mb = 0
         for outcome in outcomes:
             execution = assigned.get(outcome.execution)
             if (
                 execution is None
-                or execution.attempt.id != outcome.attempt_id
-                or execution.attempt.partition_key != key
+                or (attempt := execution.attempt).id != outcome.attempt_id
+                or attempt.partition_key != key
             ):
                 ended.append(None)
                 continue
             ended.append(execution)
-            same_role = latest[execution.role == AUDIT]
-            if execution.original is None and same_role[execution.attempt] is execution:
-                del assigned[execution.id], same_role[execution.attempt]
+            same_role = audits if execution.role == AUDIT else others
+            if execution.original is None and same_role[attempt] is execution:
+                del assigned[execution.id], same_role[attempt]
                 cpus += execution.cpus
                 memory_mb += execution.memory_mb
             else:
                 self._remove_execution(execution)
                 if isinstance(outcome, Result):
-                    self._cancel_executions(list(iterate_duplicates(same_role.get(execution.attempt))))
+                    self._cancel_executions(list(iterate_duplicates(same_role.get(attempt))))
         self._loads.remove_load(worker, cpus, memory_mb)
         return ended
 

@@ -12,7 +12,7 @@ TRANSFER_PREFETCH_COUNT = 2
 MAX_TRANSFER_PREFETCH_S = 10.0
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
-MAX_PREFETCH_COUNT = 2048
+MAX_PREFETCH_COUNT = 512
 MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
 # Slots that other schedulers leave idle are used only once they have been idle for this many times the duration of the

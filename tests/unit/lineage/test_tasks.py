@@ -16,14 +16,14 @@ def build_table(inputs_by_vertex):
 
 def produce_outputs(table, vertices):
     for vertex in vertices:
-        table.open_attempt(vertex)
+        table.open_attempts([vertex])
         table.mark_produced([vertex])
 
 
 def pass_audits(table, vertices, may_release=lambda _: True):
     """Return the vertices that the audits verify."""
     table.mark_audited(vertices)
-    return table.advance_frontier(vertices, may_release)
+    return table.advance_frontier(vertices, lambda frontier: list(filter(may_release, frontier)))
 
 
 @pytest.fixture
@@ -61,7 +61,7 @@ def test_rollback_spares_ancestors_and_siblings_and_reruns_nothing_until_it_is_l
 
 def test_rollback_visits_a_running_join_once(diamond):
     produce_outputs(diamond, range(3))
-    diamond.open_attempt(BOTTOM)
+    diamond.open_attempts([BOTTOM])
     assert diamond.roll_back([TOP]) == [TOP, LEFT, RIGHT, BOTTOM]
     assert (diamond.live_count, diamond.running_count) == (0, 0)
 

@@ -46,7 +46,7 @@ class QueueDriver:
         vertices = [self.vertices[task_id] for task_id in task_ids]
         self.tasks.mark_audited(vertices)
         self.queue.estimates.record_verdicts([self.launched[task_id] for task_id in task_ids], [], self.now)
-        self.tasks.advance_frontier(vertices, lambda vertex: True)
+        self.tasks.advance_frontier(vertices, list)
 
     def roll_back_task(self, task_id):
         self.tasks.reopen_tasks(self.tasks.roll_back([self.vertices[task_id]]), 0)
@@ -125,7 +125,7 @@ def test_committed_remote_input_shows_that_the_exposure_of_the_others_has_fallen
         driver.tasks.mark_produced([vertex])
         driver.estimator.set_remote_exposure(vertex, 40)
     assert driver.run_tasks() == []
-    driver.tasks.advance_frontier([driver.remote_vertices[0]], lambda vertex: True)
+    driver.tasks.advance_frontier([driver.remote_vertices[0]], list)
     assert driver.run_tasks() == ["join"]
 
 
