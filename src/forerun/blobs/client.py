@@ -171,8 +171,9 @@ class BlobClient:
         try:
             yield self._clients[address]
         finally:
-            self._use_counts -= Counter([address])
-            if address not in self._use_counts:
+            self._use_counts[address] -= 1
+            if not self._use_counts[address]:
+                del self._use_counts[address]
                 self._idle_addresses[address] = None
             if len(self._idle_addresses) > self._max_idle_connections:
                 del self._idle_addresses[oldest_address := next(iter(self._idle_addresses))]

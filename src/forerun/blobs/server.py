@@ -5,16 +5,18 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Protocol, TypeVar
 
-from forerun.blobs.protocol import BlobEntry, ProbeServer, ReadBlobs, ReadChunk, VerifyBlob
+from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry, ProbeServer, ReadBlobs, ReadChunk, VerifyBlob
 from forerun.blobs.reads import limit_total_duration, run_reads
 from forerun.errors import BlobUnavailableError, ForerunError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
 T = TypeVar("T")
-# Runs on the event loop. Returns the reply to ReadBlobs, or an empty list if reading the first blob might block.
-CachedReader = Callable[[list[bytes]], list[BlobEntry]]
+# Runs on the event loop. Returns the entries for a prefix of the digests that needs no disk and fits in a byte count.
+CachedReader = Callable[[list[bytes], int], list[BlobEntry]]
 
+_MAX_IMMEDIATE_REPLY_BYTES = 128 << 10
+_MAX_IMMEDIATE_BLOBS = 8
 _MAX_QUEUED_VERIFICATIONS = 10_000  # A further report is dropped. The next reader of that blob repeats it.
 
 
@@ -30,11 +32,11 @@ class BlobSource(Protocol):
 
 
 def register_blob_handlers(
-    server: RpcServer, source: BlobSource, read_roles: Collection[Role], read_cached: CachedReader = lambda digests: []
+    server: RpcServer, source: BlobSource, read_roles: Collection[Role], read_cached: CachedReader = lambda *_: []
 ) -> None:
     handlers = _ReadHandlers(source, read_cached)
     server.register(ProbeServer, lambda request: None, read_roles)
-    server.register_bulk(ReadBlobs, handlers.read_blobs, read_roles)
+    server.register_bulk(ReadBlobs, handlers.read_blobs, read_roles, handlers.find_small_reply)
     server.register_bulk(ReadChunk, handlers.read_chunk, read_roles)
     server.register(VerifyBlob, handlers.queue_verification, read_roles)
 
@@ -46,8 +48,13 @@ class _ReadHandlers:
         self._suspected_digests: dict[bytes, None] = {}
         self._verifier: asyncio.Task[None] | None = None
 
+    def find_small_reply(self, request: ReadBlobs) -> list[BlobEntry] | None:
+        if len(request.digests) > _MAX_IMMEDIATE_BLOBS:
+            return None
+        return self._read_cached(request.digests, _MAX_IMMEDIATE_REPLY_BYTES) or None
+
     async def read_blobs(self, request: ReadBlobs) -> list[BlobEntry]:
-        if entries := self._read_cached(request.digests):
+        if entries := self._read_cached(request.digests, CHUNK_BYTES):
             return entries
         return await read_source(lambda: self._source.read_entries(request.digests), request.timeout_s)
 

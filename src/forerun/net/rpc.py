@@ -89,7 +89,7 @@ class RpcServer:
         self._max_frame_bytes = max_frame_bytes
         self._handlers: dict[type[Struct], tuple[Callable[[Any], object], Collection[Role]]] = {}
         self._tasks: set[asyncio.Future[Any]] = set()
-        self._bulk_types: set[type[Struct]] = set()
+        self._bulk_types: dict[type[Struct], Callable[[Any], object]] = {}  # With find_reply.
         self._bulk_limit = asyncio.Semaphore(MAX_BULK_REPLIES)
 
     def register(
@@ -102,14 +102,19 @@ class RpcServer:
         self._handlers[request_type] = (handler, roles)
 
     def register_bulk(
-        self, request_type: type[RequestT], handler: Callable[[RequestT], Awaitable[object]], roles: Collection[Role]
+        self,
+        request_type: type[RequestT],
+        handler: Callable[[RequestT], Awaitable[object]],
+        roles: Collection[Role],
+        find_reply: Callable[[RequestT], object] = lambda request: None,
     ) -> None:
         """Like register(), for a coroutine function that returns a large reply.
 
         Requests queue, so that at most one reply for each connection, and MAX_BULK_REPLIES in all, are in memory.
+        find_reply may return a small reply, which then needs no asyncio task. It returns None otherwise.
         """
         self.register(request_type, handler, roles)
-        self._bulk_types.add(request_type)
+        self._bulk_types[request_type] = find_reply
 
     def get_acceptors(self) -> dict[Role, Callable[[Connection], object]]:
         return dict.fromkeys(Role, self.accept_connection)
@@ -152,7 +157,9 @@ class RpcServer:
         if session.handler_counts[request_type] >= MAX_WINDOW_REQUESTS:
             raise ClusterUnavailableError(f"{MAX_WINDOW_REQUESTS} {request_type.__name__} requests are in progress")
         if request_type in self._bulk_types:
-            return self._build_bulk_reply(session, partial(handler, request))
+            is_idle = not (session.connection.is_sending or session.bulk_lock.locked())
+            reply = self._bulk_types[request_type](request) if is_idle else None
+            return self._build_bulk_reply(session, partial(handler, request)) if reply is None else reply
         return handler(request)
 
     def _start_task(self, awaitable: Awaitable[T]) -> asyncio.Future[T]:

@@ -37,9 +37,7 @@ class LocalBlobs:
 
     def read_without_blocking(self, file: OutputFile) -> bytes | None:
         """Return the checked content of a small file, if it is in memory or in the page cache."""
-        data = self._packs.read_cached_blob(file.digest) if file.data is None else file.data
-        if data is None:
-            data = read_range(self._files.get_path(file.digest), 0, max(file.size, 0), may_block=False)
+        data = self._read_cached_blob(file.digest) if file.data is None else file.data
         return data if data is not None and sha256(data).digest() == file.digest else None
 
     def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
@@ -50,16 +48,14 @@ class LocalBlobs:
             remaining_bytes -= len(entry) if isinstance(entry, bytes) else 0
         return entries
 
-    def read_cached_entries(self, digests: list[bytes]) -> list[BlobEntry]:
-        """Like read_entries, but ends before the first blob that is neither in memory nor in a cached pack."""
+    def read_cached_entries(self, digests: list[bytes], max_bytes: int) -> list[BlobEntry]:
+        """Implements CachedReader."""
         entries: list[BlobEntry] = []
-        remaining_bytes = CHUNK_BYTES
         for digest in digests:
-            if (data := self._packs.read_cached_blob(digest)) is None:
+            max_bytes -= self.get_size(digest)
+            if max_bytes < 0 or (data := self._read_cached_blob(digest)) is None:
                 break
             entries.append(data)
-            if (remaining_bytes := remaining_bytes - len(data)) <= 0:
-                break
         return entries
 
     def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
@@ -87,6 +83,14 @@ class LocalBlobs:
         for digest in digests:
             if (data := self._packs.read_blob(digest)) is not None:
                 self._files.write_file(digest, data)
+
+    def _read_cached_blob(self, digest: bytes) -> bytes | None:
+        if (data := self._packs.read_cached_blob(digest)) is not None:
+            return data
+        if (copy := self._files.get_copies([digest]).get(digest)) is None or copy.size > CHUNK_BYTES:
+            return None
+        data = read_range(self._files.get_path(digest), 0, copy.size, may_block=False)
+        return data if data is not None and len(data) == copy.size else None
 
     def _read_entry(self, digest: bytes) -> BlobEntry:
         location = self._packs.locate_blob(digest)

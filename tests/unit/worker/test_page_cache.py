@@ -26,8 +26,8 @@ async def test_cached_reply_is_bounded_and_ends_before_a_blob_that_needs_a_threa
     digests = [sha256(data).digest() for data in contents]
     await blobs.write_blobs(dict(zip(digests, contents, strict=True)))
     for _ in ("in memory", "in packs"):
-        assert blobs.read_cached_entries(digests) == contents[: CHUNK_BYTES // MAX_PACKED_BLOB_BYTES]
-        assert blobs.read_cached_entries([digests[0], bytes(32), digests[1]]) == contents[:1]
+        assert blobs.read_cached_entries(digests, CHUNK_BYTES) == contents[: CHUNK_BYTES // MAX_PACKED_BLOB_BYTES]
+        assert blobs.read_cached_entries([digests[0], bytes(32), digests[1]], CHUNK_BYTES) == contents[:1]
         await packs.write_changes()
     packs.locate_blob(digests[0])[0].write_bytes(bytes(1000))
-    assert blobs.read_cached_entries(digests) == []
+    assert blobs.read_cached_entries(digests, CHUNK_BYTES) == []
