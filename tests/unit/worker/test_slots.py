@@ -28,8 +28,8 @@ from forerun.net.messages import (
 from forerun.worker import results
 from forerun.worker.effects import WorkerEffects
 from forerun.worker.queue import EXTRA_PREPARING_COUNT
-from forerun.worker.request import ExecutionError
-from forerun.worker.slots import LONG_TRANSFER_S, WorkerSlots
+from forerun.worker.request import ExecutionError, ExecutionResult
+from forerun.worker.slots import LONG_TRANSFER_S, MAX_HASHING_PER_STEP_S, WorkerSlots
 from forerun.worker.synthetic import compute_output
 
 PARTITION_KEY = PartitionKey(1, 0)
@@ -300,3 +300,38 @@ def test_prepared_execution_runs_while_urgent_ones_wait_for_its_disk_space():
     worker.send_message(Dispatch(PARTITION_KEY, PRIMARY, 2, entries, urgent=True))
     worker.slots.end_preparation(execution)
     assert worker.list_called("run_prepared") == [1]
+
+
+def test_results_and_verdicts_share_frames_behind_a_long_queue():
+    worker = WorkerHarness()
+    for execution_id in range(200):
+        spec = SyntheticSpec("task", sleep_ms=10, audit_delay_ms=100)
+        worker.dispatch_execution(execution_id, role=execution_id % 2, spec=spec)
+    assert len(worker.run_until(1)) >= 80
+    assert sum(isinstance(message, Report) for message in worker.sent) == 4
+
+
+def test_urgent_verdict_waits_neither_for_a_long_queue_nor_for_an_earlier_verdict():
+    worker = WorkerHarness()
+    worker.dispatch_execution(1, role=AUDIT, spec=SyntheticSpec("task", audit_delay_ms=990))
+    worker.dispatch_execution(2, role=AUDIT, spec=SyntheticSpec("hub", audit_delay_ms=1000), urgent=True)
+    for execution_id in range(3, 200):
+        worker.dispatch_execution(execution_id, spec=SyntheticSpec("task", sleep_ms=10))
+    assert 2 not in worker.run_until(0.999)
+    assert 2 in worker.run_until(1)
+
+
+def test_step_ends_once_hashing_has_taken_long():
+    worker = WorkerHarness()
+
+    def run_prepared(_execution):
+        worker.now += MAX_HASHING_PER_STEP_S
+        return ExecutionResult(b"output", b"")
+
+    worker.effects.prepare_request.return_value = True
+    worker.effects.run_prepared.side_effect = run_prepared
+    worker.dispatch_execution(1)
+    for execution_id in range(2, 10):
+        worker.dispatch_execution(execution_id, spec=SyntheticSpec("task", output_bytes=200_000))
+    worker.now = 1
+    assert worker.list_called("run_prepared") == [2]
