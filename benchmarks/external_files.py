@@ -81,8 +81,10 @@ def measure_cpu_times() -> Counter[str]:
     for process in psutil.Process().children(recursive=True):
         with suppress(psutil.Error):
             if "store" in process.cmdline():
-                times["stores_cpu_s"] += sum(process.cpu_times()[:2])
-                times["store_loops_cpu_s"] += sum(process.threads()[0][1:])
+                times["stores_cpu_s"] += sum(sum(each.cpu_times()[:4]) for each in (process, *process.children()))
+                times["store_loops_cpu_s"] += next(
+                    sum(each[1:]) for each in process.threads() if each.id == process.pid
+                )
     return times
 
 

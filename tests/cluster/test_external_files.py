@@ -1,5 +1,6 @@
 """Large external files are uploaded while others are hashed, and directories travel as manifests."""
 
+import math
 import os
 import shutil
 from hashlib import sha256
@@ -9,6 +10,7 @@ import pytest
 from forerun import Client, InvalidInputError
 from forerun.blobs.client import BlobClient
 from forerun.sink import uploads
+from forerun.sink.upload_chains import UploadChains
 from tests.harness.support import wait_until, write_job_file
 
 FILE_BYTES = 1_500_000
@@ -29,28 +31,38 @@ def job_file(tmp_path, contents):
     return write_job_file(tmp_path / "job.jsonl", [task])
 
 
+@pytest.fixture(params=["rpc", "streams"])
+def transport(request, monkeypatch):
+    monkeypatch.setattr(uploads, "MIN_STREAMED_BYTES", 0 if request.param == "streams" else math.inf)
+    return request.param
+
+
 def check_result(client, job_id, contents):
     (result,) = client.iterate_results(job_id)
     assert result.read_text().split()[0] == sha256(b"".join(contents)).hexdigest()
 
 
-def test_client_sends_a_file_once_and_none_that_the_stores_hold(client, job_file, contents, monkeypatch):
-    sent_names, upload_blobs = [], BlobClient.upload_blobs
+def test_client_sends_a_file_once_and_none_that_the_stores_hold(client, job_file, contents, monkeypatch, transport):
+    transfers, upload_blobs, upload_file = [], BlobClient.upload_blobs, UploadChains.upload_file
 
     async def record_upload(self, address, group, blobs):
-        sent_names.extend(content.name for content in blobs.values() if not isinstance(content, bytes))
+        transfers.extend(("rpc", content.name) for content in blobs.values() if not isinstance(content, bytes))
         await upload_blobs(self, address, group, blobs)
 
+    async def record_stream(self, links, group, digest, path):
+        transfers.append(("streams", path.name))
+        await upload_file(self, links, group, digest, path)
+
     monkeypatch.setattr(BlobClient, "upload_blobs", record_upload)
-    monkeypatch.setattr(uploads, "MAX_FORWARDED_FILE_BYTES", FILE_BYTES + 18)
+    monkeypatch.setattr(UploadChains, "upload_file", record_stream)
     # A suspicion, which load can cause, would rightly add a store.
     monkeypatch.setattr(uploads.StoreLink, "is_suspected", property(lambda _: False, lambda *_: None), raising=False)
     job_id = client.submit(job_file)
-    assert sorted(sent_names) == [f"{index:02}" for index in [*range(20), 19]]
-    sent_names.clear()
+    assert sorted(transfers) == [(transport, f"{index:02}") for index in range(20)]
+    transfers.clear()
     client.submit(job_file, job_id=job_id)
     check_result(client, client.submit(job_file), contents)
-    assert sent_names == []
+    assert transfers == []
 
 
 def test_files_outlast_a_store_that_dies_during_the_upload_and_go_with_their_job(
@@ -83,7 +95,7 @@ def test_files_outlast_a_store_that_dies_during_the_upload_and_go_with_their_job
         wait_until(lambda: not list_copies())
 
 
-def test_file_that_changes_between_hash_and_upload_is_refused(client, job_file, monkeypatch):
+def test_file_that_changes_between_hash_and_upload_is_refused(client, job_file, monkeypatch, transport):
     upload_file = uploads.EarlyUploader.upload_file
 
     async def upload_changed_file(self, digest, path, size):

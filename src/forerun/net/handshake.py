@@ -16,6 +16,7 @@ PROTOCOL_VERSION = 1
 HANDSHAKE_TIMEOUT_S = 30.0
 LINK_TIMEOUT_S = 12
 
+_TLS_HANDSHAKE_RECORD = b"\x16"
 _GREETING_FORMAT = struct.Struct(">8sI")
 _MAGIC = b"forerun\0"
 GREETING = _GREETING_FORMAT.pack(_MAGIC, PROTOCOL_VERSION)  # The first TLS record in each direction.
@@ -45,6 +46,12 @@ async def perform_handshake(
     except BaseException:
         sock.close()
         raise
+
+
+async def is_tls_client(sock: socket.socket) -> bool:
+    """Wait for the peer's first byte, and leave it in the socket."""
+    await _wait_readable(sock)
+    return sock.recv(1, socket.MSG_PEEK) == _TLS_HANDSHAKE_RECORD
 
 
 def _set_socket_options(sock: socket.socket) -> None:

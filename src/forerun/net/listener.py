@@ -3,17 +3,19 @@
 import asyncio
 import logging
 import socket
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 
 from forerun.errors import ForerunError
 from forerun.net.address import format_address, get_address_family, parse_address
 from forerun.net.connection import Connection
-from forerun.net.handshake import perform_handshake
+from forerun.net.handshake import HANDSHAKE_TIMEOUT_S, is_tls_client, perform_handshake
 from forerun.net.tls import Credentials, Role, create_context
 
 logger = logging.getLogger(__name__)
 
 Acceptors = Mapping[Role, Callable[[Connection], object]]
+RawAcceptor = Callable[[socket.socket], Awaitable[None]]
 
 _BACKLOG = 4096
 # Without this limit, 1,000 simultaneous handshakes stall the event loop for seconds (journal/transport.md).
@@ -25,9 +27,12 @@ class Listener:
     """Listens on address from construction until close(). Port 0 selects a free port; see the port attribute.
 
     Each authenticated connection goes to acceptors[peer role], which must call its start(). Other roles are refused.
+    A socket that does not start with TLS goes to accept_raw, and is closed when that returns.
     """
 
-    def __init__(self, address: str, credentials: Credentials, acceptors: Acceptors) -> None:
+    def __init__(
+        self, address: str, credentials: Credentials, acceptors: Acceptors, accept_raw: RawAcceptor | None = None
+    ) -> None:
         create_context(credentials, True)  # Reports invalid credentials now instead of on every connection.
         host, port = parse_address(address)
         try:
@@ -38,6 +43,7 @@ class Listener:
         self.port: int = self._socket.getsockname()[1]
         self._credentials = credentials
         self._acceptors = acceptors
+        self._accept_raw = accept_raw
         self._loop = asyncio.get_running_loop()
         self._step_limit = asyncio.Semaphore(_HANDSHAKE_STEPS_PER_ITERATION)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -72,10 +78,18 @@ class Listener:
             sock.setblocking(False)
             task = self._loop.create_task(self._serve_socket(sock, format_address(*peer[:2])))
             self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            task.add_done_callback(partial(self._finish_task, sock))
+
+    def _finish_task(self, sock: socket.socket, task: asyncio.Task[None]) -> None:
+        self._tasks.discard(task)
+        sock.close()
 
     async def _serve_socket(self, sock: socket.socket, peer_address: str) -> None:
         try:
+            if self._accept_raw:
+                async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                    if not await is_tls_client(sock):
+                        return await self._accept_raw(sock)
             connection = await perform_handshake(sock, peer_address, self._credentials, True, self._step_limit)
         except OSError as error:
             logger.info("handshake with %s failed: %r", peer_address, error)

@@ -58,7 +58,7 @@ def _open_pipe(text: str) -> Iterator[str]:
         yield f"/proc/self/fd/{read_descriptor}"
 
 
-def get_peer_role(session: ssl.SSLObject) -> Role:
+def get_peer_role(session: ssl.SSLObject | ssl.SSLSocket) -> Role:
     """Return the role in the verified certificate of the peer. Raises ConnectionError if it has none."""
     subject = (session.getpeercert() or {}).get("subject", ())
     for role in Role:

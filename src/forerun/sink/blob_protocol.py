@@ -13,9 +13,11 @@ from forerun.blobs.protocol import MAX_BATCH_BLOBS, Digest, Group
 from forerun.errors import BlobUnavailableError
 from forerun.formats import StoredFormat
 from forerun.sink.records import JobRecord
+from forerun.sink.upload_stream import TOKEN_BYTES
 
 UPLOAD_LIST_FORMAT = StoredFormat("upload-list", 1, list[bytes])
 
+Token = Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
 DigestBatch = Annotated[list[Digest], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
@@ -44,6 +46,21 @@ class CopyBlobs(Struct, tag=True):
 
     group: Group
     digests: DigestBatch
+
+
+class OpenReceiver(Struct, tag=True):
+    """The store expects an upload stream with token, and passes it on to next_store, which must expect it too."""
+
+    token: Token
+    next_store: str | None
+
+
+class InstallReceivedBlob(Struct, tag=True):
+    """Adds the next file of the upload stream with token to group. Answered once that file is durable."""
+
+    token: Token
+    group: Group
+    digest: Digest
 
 
 class PublishBlobs(Struct, tag=True):

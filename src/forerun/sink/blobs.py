@@ -24,6 +24,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.tasks import run_for_each, split_batches
+from forerun.sink.upload_chains import UploadChains
 from forerun.sink.uploads import EarlyUploader
 
 Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and addresses of the workers that hold it.
@@ -41,9 +42,11 @@ class SinkBlobs:
         self._pool = pool
         self._outage_timeout_s = outage_timeout_s
         self._blob_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
+        self._chains = UploadChains(credentials)
 
     def close(self) -> None:
         self._blob_client.close()
+        self._chains.close()
 
     async def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of each digest. The caller bounds their total size."""
@@ -72,7 +75,7 @@ class SinkBlobs:
         await run_for_each(download_batch, _split_streams(list(paths)), _STREAM_COUNT)
 
     def create_uploader(self, job_id: str) -> EarlyUploader:
-        return EarlyUploader(self._pool, self._blob_client, job_id)
+        return EarlyUploader(self._pool, self._blob_client, self._chains, job_id)
 
     async def stage_submission(
         self,

@@ -4,37 +4,43 @@ import asyncio
 import itertools
 import logging
 import os
+import time
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
+from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.errors import ForerunError
 from forerun.sink.blob_protocol import CopyBlobs, PrepareUpload, get_submission_group
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.protocol import PrepareSubmission
 from forerun.sink.records import JobRecord
 from forerun.sink.tasks import run_until_all
+from forerun.sink.upload_chains import UploadChains
 
 logger = logging.getLogger(__name__)
 
-# A store passes on only complete blobs, so a larger file goes from the client to every store of the majority at once.
-MAX_FORWARDED_FILE_BYTES = 256 << 20
+MIN_STREAMED_BYTES = 64 << 20  # Of a submission so far. With less, starting the stores' receivers gains nothing.
+_CHAIN_RETRY_INTERVAL_S = 30.0
 
 
 class EarlyUploader:
     """Only saves time: the submission itself finds what has arrived, sends the rest and reports errors."""
 
-    def __init__(self, pool: StorePool, client: BlobClient, job_id: str) -> None:
+    def __init__(self, pool: StorePool, client: BlobClient, chains: UploadChains, job_id: str) -> None:
         self.upload_key = b""  # Until the first upload.
         self._pool = pool
         self._client = client
+        self._chains = chains
         self._job_id = job_id
+        self._byte_count = 0
+        self._chain_retry_time = 0.0
         self._is_new_job: bool | None = None
         self._lock = asyncio.Lock()
         self._file_numbers = itertools.count()
         self._failed_stores: set[str] = set()
 
     async def upload_file(self, digest: bytes, path: Path, size: int) -> None:
-        """Send the file to one store, from which the rest of a majority copies it. The stores take turns."""
+        """Bring the file to a majority, and send it at most once unless something fails."""
         async with self._lock:
             if self._is_new_job is None:
                 self._is_new_job = await self._check_job_id()
@@ -42,11 +48,30 @@ class EarlyUploader:
         links = [link for link in self._pool.rank_links() if link.name not in self._failed_stores]
         if len(links := links[: self._pool.majority]) < self._pool.majority or not self._is_new_job:
             return
-        if size <= MAX_FORWARDED_FILE_BYTES:
-            await self._supply_store(links.pop(next(self._file_numbers) % len(links)), digest, path, False)
-            await run_until_all(*(self._supply_store(link, digest, path, True) for link in links))
-        else:
-            await run_until_all(*(self._supply_store(link, digest, path, False) for link in links))
+        self._byte_count += size
+        if (
+            size > CHUNK_BYTES
+            and self._byte_count >= MIN_STREAMED_BYTES
+            and await self._stream_file(links, digest, path)
+        ):
+            return
+        await self._supply_store(links.pop(next(self._file_numbers) % len(links)), digest, path, False)
+        await run_until_all(*(self._supply_store(link, digest, path, True) for link in links))
+
+    async def _stream_file(self, links: list[StoreLink], digest: bytes, path: Path) -> bool:
+        """Return whether the stores of links have the file now."""
+        if time.monotonic() < self._chain_retry_time:
+            return False
+        group = get_submission_group(self._job_id, self.upload_key)
+        try:
+            replies = await asyncio.gather(*(link.call(PrepareUpload(group, [digest]), list[bytes]) for link in links))
+            if targets := list(itertools.compress(links, replies)):
+                await self._chains.upload_file(targets, group, digest, path)
+            return True
+        except (ForerunError, OSError) as error:
+            logger.info("cannot stream %s to the stores: %s", path, error)
+            self._chain_retry_time = time.monotonic() + _CHAIN_RETRY_INTERVAL_S
+            return False
 
     async def _check_job_id(self) -> bool:
         """A repeated submission uploads nothing."""

@@ -27,6 +27,7 @@ from forerun.sink.tasks import run_until_first
 from forerun.store.catalog import Acknowledgements, Catalog
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance import Maintenance
+from forerun.store.receivers.table import ReceiverTable
 from forerun.store.replica import Replica
 
 
@@ -37,6 +38,7 @@ class BlobService:
         self._pool = pool
         self._storage = BlobStorage(node.data_dir / "blobs")
         self._replica = Replica(node.name, self._storage, config.credentials, pool)
+        self.receivers = ReceiverTable(config, self._storage.temporary_directory, self._replica.open_group)
         self._maintenance = Maintenance(self._replica, self._storage, catalog, pool, excluded_stores)
         self._checks = asyncio.create_task(self._storage.run_checks())  # Blobs are served in every state.
 
@@ -64,6 +66,7 @@ class BlobService:
 
     def close(self) -> None:
         self._checks.cancel()
+        self.receivers.close()
         self._replica.close()
         self._storage.close()
 
@@ -96,6 +99,7 @@ class BlobService:
         register_blob_handlers(server, storage, set(Role))
         PieceServer(storage).register_handlers(server)
         register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
+        self.receivers.register_handlers(server)
         register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
         register(CopyBlobs, lambda each: replica.pull_blobs(each.group, dict.fromkeys(each.digests, ())), writers)
         register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})

@@ -58,7 +58,8 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
         stack.callback(pool.close)
         store = _Store(config, node, pool, ordering)
         stack.callback(store.close)
-        stack.callback(Listener(node.listen_address, config.credentials, store.server.get_acceptors()).close)
+        listener = Listener(node.listen_address, config.credentials, store.server.get_acceptors(), store.accept_stream)
+        stack.callback(listener.close)
         await stack.enter_async_context(serve_metrics(node.metrics_address, config.credentials, store.get_samples))
         await run_until_first(ordering.run_member(store.serve_requests), store.histories.observe_continuously())
 
@@ -72,6 +73,7 @@ class _Store:
         self._records = ordering.records
         self._metadata = Metadata(ordering.records, lambda digests: self._blobs.read_blobs(digests))
         self._blobs: BlobService = BlobService(config, node, pool, self._metadata, ordering.exchange.excluded_stores)
+        self.accept_stream = self._blobs.receivers.accept_stream
         self._coordinator = Coordinator(self._blobs, self._metadata)
         self._heartbeats = HeartbeatTable()
         self.histories = HistoryService(config, ordering.records, self._store_index)

@@ -43,9 +43,7 @@ def append_records(path: Path, pack_size: int, records: memoryview, is_aligned: 
     offset = pack_size + (-pack_size % _BLOCK_BYTES if is_aligned else 0)
     descriptor = os.open(path, os.O_WRONLY | (0 if pack_size else os.O_CREAT | os.O_EXCL), 0o600)
     try:
-        written_bytes = _write_directly(descriptor, records, offset) if is_aligned else 0
-        while written_bytes < len(records):
-            written_bytes += os.pwrite(descriptor, records[written_bytes:], offset + written_bytes)
+        write_range(descriptor, records, offset, is_aligned)
         os.fdatasync(descriptor)
         if not pack_size:
             sync_path(path.parent)
@@ -58,6 +56,14 @@ def append_records(path: Path, pack_size: int, records: memoryview, is_aligned: 
     finally:
         os.close(descriptor)
     return offset
+
+
+def write_range(descriptor: int, data: memoryview, offset: int, is_aligned: bool) -> None:
+    """is_aligned says that data and offset are at page boundaries. Whole blocks then bypass the page cache."""
+    blocks = data[: len(data) - len(data) % _BLOCK_BYTES]
+    written_bytes = _write_directly(descriptor, blocks, offset) if is_aligned else 0
+    while written_bytes < len(data):
+        written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
 
 
 def _write_directly(descriptor: int, data: memoryview, offset: int) -> int:
