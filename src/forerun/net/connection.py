@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from msgspec import DecodeError, msgpack
 
 from forerun.net.framing import DEFAULT_MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
+from forerun.net.reader_group import ReaderGroup
 from forerun.net.tls import Role, get_peer_role
 
 T = TypeVar("T")
@@ -47,6 +48,7 @@ class Connection:
         self.close_reason = ""
         self.is_closed = False
         self._loop = asyncio.get_running_loop()
+        self._readers: asyncio.AbstractEventLoop | ReaderGroup = self._loop
         self._socket = sock
         self._incoming = session.incoming
         self._outgoing = session.outgoing
@@ -63,16 +65,18 @@ class Connection:
         on_message: Callable[[T], object],
         on_close: Callable[[], object] | None = None,
         max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES,
+        readers: ReaderGroup | None = None,
     ) -> None:
         """Begin to receive. on_close runs exactly once, from the event loop, whichever side closes."""
         self._decode: Callable[[memoryview], Any] = decoder.decode
         self._on_message: Callable[[Any], object] = on_message
         self._parser = FrameParser(max_frame_bytes)
         self._on_close = on_close
+        self._readers = readers or self._loop
         if self.is_closed:
             self._loop.call_soon(self._report_close)
         else:
-            self._loop.add_reader(self._socket.fileno(), self._receive_segments)
+            self._readers.add_reader(self._socket.fileno(), self._receive_segments)
             if self._incoming.pending:  # Frames that arrived together with the end of the handshake.
                 self._loop.call_soon(self._receive_early_frames)
 
@@ -114,7 +118,7 @@ class Connection:
         self._unsent = b""
         self._queue.clear()
         self._flushed_event.set()
-        self._loop.remove_reader(self._socket.fileno())
+        self._readers.remove_reader(self._socket.fileno())
         self._loop.remove_writer(self._socket.fileno())
         self._socket.close()
         self._loop.call_soon(self._report_close)

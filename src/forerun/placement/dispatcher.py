@@ -21,6 +21,7 @@ SMALL_JOB_FRACTION = 0.1
 MAX_LOOKAHEAD_COUNT = 1024
 MAX_AUDIT_BACKLOG_WINDOWS = 2
 MAX_UNSENT_WIDE_INPUTS = 16_384
+REPORT_INTERVAL_FRACTION = 0.08  # Of the work that is queued behind a slot.
 
 
 class Dispatcher:
@@ -32,6 +33,7 @@ class Dispatcher:
     def __init__(
         self, tables: PlacementTables, disks: DiskPressure, partitions: Mapping[PartitionKey, Partition]
     ) -> None:
+        self.report_interval_s = 0.0
         self._disks = disks
         self._tables = tables
         self._outbox = tables.outbox
@@ -69,13 +71,13 @@ class Dispatcher:
         }
         self._has_priorities = lowest < highest
 
-    def dispatch_executions(self, now: float, looks_beyond_share: bool, is_sending: Callable[[str], bool]) -> None:
-        """Unless looks_beyond_share is set, this stops as soon as this scheduler's own share is full.
+    def dispatch_executions(self, now: float, may_exceed_share: bool, is_sending: Callable[[str], bool]) -> None:
+        """Unless may_exceed_share is set, this stops as soon as this scheduler's own share is full.
 
         is_sending tells whether a worker's connection has unsent bytes. Wide joins wait for the previous ones to leave.
         """
         loads = self._loads
-        if not (loads.spare or looks_beyond_share):
+        if not (loads.spare or may_exceed_share):
             return
         self._now = now
         self._selector.refresh_tiers()
@@ -96,17 +98,21 @@ class Dispatcher:
         demand = self._waiting.execution_count + 2 * sum(launchable.values())
         self._even_count = demand // (len(loads.spare) or 1) + 1
         self._is_saturated = demand > loads.shared_slot_count
+        loads.record_backlog(demand)
         keys = self._waiting.list_keys()
         if self._has_priorities:
             first_keys = [key for key in keys if key.partition_key.job_key in self._overtaking_jobs]
             first_reactors = [each for each in launchable if each.key.job_key in self._overtaking_jobs]
-            self._fill_workers(first_keys, first_reactors, looks_beyond_share)
-        self._fill_workers(keys, list(launchable), looks_beyond_share)
+            self._fill_workers(first_keys, first_reactors, may_exceed_share)
+        self._fill_workers(keys, list(launchable), may_exceed_share)
+        # A partition without a backlog waits for each result.
+        may_wait = len(launchable) == len(self._partitions) and not self._overtaking_jobs
+        self.report_interval_s = REPORT_INTERVAL_FRACTION * loads.estimate_queued_time() if may_wait else 0.0
 
-    def _fill_workers(self, keys: list[GroupKey], reactors: list[PartitionReactor], looks_beyond_share: bool) -> None:
+    def _fill_workers(self, keys: list[GroupKey], reactors: list[PartitionReactor], may_exceed_share: bool) -> None:
         loads = self._loads
         for key in keys:
-            if not (loads.spare or looks_beyond_share):
+            if not (loads.spare or may_exceed_share):
                 return
             self._serve_group(key)
         while reactors and (self._launch_for(loads.idle, reactors) or self._launch_for(loads.spare, reactors)):

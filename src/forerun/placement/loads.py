@@ -7,6 +7,7 @@ from forerun.net.messages import Occupancy
 from forerun.placement.registry import Worker
 
 PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and lets reports and dispatches batch.
+MAX_PREFETCH_S = 0.4  # It grows to this while at least as much work remains to be launched.
 # While inputs are transferred, at least this much is queued, so that the transfers overlap the running execution.
 TRANSFER_PREFETCH_COUNT = 2
 MAX_TRANSFER_PREFETCH_S = 10.0
@@ -77,7 +78,9 @@ class LoadTable:
         self.share_version = 0
         self.mean_duration_s = 0.0  # This and the next are over all workers.
         self.longest_duration_s = 0.0
+        self.slot_busy_s = 0.0  # How long an average slot of the share has executed in all.
         self.occupancy_version = 0
+        self._prefetch_s = PREFETCH_S
         self._shared: list[WorkerLoad] = []
         self._surplus_delay_s = 0.0
         self._surplus_delay_expires_at = -inf
@@ -137,6 +140,7 @@ class LoadTable:
 
     def record_durations(self, load: WorkerLoad, count: int, total_s: float, now: float) -> None:
         load.execution_count += count
+        self.slot_busy_s += total_s / (self.shared_slot_count or 1)
         load.progress_at, load.transfer_ends_at = now, 0.0
         mean_s = max(total_s / count, 1e-6)
         self.longest_duration_s = max(self.longest_duration_s, mean_s)
@@ -144,6 +148,18 @@ class LoadTable:
         previous_s = mean_s if load.mean_duration_s == inf else load.mean_duration_s
         load.mean_duration_s = previous_s + (mean_s - previous_s) * count / (count + 16)
         self._update_window(load)
+
+    def record_backlog(self, execution_count: int) -> None:
+        """Set the prefetch of later windows from the number of executions that have no worker."""
+        backlog_s = 0 if self.has_transfers else execution_count * self.mean_duration_s / (self.shared_slot_count or 1)
+        self._prefetch_s = min(max(backlog_s, PREFETCH_S), MAX_PREFETCH_S)
+
+    def estimate_queued_time(self) -> float:
+        """Return the seconds of work behind a slot whose window is full, or 0 unless a backlog keeps it full."""
+        if self.idle or self._prefetch_s == PREFETCH_S or not self._shared:
+            return 0.0
+        load = self._shared[0]
+        return min((load.window / load.share - 1) * self.mean_duration_s, self._prefetch_s)
 
     def record_transfer(self) -> None:
         self.has_transfers = True
@@ -173,7 +189,7 @@ class LoadTable:
 
     def _update_window(self, load: WorkerLoad) -> None:
         limit = max(load.prefetch_limit, MAX_PREFETCH_PER_SLOT * load.share)
-        depth = PREFETCH_S / load.mean_duration_s
+        depth = self._prefetch_s / load.mean_duration_s
         if self.has_transfers:
             depth = max(depth, min(TRANSFER_PREFETCH_COUNT, MAX_TRANSFER_PREFETCH_S / load.mean_duration_s))
         load.window = load.share + min(int(load.share * depth), limit)

@@ -9,6 +9,7 @@ from msgspec import msgpack
 from forerun.net.connection import Connection
 from forerun.net.messages import MAX_FRAME_BYTES, Hello
 from forerun.net.peer_messages import PeerHello
+from forerun.net.reader_group import ReaderGroup
 
 HelloT = TypeVar("HelloT", bound=Hello | PeerHello)
 
@@ -26,6 +27,7 @@ class NamedConnections(Generic[HelloT]):
         on_frame: Callable[[str, list[Any]], None],
         on_close: Callable[[str], None],
         allowed_names: set[str] | None = None,
+        readers: ReaderGroup | None = None,
     ) -> None:
         self.by_name: dict[str, Connection] = {}
         self._decoder = decoder
@@ -34,6 +36,7 @@ class NamedConnections(Generic[HelloT]):
         self._on_frame = on_frame
         self._on_close = on_close
         self._allowed_names = allowed_names
+        self._readers = readers
 
     def accept_connection(self, connection: Connection) -> None:
         name: str | None = None
@@ -60,7 +63,11 @@ class NamedConnections(Generic[HelloT]):
             self._on_frame(name, messages)
 
         connection.start(
-            self._decoder, receive_frame, lambda: self._remove_connection(name, connection), MAX_FRAME_BYTES
+            self._decoder,
+            receive_frame,
+            lambda: self._remove_connection(name, connection),
+            MAX_FRAME_BYTES,
+            self._readers,
         )
 
     def _remove_connection(self, name: str | None, connection: Connection) -> None:

@@ -79,6 +79,11 @@ class Scheduler:
 
     # Workers
 
+    @property
+    def report_interval_s(self) -> float:
+        """How long the caller may leave the workers' frames unread, to deliver them together."""
+        return self._dispatcher.report_interval_s
+
     def add_worker(self, hello: Hello) -> None:
         self.tables.loads.add_worker(self.tables.registry.connect_worker(hello))
         self._replicator.reset_worker(hello.name)
@@ -343,7 +348,8 @@ class Scheduler:
 
     def _offer_partition(self, now: float) -> None:
         remaining_counts = {key: partition.reactor.count_remaining() for key, partition in self._active.items()}
-        self._handover.record_progress(remaining_counts, self.effects.get_busy_time(), now)
+        busy_s, slot_busy_s = self.effects.get_busy_time(), self.tables.loads.slot_busy_s
+        self._handover.record_progress(remaining_counts, busy_s, slot_busy_s, now)
         if move := self._handover.plan_move(self._shares.demands, now):
             self._peers.queue_message(move[0], Offer(move[1]))
 

@@ -14,6 +14,8 @@ from forerun.net.peer_messages import Demand
 SAMPLE_COUNT = 5  # The measurements span this many liveness checks.
 MIN_SAMPLED_TASKS = 200
 OVERLOAD_UTILIZATION = 0.8
+# A busy scheduler handles larger batches, so it limits the job only if its slots also idle.
+MAX_OVERLOAD_SLOT_UTILIZATION = 0.7
 MIN_GAIN_S = 2.0
 MIN_GAIN_FRACTION = 0.2
 MOVE_INTERVAL_S = 1.5  # Between two moves that involve one scheduler, so that each is measured before the next.
@@ -28,31 +30,43 @@ class SchedulerLoad(NamedTuple):
     task_cost_s: float = 0.0  # 0 if unknown.
 
 
+class _Sample(NamedTuple):
+    taken_at: float
+    busy_s: float
+    slot_busy_s: float
+    produced_count: int
+
+
 class HandoverPlanner:
     def __init__(self, name: str) -> None:
         self.load = SchedulerLoad()
         self._name = name
         self._remaining_counts: dict[PartitionKey, int] = {}
         self._produced_count = 0
-        self._samples: deque[tuple[float, float, int]] = deque(maxlen=SAMPLE_COUNT)  # (time, busy_s, produced count)
+        self._samples: deque[_Sample] = deque(maxlen=SAMPLE_COUNT)
+        self._is_overloaded = False
         self._task_rate = 0.0
         self._unused_since: dict[str, float] = {}  # For the schedulers without a partition.
         self._offered_at: dict[str, float] = {}  # By scheduler.
         self._changed_at = -inf
         self._accepted_at = -inf
 
-    def record_progress(self, remaining_counts: dict[PartitionKey, int], busy_s: float, now: float) -> None:
+    def record_progress(
+        self, remaining_counts: dict[PartitionKey, int], busy_s: float, slot_busy_s: float, now: float
+    ) -> None:
         previous, self._remaining_counts = self._remaining_counts, remaining_counts
         if previous.keys() != remaining_counts.keys():
             self._changed_at = now
         self._produced_count += sum(max(previous.get(key, 0) - count, 0) for key, count in remaining_counts.items())
-        self._samples.append((now, busy_s, self._produced_count))
-        started_at, started_busy_s, started_count = self._samples[0]
+        self._samples.append(_Sample(now, busy_s, slot_busy_s, self._produced_count))
+        started_at, started_busy_s, started_slot_busy_s, started_count = self._samples[0]
         if now > started_at:
             task_count, spent_s = self._produced_count - started_count, busy_s - started_busy_s
             cost_s = spent_s / task_count if task_count >= MIN_SAMPLED_TASKS else self.load.task_cost_s
             self.load = SchedulerLoad(spent_s / (now - started_at), cost_s)
             self._task_rate = task_count / (now - started_at)
+            has_idle_slots = slot_busy_s - started_slot_busy_s < MAX_OVERLOAD_SLOT_UTILIZATION * (now - started_at)
+            self._is_overloaded = self.load.utilization >= OVERLOAD_UTILIZATION and has_idle_slots
 
     def accept_offer(self, now: float) -> bool:
         if now < self._accepted_at + MOVE_INTERVAL_S:
@@ -72,14 +86,12 @@ class HandoverPlanner:
         peers = {
             name: each for name, each in peers.items() if now >= self._offered_at.get(name, -inf) + MOVE_INTERVAL_S
         }
-        move = (
-            self._plan_relief(peers) if self.load.utilization >= OVERLOAD_UTILIZATION else self._plan_spread(peers, now)
-        )
+        move = self._plan_load_shedding(peers) if self._is_overloaded else self._plan_spread(peers, now)
         if move:
             self._offered_at[move[0]] = now
         return move
 
-    def _plan_relief(self, peers: dict[str, Demand]) -> tuple[str, PartitionKey] | None:
+    def _plan_load_shedding(self, peers: dict[str, Demand]) -> tuple[str, PartitionKey] | None:
         own_cost_s, own_count = self.load.task_cost_s, sum(self._remaining_counts.values())
         best_s = own_count * own_cost_s - max(MIN_GAIN_S, MIN_GAIN_FRACTION * own_count * own_cost_s)
         best_move = None

@@ -25,6 +25,7 @@ from forerun.net.fingerprints import GetFingerprints
 from forerun.net.listener import Listener
 from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.net.peer_messages import PeerHello, PeerMessage, split_frames
+from forerun.net.reader_group import ReaderGroup
 from forerun.net.rpc import RpcServer
 from forerun.net.status import ExplainTasks, GetCommittedTasks, GetStatus
 from forerun.net.stored_outputs import StoreOutputs
@@ -65,12 +66,14 @@ class SchedulerServer:
         self._loop = asyncio.get_running_loop()
         self._incarnation = secrets.randbits(62) + 1
         self._core = core = Scheduler(node.name, self._incarnation, [each.name for each in config.schedulers], self)
+        self._worker_readers = ReaderGroup()
         self._workers = NamedConnections(
             msgpack.Decoder(list[FromWorker]),
             Hello,
             on_open=lambda hello: self._deliver_event(core.add_worker, hello),
             on_frame=self._receive_from_worker,
             on_close=lambda name: self._deliver_event(core.remove_worker, name),
+            readers=self._worker_readers,
         )
         self._peers = NamedConnections(
             msgpack.Decoder(list[PeerMessage]),
@@ -101,7 +104,7 @@ class SchedulerServer:
             Role.SCHEDULER: self._greet_peer,
             Role.CLIENT: rpc.accept_connection,
         }
-        with closing(Listener(node.listen_address, config.credentials, acceptors)):
+        with closing(self._worker_readers), closing(Listener(node.listen_address, config.credentials, acceptors)):
             for peer in config.schedulers:
                 if peer.name < node.name:
                     self._tasks.create_task(
@@ -123,6 +126,7 @@ class SchedulerServer:
     def _receive_from_worker(self, name: str, messages: Sequence[FromWorker]) -> None:
         self._fingerprints.record_answers(name, messages)
         self._deliver_event(self._core.receive_from_worker, name, messages)
+        self._worker_readers.pause_reading(self._core.report_interval_s)
 
     def _deliver_event(self, handler: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:
         """Call handler, and run one step after all the events of this iteration of the event loop."""
