@@ -24,8 +24,11 @@ class Traversal:
     shares: NDArray[np.float64]  # Each task divides 1 plus its own share equally among its successors.
 
 
-def traverse_graph(successors: RaggedArray) -> Traversal:
-    """Visit the tasks in topological order, one depth at a time, in linear time for any depth and width."""
+def traverse_graph(successors: RaggedArray, needs_shares: bool = True) -> Traversal:
+    """Visit the tasks in topological order, one depth at a time, in linear time for any depth and width.
+
+    Without needs_shares, Traversal.shares is empty.
+    """
     task_count = len(successors)
     pending_counts = np.bincount(successors.values, minlength=task_count).astype(np.int32)
     state = Traversal(np.empty(task_count, np.int32), np.zeros(task_count, np.int32), np.zeros(task_count))
@@ -36,8 +39,8 @@ def traverse_graph(successors: RaggedArray) -> Traversal:
         if _is_narrow_frontier(successors, state.order[start:end]):
             start, end = _visit_narrow_frontiers(successors, pending_counts, state, start, end)
         else:
-            start, end = _visit_wide_frontier(successors, pending_counts, state, start, end)
-    return Traversal(state.order[:end], state.depths, state.shares)
+            start, end = _visit_wide_frontier(successors, pending_counts, state, start, end, needs_shares)
+    return Traversal(state.order[:end], state.depths, state.shares if needs_shares else np.empty(0))
 
 
 def _is_narrow_frontier(successors: RaggedArray, frontier: Array) -> bool:
@@ -46,14 +49,15 @@ def _is_narrow_frontier(successors: RaggedArray, frontier: Array) -> bool:
 
 
 def _visit_wide_frontier(
-    successors: RaggedArray, pending_counts: Array, state: Traversal, start: int, end: int
+    successors: RaggedArray, pending_counts: Array, state: Traversal, start: int, end: int, needs_shares: bool
 ) -> tuple[int, int]:
     frontier = state.order[start:end].astype(np.intp)
     edges = successors.take_rows(frontier)
     targets = edges.values.astype(np.intp)
     np.subtract.at(pending_counts, targets, np.int32(1))
-    portions = (1 + state.shares[frontier]) / np.maximum(edges.lengths, 1)
-    np.add.at(state.shares, targets, portions.repeat(edges.lengths))
+    if needs_shares:
+        portions = (1 + state.shares[frontier]) / np.maximum(edges.lengths, 1)
+        np.add.at(state.shares, targets, portions.repeat(edges.lengths))
     ready = targets[pending_counts[targets] == 0]
     # Keep the last occurrence of each task. depths is scratch space until it is assigned below.
     positions = np.arange(len(ready), dtype=np.int32)
@@ -124,7 +128,8 @@ def select_hubs(inputs: RaggedArray, descendant_shares: Array, hub_reach: int) -
     among its inputs, so a task does not become a hub only by feeding one.
     """
     is_wide_join = inputs.lengths >= WIDE_JOIN_INPUT_COUNT
-    weights = 1 + descendant_shares / np.where(is_wide_join, inputs.lengths, 1)
+    weights = 1 + descendant_shares
+    weights[is_wide_join] = 1 + descendant_shares[is_wide_join] / inputs.lengths[is_wide_join]
     reaches = np.bincount(inputs.values, weights.repeat(inputs.lengths), len(inputs))
     limit = min(MAX_HUB_COUNT, max(MIN_HUB_LIMIT, len(inputs) // TASKS_PER_HUB))
     candidates = (reaches >= hub_reach).nonzero()[0]

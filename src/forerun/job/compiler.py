@@ -18,7 +18,7 @@ from forerun.errors import InvalidInputError
 from forerun.job.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
 from forerun.job.arrays import Array
 from forerun.job.early_start import SourceListener, find_first_sources, list_sources
-from forerun.job.encoder import PartitionEncoder
+from forerun.job.encoder import JobAnalysis, PartitionEncoder
 from forerun.job.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
 from forerun.job.groups import number_groups
 from forerun.job.images import ImagePinner
@@ -38,7 +38,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 MIN_THREADED_TASK_COUNT = 20_000
-MAX_THREAD_COUNT = 16
+MAX_THREAD_COUNT = 32
 MAX_QUOTED_CYCLE_LENGTH = 8
 MIN_EARLY_START_CHUNK_COUNT = 6  # More than 4 MiB. A smaller job is submitted too quickly to gain from it.
 
@@ -123,12 +123,13 @@ def compile_tasks(
 def _load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
     header, chunks = read_job(blocks)
     first_chunks = list(islice(chunks, MIN_EARLY_START_CHUNK_COUNT))
-    with closing(parse_chunks(chain(first_chunks, chunks))) as parsed_chunks:
+    is_large = len(first_chunks) == MIN_EARLY_START_CHUNK_COUNT
+    executor = ThreadPoolExecutor(1) if is_large else _InlineExecutor()
+    with closing(parse_chunks(chain(first_chunks, chunks))) as parsed_chunks, executor:
         first_parsed = list(islice(parsed_chunks, 1))
-        is_large = len(first_chunks) == MIN_EARLY_START_CHUNK_COUNT
         if on_sources and is_large and (sources := list_sources(header, first_parsed[0])):
             on_sources(_encode_settings(header, [], None), sources)
-        return header, build_table(chain(first_parsed, parsed_chunks))
+        return header, build_table(chain(first_parsed, parsed_chunks), executor)
 
 
 def _compile_table(
@@ -157,20 +158,22 @@ def _compile_table(
         files, directory_blobs = pinner.paths | images.paths, pinner.manifests.blobs
         compute_digest = partial(_compute_content_digest, header.name, settings, table)
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
+        executor.submit(lambda: table.specs.offsets)
         if isinstance(partitions, int):
-            layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions)
+            layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor)
         else:
             layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
+        encoder, indices = PartitionEncoder(table, layout), range(len(layout.starts) - 1)
         groups = executor.submit(lambda: number_groups(table.groups.take(layout.rows), layout.starts))
+        inputs = executor.map(encoder.resolve_inputs, indices)
+        compressed = [executor.submit(encoder.compress_specs, index) for index in indices]
+        name_results = executor.map(lambda index: _address_blob(encoder.encode_names(index)), indices)
         levels = forward.result().depths
-        encoder = PartitionEncoder(table, layout, levels, backward.result().depths, flags.result())
-        indices = range(len(layout.starts) - 1)
-        inputs = list(executor.map(encoder.resolve_inputs, indices))
-        graph_results = executor.map(
-            lambda index: _address_blob(encoder.encode_graph(index, inputs, groups.result())), indices
+        analysis = JobAnalysis(levels, backward.result().depths, flags.result(), groups.result(), list(inputs))
+        graphs = dict(
+            executor.map(lambda index: _address_blob(encoder.encode_graph(index, analysis, compressed[index])), indices)
         )
-        names = dict(executor.map(lambda index: _address_blob(encoder.encode_names(index)), indices))
-        graphs = dict(graph_results)
+        names = dict(name_results)
         manifest = JobManifest(
             name=header.name,
             content_digest=content_digest.result(),
@@ -211,7 +214,7 @@ def _address_blob(blob: bytes) -> tuple[bytes, bytes]:
 
 def _traverse_forward(table: TaskTable) -> Traversal:
     """Traverse from the sources to the sinks, and refuse a cycle."""
-    forward = traverse_graph(table.inputs.transpose(len(table)))
+    forward = traverse_graph(table.inputs.transpose(len(table)), needs_shares=False)
     if len(forward.order) < len(table):
         cycle = find_cycle(table.inputs, forward.order)
         steps = [f"{table.quote_id(row)} (line {table.line_numbers[row]})" for row in cycle[:MAX_QUOTED_CYCLE_LENGTH]]

@@ -1,5 +1,6 @@
 """Encodes the blobs of each partition from a job's table and layout."""
 
+from concurrent.futures import Future
 from dataclasses import dataclass
 
 import numpy as np
@@ -19,15 +20,23 @@ class PartitionInputs:
     remote_tasks: Array
 
 
+@dataclass(frozen=True)
+class JobAnalysis:
+    """What a partition's graph needs to know of the whole job. The arrays are by row."""
+
+    levels: Array
+    heights: Array
+    flags: Array
+    groups: GroupNumbers
+    inputs: list[PartitionInputs]  # By partition.
+
+
 class PartitionEncoder:
     """Its methods only read shared state, so threads may call them for different partitions at once."""
 
-    def __init__(self, table: TaskTable, layout: Layout, levels: Array, heights: Array, flags: Array) -> None:
+    def __init__(self, table: TaskTable, layout: Layout) -> None:
         self._table = table
         self._layout = layout
-        self._levels = levels
-        self._heights = heights
-        self._flags = flags
         self._task_indices = invert_permutation(layout.rows)
         rows_by_mounts: dict[tuple[str, ...], list[int]] = {}
         for (_, mounts), rows in table.tool_declarations.items():
@@ -47,12 +56,16 @@ class PartitionEncoder:
         vertices[edges] = is_first.cumsum() + (end - start - 1)
         return PartitionInputs(inputs.lengths, vertices, remote_tasks[is_first].astype(np.int64))
 
-    def encode_graph(self, partition: int, all_inputs: list[PartitionInputs], groups: GroupNumbers) -> bytes:
-        """Encode a partition's graph, given the result of resolve_inputs for every partition."""
+    def compress_specs(self, partition: int) -> bytes:
+        rows = self._get_rows(partition)
+        self._validate_spec_size(rows)
+        return compress_rows(self._table.specs.take_rows(rows))
+
+    def encode_graph(self, partition: int, analysis: JobAnalysis, specs: Future[bytes]) -> bytes:
+        """Encode a partition's graph. specs is the result of compress_specs."""
+        all_inputs, groups = analysis.inputs, analysis.groups
         table, rows, inputs = self._table, self._get_rows(partition), all_inputs[partition]
         start, end = self._layout.starts[partition : partition + 2]
-        self._validate_spec_size(rows)
-        specs = table.specs.take_rows(rows)
         exports = [other.remote_tasks[slice(*other.remote_tasks.searchsorted([start, end]))] for other in all_inputs]
         export_vertices, export_partitions = sort_pairs(
             np.concatenate(exports) - start, np.arange(len(exports)).repeat(list(map(len, exports)))
@@ -66,13 +79,13 @@ class PartitionEncoder:
             inputs=pack_column(inputs.vertices),
             export_counts=pack_column(np.bincount(export_vertices, minlength=len(rows))),
             export_partitions=pack_column(export_partitions),
-            heights=pack_column(self._heights[rows]),
-            levels=pack_column(self._levels[rows]),
-            flags=pack_column(self._flags[rows]),
+            heights=pack_column(analysis.heights[rows]),
+            levels=pack_column(analysis.levels[rows]),
+            flags=pack_column(analysis.flags[rows]),
             cpus=pack_column(table.cpus[rows]),
             memory_mb=pack_column(table.memory_mb[rows]),
-            spec_sizes=pack_column(specs.lengths),
-            specs=compress_rows(specs),
+            spec_sizes=pack_column(table.specs.lengths[rows]),
+            specs=specs.result(),
             max_failed_inputs=dict(
                 zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
             ),

@@ -8,7 +8,7 @@ from array import array
 from collections import Counter
 from collections.abc import Collection, Sequence
 from functools import lru_cache
-from itertools import chain, count
+from itertools import chain, compress, count
 from zlib import crc32
 
 from msgspec import Struct, json, msgpack
@@ -85,8 +85,8 @@ class ParsedChunk(Struct):
 def parse_chunk(chunk: Chunk) -> ParsedChunk:
     """Parse and validate the lines of chunk, or raise LineError."""
     lines = chunk.data.split(b"\n")
-    line_numbers = [number for number, line in enumerate(lines, chunk.first_line_number) if line.strip()]
-    lines = list(filter(bytes.strip, lines))
+    contents = list(map(bytes.strip, lines))
+    line_numbers, lines = list(compress(count(chunk.first_line_number), contents)), list(compress(lines, contents))
     columns = _Columns(line_numbers)
     for start in range(0, len(lines), LINES_PER_BATCH):
         batch = slice(start, start + LINES_PER_BATCH)

@@ -10,7 +10,7 @@
 """
 
 from collections.abc import Iterator
-from concurrent.futures import Future
+from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 
 import numpy as np
@@ -74,7 +74,12 @@ def create_layout(order: Array, partitions: Array) -> Layout:
 
 
 def partition_tasks(
-    inputs: RaggedArray, groups: Array, forward: Future[Traversal], backward: Future[Traversal], partition_count: int
+    inputs: RaggedArray,
+    groups: Array,
+    forward: Future[Traversal],
+    backward: Future[Traversal],
+    partition_count: int,
+    executor: Executor,
 ) -> Layout:
     """Try initial clusterings until one gives an acceptable cut, and return the layout of the best.
 
@@ -85,12 +90,13 @@ def partition_tasks(
         order = sort_indices(_label_groups(groups))
         return create_layout(order, invert_permutation(order) * partition_count // task_count)
 
-    consumer_counts = np.bincount(inputs.values, minlength=task_count).astype(np.int32)
-    fans = np.maximum(consumer_counts.take(inputs.values), inputs.lengths.repeat(inputs.lengths))
-    edges = _Edges(inputs.values, inputs.row_indices, fans)
     max_unit_size = max(1, task_count // (partition_count * MIN_UNITS_PER_PARTITION))
+    selected_groups = executor.submit(_select_groups, inputs, groups, max_unit_size)
+    consumer_counts = np.bincount(inputs.values, minlength=task_count).astype(np.int32)
+    fans = np.maximum(consumer_counts.take(inputs.values), inputs.lengths.take(inputs.row_indices))
+    edges = _Edges(inputs.values, inputs.row_indices, fans)
     results = []
-    for labels in _generate_initial_labels(_select_groups(inputs, groups, max_unit_size), forward, backward):
+    for labels in _generate_initial_labels(selected_groups.result(), forward, backward):
         order, unit_starts = _order_clusters(labels, edges, max_unit_size)
         partitions = np.empty(task_count, np.int32)
         partitions[order] = _cut_strata(unit_starts, forward.result().depths[order], partition_count)

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -66,19 +67,17 @@ class TaskTable:
         return LineError(int(self.line_numbers[row]), f"task {self.quote_id(row)}: {reason}")
 
 
-def build_table(parsed_chunks: Iterable[ParsedChunk]) -> TaskTable:
+def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> TaskTable:
     """Merge chunks. Refuses an empty or oversized job, duplicate ids, unknown inputs and colliding files."""
     chunks, specs = _collect_chunks(parsed_chunks)
     ids = [chunk.ids for chunk in chunks]
     external_ids = [chunk.external_ids for chunk in chunks]
     directories = [chunk.directories for chunk in chunks]
-    strings = StringColumn.concatenate(ids + external_ids + directories)
-    first_indices = strings.find_first_occurrences()
+    strings = executor.submit(StringColumn.concatenate, ids + external_ids + directories)
+    occurrences = executor.submit(lambda: strings.result().find_first_occurrences())
     groups, group_names = _merge_groups(chunks)
     table = TaskTable(
         line_numbers=join_buffers([chunk.line_numbers for chunk in chunks], np.int64),
-        ids=strings,
-        inputs=_merge_inputs(chunks, first_indices),
         groups=groups,
         group_names=group_names,
         publish=join_buffers([chunk.publish for chunk in chunks], np.uint8),
@@ -89,6 +88,8 @@ def build_table(parsed_chunks: Iterable[ParsedChunk]) -> TaskTable:
         specs=RaggedArray(join_buffers([chunk.spec_sizes for chunk in chunks], np.int32), specs),
         file_declarations=_merge_declarations(chunks, lambda chunk: chunk.file_declarations),
         tool_declarations=_merge_declarations(chunks, lambda chunk: chunk.tool_declarations),
+        ids=strings.result(),
+        inputs=_merge_inputs(chunks, first_indices := occurrences.result()),
     )
     _validate_references(table, first_indices)
     directory_indices = first_indices[sum(map(count_strings, ids + external_ids)) :]
