@@ -73,8 +73,8 @@ a job that only four of twelve workers can run.
 | Keep the pooled test, and confirm its result against the steps of the worker's mismatches | Chosen. It needs only totals by step and worker, and runs only when the pooled test has passed. |
 
 The second baseline is a direct standardization: the other workers' rates in those steps, weighted by this worker's
-mismatches, with the sample size that has the same variance. A step that only one pair has run is no evidence, which
-leaves that case to blame.
+mismatches, with the sample size that has the same variance. A step that only one pair has run cannot
+quarantine it, which leaves that case to blame.
 
 Two mistakes showed in the first tests:
 
@@ -84,6 +84,18 @@ Two mistakes showed in the first tests:
   two equally blamed partners lost its evidence in favour. The partner is now always credited.
 
 All 15 maxima of the table under Detection are unchanged, and so are the medians, except 31 instead of 30 for 4 workers at 5%.
+That table has one step. With 50 steps in turn, each baseline is nearly empty when a job starts. Medians for 24 workers:
+
+| Confirmation | Corrupts 5% | 20% | 100% | 100%, batches of 4 |
+| --- | --- | --- | --- | --- |
+| None | 11 | 9 | 6 | 8 |
+| At the full threshold | 17 | 15 | 12 | 25 |
+| The same, and each step gains 4 trials at its partition's rate | 17 | 14 | 8 | 13 |
+| From a score of 8, the steps' rate gets the pooled sample size | 13 | 10 | 8 | 21 |
+| The same, and each step gains 1 trial (chosen) | 13 | 10 | 7 | 13 |
+
+In 200 jobs on 24 workers, each with eight steps of 0 to 30% failures on four workers, the confirmation removed all 17 false
+quarantines.
 
 ## What it saves
 

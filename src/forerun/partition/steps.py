@@ -24,7 +24,9 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 
 
 class StepVerdicts:
-    def __init__(self) -> None:
+    def __init__(self, related: "list[StepVerdicts] | None" = None) -> None:
+        self.related = [] if related is None else related  # Those of the whole partition, this one included.
+        self.related.append(self)
         self.verdict_counts: defaultdict[str, int] = defaultdict(int)  # By worker, so each attempt counts twice.
         self.mismatch_counts: Counter[str] = Counter()
 
@@ -45,9 +47,9 @@ class StepVerdicts:
 
 
 class Step:
-    def __init__(self) -> None:
+    def __init__(self, related: list[StepVerdicts]) -> None:
         # Retries have another mismatch rate, and go to other workers.
-        self.first_attempts, self.retries = StepVerdicts(), StepVerdicts()
+        self.first_attempts, self.retries = StepVerdicts(related), StepVerdicts(related)
         self.tools: dict[str, bytes] = {}  # By worker: CommandRecord.tools of its latest primary execution.
         self.faulty_domains: set[str] = set()  # Each has failed a task that was then verified elsewhere.
         self.has_failed_everywhere = False  # A task has failed on every machine on which it was probed.
@@ -66,7 +68,8 @@ class StepTable:
     def __init__(self, graph: PartitionGraph) -> None:
         indices = _assign_steps(graph)
         self._indices = indices.tobytes()  # By vertex.
-        self._steps = [Step() for _ in range(int(indices.max()) + 1)]
+        related: list[StepVerdicts] = []
+        self._steps = [Step(related) for _ in range(int(indices.max()) + 1)]
 
     def get_step(self, vertex: int) -> Step:
         return self._steps[self._indices[vertex]]

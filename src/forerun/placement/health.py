@@ -31,6 +31,9 @@ PROBATION_THRESHOLD = 6.0
 INDEPENDENT_THRESHOLD = 8.0
 
 MIN_BASELINE_MISMATCHES = 4  # Fewer mismatches of the other workers do not show that a step fails everywhere.
+# Each step's baseline gains this many trials at its partition's rate, so mismatches in many steps are evidence
+# before other workers have run them. It is too little to quarantine a worker for the mismatches of a single step.
+PRIOR_TRIAL_COUNT = 1
 HISTORY_LENGTH = 48
 MIN_USABLE_WORKERS = 2  # An attempt needs a primary and an auditor.
 MAX_QUARANTINED_SHARE = 0.25
@@ -96,20 +99,37 @@ def _compute_outlier_score(failures: int, trials: int, other_failures: float, ot
     )
 
 
-def _score_within_steps(worker: str, failure_counts: Counter[StepVerdicts], pass_count: int) -> float:
-    """Compare worker with the other workers' attempts in the steps of its failures.
+class _StepBaselines:
+    """The mismatch rates of the attempts without one worker, by step."""
 
-    The baseline is one sample whose rate is the mean of those steps' rates, weighted by failure_counts, and whose size
-    gives it the variance of that mean. Failures in a step that no other pair of workers has run are no evidence.
-    """
-    samples = [(count, *step.count_attempts_without(worker)) for step, count in failure_counts.items()]
-    samples = [(count, failures, trials) for count, failures, trials in samples if trials]
-    if not samples:
-        return 0.0
-    total = sum(count for count, _, _ in samples)
-    other_trials = total**2 / sum(count**2 / trials for count, _, trials in samples)
-    other_rate = sum(count * failures / trials for count, failures, trials in samples) / total
-    return _compute_outlier_score(total, total + pass_count, other_rate * other_trials, other_trials)
+    def __init__(self, worker: str) -> None:
+        self._worker = worker
+        self._samples: dict[StepVerdicts, tuple[float, float]] = {}  # (failures, trials)
+
+    def compute_score(self, failure_counts: Counter[StepVerdicts], pass_count: int, pooled_trials: int) -> float:
+        """Compare the worker with one sample that has the mean rate of the steps of its failures, and its variance."""
+        samples = [(count, *self._get_sample(step)) for step, count in failure_counts.items()]
+        samples = [(count, failures, trials) for count, failures, trials in samples if trials]
+        if not samples:
+            return 0.0
+        total = sum(count for count, _, _ in samples)
+        other_trials = total**2 / sum(count**2 / trials for count, _, trials in samples)
+        other_rate = sum(count * failures / trials for count, failures, trials in samples) / total
+        score, extrapolated_score = (
+            _compute_outlier_score(total, total + pass_count, other_rate * size, size)
+            for size in (other_trials, max(other_trials, pooled_trials))
+        )
+        # Early in a job the steps have few trials. Once those suffice to show a difference, their rate is trusted.
+        return extrapolated_score if score >= INDEPENDENT_THRESHOLD else score
+
+    def _get_sample(self, step: StepVerdicts) -> tuple[float, float]:
+        if step not in self._samples:
+            counts = [each.count_attempts_without(self._worker) for each in step.related]
+            total_failures, total_trials = map(sum, zip(*counts, strict=True))
+            weight = min(PRIOR_TRIAL_COUNT / (total_trials or 1), 1)
+            for each, (failures, trials) in zip(step.related, counts, strict=True):
+                self._samples[each] = failures + weight * total_failures, trials + weight * total_trials
+        return self._samples[step]
 
 
 def _mismatches_everywhere(step: StepVerdicts, worker: str) -> bool:
@@ -228,6 +248,7 @@ class WorkerHealth:
         record = self._records[worker]
         unresolved_by_partner: Counter[str] = Counter()
         failures_by_step: Counter[StepVerdicts] = Counter()
+        baselines = _StepBaselines(worker)
         failures = later_verdict_count = 0
         best_score = 0.0
         # A window excludes the mismatch that starts it, which was selected for being a mismatch. Verdicts are counted
@@ -242,7 +263,7 @@ class WorkerHealth:
                 shared = max(unresolved_by_partner.values(), default=0)
                 independent = _compute_outlier_score(failures - shared, trials - shared, other_failures, other_trials)
                 if independent >= INDEPENDENT_THRESHOLD:
-                    step_score = _score_within_steps(worker, failures_by_step, trials - failures)
+                    step_score = baselines.compute_score(failures_by_step, trials - failures, other_trials)
                     best_score = max(best_score, min(score, step_score))
             later_verdict_count = start.verdict_count
             if start.mismatch.blamed in (worker, None):

@@ -47,7 +47,7 @@ def test_samples_without_numbers_are_grouped_by_level_and_resources():
     ],
 )
 def test_attribution_of_errors_on_two_of_four_hosts(passing, other_tools, absent, faulty, expected):
-    history, step = TaskHistory(), Step()
+    history, step = TaskHistory(), Step([])
     for name in "ab":
         history.record_machine(Site(name, name), b"usual")
         history.record_error(1, PRIMARY, Site(name, name), ErrorKind.TASK_FAILED, is_inconclusive=False)

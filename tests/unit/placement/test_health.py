@@ -35,7 +35,8 @@ class VerdictSource:
         self.workers = [f"worker-{index}" for index in range(worker_count)]
         self.rng = random.Random(seed)
         self.batch_size = batch_size
-        self.steps = [StepVerdicts() for _ in range(step_count)]
+        related = []
+        self.steps = [StepVerdicts(related) for _ in range(step_count)]
         self.now = 0.0
         self.quarantine_log = []
         self.corruption_count = 0
