@@ -20,7 +20,7 @@ from forerun.job.codec import decode_graph
 from forerun.job.compiler import compile_tasks
 from forerun.net.messages import FromWorker, Hello, ToWorker
 from forerun.partition.components import StoredPartition
-from forerun.scheduler.core import Scheduler
+from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
 from forerun.sink.schema import BATCH_FORMAT
 from forerun.worker.slots import WorkerSlots
@@ -35,10 +35,11 @@ class InProcessCluster:
         self.totals = Counter()
         self._compiled = compiled
         self._inboxes = {name: deque() for name in (SCHEDULER, *WORKERS)}
-        self._is_settled = False
+        self._unsettled_count = partition_count = compiled.manifest.partition_count
         scheduler_effects = SimpleNamespace(
             get_time=time.monotonic,
             get_wall_time=time.time,
+            get_busy_time=time.thread_time,
             send_to_worker=self._send_to_worker,
             is_sending=lambda _: False,
             load_partition=self._load_partition,
@@ -58,18 +59,22 @@ class InProcessCluster:
             self._workers[name] = WorkerSlots(effects, Random(0), 1, 1024)
             self._workers[name].add_link(SCHEDULER)
             self._scheduler.add_worker(Hello(name, name, 1, 1024, name))
-        job = JobRecord("job", 1, "job", b"", b"", compiled.manifest.task_count, 1, True, "running", 1, 0, 0)
-        self._scheduler.apply_assignments(Assignments(1, [Assignment(job, [Ownership(SCHEDULER, 1, 1)])]))
+        job = JobRecord(
+            "job", 1, "job", b"", b"", compiled.manifest.task_count, partition_count, True, "running", 1, 0, 0
+        )
+        self._scheduler.apply_assignments(
+            Assignments(1, [Assignment(job, [Ownership(SCHEDULER, 1, 1)] * partition_count)])
+        )
 
     def _load_partition(self, claim):
         manifest = self._compiled.manifest
-        graph = decode_graph(self._compiled.blobs[manifest.graph_digests[0]])
+        graph = decode_graph(self._compiled.blobs[manifest.graph_digests[claim.partition]])
         partition = self._scheduler.partitions.build_partition(claim, StoredPartition(manifest, graph, [], Counters()))
         self._inboxes[SCHEDULER].append(lambda: self._scheduler.add_partition(partition))
 
     def _append_batch(self, claim, append):
         self.totals["log_bytes"] += len(BATCH_FORMAT.encode(append.batch))
-        self._is_settled = append.summary.settled
+        self._unsettled_count -= append.summary.settled
         self._inboxes[SCHEDULER].append(lambda: self._scheduler.confirm_commit(claim))
 
     def _send_to_worker(self, name, messages):
@@ -85,7 +90,11 @@ class InProcessCluster:
         self._inboxes[SCHEDULER].append(lambda: self._scheduler.receive_from_worker(name, decode_from_worker(frame)))
 
     def run_job(self):
-        while not self._is_settled:
+        next_tick_at = 0
+        while self._unsettled_count:
+            if time.monotonic() >= next_tick_at:
+                next_tick_at = time.monotonic() + TICK_INTERVAL_S
+                self._inboxes[SCHEDULER].append(self._scheduler.run_tick)
             for name, inbox in self._inboxes.items():
                 started_s = time.thread_time()
                 while inbox:
@@ -104,9 +113,12 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     Workload.add_arguments(parser)
     parser.add_argument("--repeats", type=int, default=5)
+    parser.add_argument("--partitions", type=int, default=1, help="the messages between them are not encoded")
     arguments = parser.parse_args()
     header = {"inject": {"audit_failure_rate": arguments.audit_failure_rate, "seed": arguments.seed}}
-    compiled = compile_tasks(list(Workload.from_arguments(arguments).generate_tasks()), 1, header=header)
+    compiled = compile_tasks(
+        list(Workload.from_arguments(arguments).generate_tasks()), arguments.partitions, header=header
+    )
     gc.disable()
     runs = []
     for _ in range(arguments.repeats):

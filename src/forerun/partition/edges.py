@@ -1,7 +1,7 @@
 """Applies the messages that other partitions send to a partition."""
 
 from forerun.lineage.tags import TASK_MASK
-from forerun.lineage.tasks import COMMITTED, PRODUCED, TaskTable
+from forerun.lineage.tasks import AUDITED, COMMITTED, PRODUCED, RUNNING, TaskTable
 from forerun.net.peer_messages import (
     Blocked,
     Consumed,
@@ -78,36 +78,48 @@ def _apply_snapshot(parts: Components, subscription: Subscription, snapshot: Sna
 
 
 def _apply_outputs(parts: Components, remote_outputs: list[RemoteOutput]) -> None:
-    tasks, outputs = parts.tasks, parts.outputs
-    produced, committed = [], []
+    """remote_outputs are of distinct tasks."""
+    tasks, outputs, states = parts.tasks, parts.outputs, parts.tasks.states
+    produced, committed, digests, received = [], [], [], {}
     for remote in remote_outputs:
         vertex = tasks.get_vertex(remote.attempt_id & TASK_MASK)
-        if tasks.states[vertex] != COMMITTED:
-            if tasks.is_live(vertex) and _is_replaced(parts, vertex, remote):
+        if (state := states[vertex]) != COMMITTED:
+            if RUNNING <= state <= AUDITED and _is_replaced(parts, vertex, remote):
                 parts.rollbacks.supersede_remote_attempts([vertex])
-            if tasks.states[vertex] != PRODUCED:
+            if states[vertex] != PRODUCED:
                 tasks.adopt_attempt(vertex, remote.attempt_id, remote.hubs)
-                tasks.mark_produced([vertex])
                 parts.exposures.set_remote_exposure(vertex, remote.exposure)
                 produced.append(vertex)
             if remote.committed_digest:
-                outputs.set_digest(vertex, remote.committed_digest)
                 committed.append(vertex)
+                digests.append(remote.committed_digest)
         elif not outputs.reference_counts[vertex]:
             continue
-        if remote.output is not None:
-            if outputs.values[vertex] is None:
-                outputs.store_output(vertex, remote.output)
-            if remote.is_published:
-                outputs.mark_published(vertex)
-            if blob := outputs.find_blob(vertex):
-                parts.replicas.add_holders(blob.task, blob.digest, remote.holders)
-            if vertex in parts.recovery.missing:
-                parts.recovery.resume_if_available(vertex)
+        received[vertex] = remote
+    if produced:
+        tasks.mark_produced(produced)
+    outputs.set_digests(committed, digests)
+    _store_outputs(parts, received)
     if parts.adoption.unchecked:
         parts.adoption.check_consumers(produced)
     if committed:
         parts.frontier.release_attempts(committed)
+
+
+def _store_outputs(parts: Components, received: dict[int, RemoteOutput]) -> None:
+    outputs, values, missing = parts.outputs, parts.outputs.values, parts.recovery.missing
+    new = {
+        vertex: each.output for vertex, each in received.items() if each.output is not None and values[vertex] is None
+    }
+    outputs.store_outputs(list(new), list(new.values()))
+    for vertex, remote in received.items():
+        if remote.output is not None:
+            if remote.is_published:
+                outputs.mark_published(vertex)
+            if outputs.has_blobs and (blob := outputs.find_blob(vertex)):
+                parts.replicas.add_holders(blob.task, blob.digest, remote.holders)
+            if vertex in missing:
+                parts.recovery.resume_if_available(vertex)
 
 
 def _is_replaced(parts: Components, vertex: int, remote: RemoteOutput) -> bool:

@@ -64,7 +64,7 @@ class Exports:
         self.set_needed(partition, tasks, True)
         first_task = self._tasks.first_task
         vertices = [task - first_task for task in tasks]
-        *parts, last_part = self._describe_outputs(filter(self._tasks.has_output, vertices))
+        *parts, last_part = _split_outputs(self._describe_outputs(filter(self._tasks.has_output, vertices)).values())
         for outputs in parts:
             self._send(partition, Snapshot(outputs, {}, is_last=False, running_ids=[]))
         blocked = self._blocked_vertices
@@ -84,8 +84,9 @@ class Exports:
         self._outputs.change_references(changed, 1 if needed else -1)
 
     def announce_outputs(self, vertices: Iterable[int]) -> None:
-        for partition, exported in self._group_by_subscriber(vertices).items():
-            for outputs in self._describe_outputs(exported):
+        descriptions = self._describe_outputs(filter(self.is_exported.__getitem__, vertices))
+        for partition, exported in self._group_by_subscriber(descriptions).items():
+            for outputs in _split_outputs(map(descriptions.__getitem__, exported)):
                 self._send(partition, Outputs(outputs))
 
     def announce_superseded(self, attempts: list[Attempt], cause: Cause) -> list[Message]:
@@ -114,17 +115,9 @@ class Exports:
                         groups.setdefault(partition, []).append(vertex)
         return groups
 
-    def _describe_outputs(self, vertices: Iterable[int]) -> list[list[RemoteOutput]]:
-        """Return the content of one or more messages."""
-        parts: list[list[RemoteOutput]] = [[]]
-        byte_count = 0
-        for remote in map(self._describe_output, vertices):
-            if byte_count >= MAX_MESSAGE_BYTES:
-                parts.append([])
-                byte_count = 0
-            parts[-1].append(remote)
-            byte_count += len(msgpack.encode(remote))
-        return parts
+    def _describe_outputs(self, vertices: Iterable[int]) -> dict[int, tuple[RemoteOutput, int]]:
+        """Return each vertex's description and its encoded size."""
+        return {vertex: (remote := self._describe_output(vertex), len(msgpack.encode(remote))) for vertex in vertices}
 
     def _describe_output(self, vertex: int) -> RemoteOutput:
         tasks, outputs = self._tasks, self._outputs
@@ -143,3 +136,16 @@ class Exports:
 
     def _send(self, partition: int, body: EdgeMessage) -> Message:
         return self._instructions.send_to_partition(partition, self._subscribers[partition], body)
+
+
+def _split_outputs(descriptions: Iterable[tuple[RemoteOutput, int]]) -> list[list[RemoteOutput]]:
+    """Return the content of one or more messages."""
+    parts: list[list[RemoteOutput]] = [[]]
+    byte_count = 0
+    for remote, size in descriptions:
+        if byte_count >= MAX_MESSAGE_BYTES:
+            parts.append([])
+            byte_count = 0
+        parts[-1].append(remote)
+        byte_count += size
+    return parts
