@@ -36,6 +36,20 @@ def order_by_weighted_path(graph: Graph, base: float = 8, spread: float = 0, per
     return [-length for length in lengths]
 
 
+def order_by_duration(graph: Graph, levels_per_log: float, last_levels: float = math.inf) -> list[int]:
+    """As order_by_weighted_path, but within last_levels of a sink, a task is later by levels_per_log * ln(duration).
+
+    Long tasks at the end mean fewer audits in the tail. Knowing the durations bounds what learning them could gain.
+    """
+    mean_ms = sum(graph.durations) / graph.task_count
+    return [
+        round(
+            100 * (key + levels_per_log * math.log(duration / mean_ms or 1e-3)) if -key < last_levels else 10_000 * key
+        )
+        for key, duration in zip(order_by_weighted_path(graph), graph.durations, strict=True)
+    ]
+
+
 def order_by_wave(graph: Graph, wave_count: float, *path_arguments: float) -> list[int]:
     """Split the sinks into waves. A task belongs to the first wave that needs it; within a wave, by path."""
     waves = [int(wave_count)] * graph.task_count
@@ -49,4 +63,10 @@ def order_by_wave(graph: Graph, wave_count: float, *path_arguments: float) -> li
     return [wave * span + key for wave, key in zip(waves, keys, strict=True)]
 
 
-ORDERS = {"level": order_by_level, "depth": order_by_depth, "path": order_by_weighted_path, "wave": order_by_wave}
+ORDERS = {
+    "level": order_by_level,
+    "depth": order_by_depth,
+    "path": order_by_weighted_path,
+    "wave": order_by_wave,
+    "duration": order_by_duration,
+}

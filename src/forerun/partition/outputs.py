@@ -60,9 +60,6 @@ class OutputTable:
     def get_digest(self, vertex: int) -> bytes:
         return self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES]
 
-    def set_digest(self, vertex: int, digest: bytes) -> None:
-        self.set_digests([vertex], [digest])
-
     def set_digests(self, vertices: list[int], digests: list[bytes]) -> None:
         table = self.digests
         for vertex, digest in zip(vertices, digests, strict=True):
