@@ -11,11 +11,10 @@ import pytest
 
 from forerun import InvalidInputError
 from forerun.job.compiler import MIN_EARLY_START_CHUNK_COUNT
-from forerun.job.parser_pool import MAX_PENDING_CHUNK_COUNT
 from forerun.job.reader import CHUNK_BYTES
 from tests.harness.support import wait_until
 
-PADDING = (" " * (CHUNK_BYTES - 1) + "\n") * (MIN_EARLY_START_CHUNK_COUNT + MAX_PENDING_CHUNK_COUNT)
+PADDING = (" " * (CHUNK_BYTES - 1) + "\n") * (MIN_EARLY_START_CHUNK_COUNT + 2)
 
 
 def list_sleeps(duration):

@@ -25,11 +25,11 @@ MAX_PROCESS_COUNT = 24
 PIPE_BYTES = 1 << 20
 MIN_PARALLEL_CHUNK_COUNT = 8  # Starting a process takes about as long as parsing half this many chunks.
 PENDING_CHUNKS_PER_PROCESS = 2
-MAX_PENDING_CHUNK_COUNT = MAX_PROCESS_COUNT * PENDING_CHUNKS_PER_PROCESS
 
 
 def parse_chunks(chunks: Iterator[Chunk]) -> Generator[ParsedChunk, None, None]:
     """Yield the result of each chunk in order, reading a bounded number of chunks ahead."""
+    yield from map(parse_chunk, islice(chunks, 1))  # Its tasks can start early, so it does not wait for a process.
     first_chunks = list(islice(chunks, MIN_PARALLEL_CHUNK_COUNT))
     process_count = min(get_core_count(), MAX_PROCESS_COUNT) if len(first_chunks) == MIN_PARALLEL_CHUNK_COUNT else 1
     chunks = chain(first_chunks, chunks)
