@@ -5,6 +5,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from functools import cache
+from hashlib import sha256
 from pathlib import Path
 
 import numpy as np
@@ -39,6 +40,7 @@ class FilePinner:
         self._listings: dict[str, list[SourceEntry]] = {}
         self._contents: dict[str, FileContent] = {}
         self._directories: dict[FileSource, PinnedDirectory] = {}
+        self._mtime_checksums: dict[FileSource, int] = {}
         self._unpinned_specs = table.specs
 
     def pin_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
@@ -156,6 +158,8 @@ class FilePinner:
                 entries += zip(prefix_names(name, directory.files), directory.mtimes, strict=True)
         entries.sort(key=lambda entry: entry[0].name)
         spec = structs.replace(spec, files=[file for file, _ in entries], declared_files=declared_files)
+        if in_place := [source for _, source in sorted(items) if source.in_place]:
+            spec.in_place_mtimes = _compute_checksum(list(map(self._get_mtime_checksum, in_place)))
         mtimes = [mtime for _, mtime in entries]
         if directories := self._list_large_directories(items):
             spec.directories, directory_mtimes = self.manifests.describe_directories(directories)
@@ -164,8 +168,18 @@ class FilePinner:
             spec.mtime_ranks = _rank_mtimes(mtimes, np.empty(0))
         return spec
 
+    def _get_mtime_checksum(self, source: FileSource) -> int:
+        if source not in self._mtime_checksums:
+            paths = [path for suffix, path, _ in self._listings[source.path] if not suffix.endswith("/")]
+            self._mtime_checksums[source] = _compute_checksum([self._contents[path].mtime_ns for path in paths])
+        return self._mtime_checksums[source]
+
     def _create_read_error(self, row: int, path: str, error: Exception) -> LineError:
         return self._table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")
+
+
+def _compute_checksum(values: list[int]) -> int:
+    return int.from_bytes(sha256(str(values).encode()).digest()[:8])
 
 
 def _rank_mtimes(mtimes: Sequence[int | None], directory_mtimes: Array) -> list[int]:

@@ -101,6 +101,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     image: ExternalFile | None = None  # Overrides the job's.
     directories: list[ExternalDirectory] = []  # Those that are too large for files, sorted by name.
     declared_files: list[DeclaredFile] = []  # Sorted by name. Empty in partition-graph 2.
+    in_place_mtimes: int = 0  # A checksum of the in-place files' modification times, which the command sees.
 
     def list_declared_files(self) -> list[tuple[str, str, bytes]]:
         """Return the name, the path as submitted and the digest of each of declared_files."""

@@ -52,6 +52,7 @@ def find_reasons(tmp_path):
             batch.commands[task] = replace(record, mount_stamps=stamps)
         columns = LogColumns("earlier")
         columns.add_batch(replace(batch, **batch_fields))
+        os.utime(tmp_path / "copy", (1, 1))
         job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}))
         preview = select_candidates(job, [SourceJob(earlier, [columns])], tools).preview
         return {each.reason: set(each.examples) if each.task_count < 4 else "all" for each in preview.reasons}
@@ -107,6 +108,12 @@ def test_changed_mount_runs_only_the_tasks_that_have_it(find_reasons):
     tools = ClusterTools(MOUNTS | {"/panel": b"new"}, TOOLS.host_fingerprints, STAMPS)
     assert find_reasons(both={"mounts": ["/panel"]}) == {}
     assert find_reasons(both={"mounts": ["/panel"]}, tools=tools) == {"mounts": {"call"}}
+
+
+def test_modification_time_matters_only_for_an_in_place_file(find_reasons):
+    assert find_reasons(both={"files": {"r": {"path": "copy", "in_place": True}}}) == {"file_time": {"call"}}
+    assert find_reasons(both={"files": {"r": {"path": "reads", "in_place": True}}}) == {}
+    assert find_reasons({"files": {"r": "copy"}}) == {}
 
 
 def test_records_of_version_1_are_never_reused(find_reasons):

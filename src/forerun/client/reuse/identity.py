@@ -2,16 +2,19 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from itertools import chain, zip_longest
+from functools import cache
+from itertools import chain, compress, zip_longest
+from operator import ne
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec import Struct
+from msgspec.structs import astuple
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.preview import Reason
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, RaggedArray
-from forerun.job.spec import SANDBOX_VERSION, JobSettings
+from forerun.job.spec import SANDBOX_VERSION, CommandSpec, get_task_settings
 from forerun.job.strings import StringColumn
 from forerun.sink.records import CommandRecord, PinSet
 
@@ -23,6 +26,7 @@ FIELD_REASONS = {
     "declared_files": Reason.NONE,  # The paths as submitted.
     "as_file": Reason.NONE,  # The plan converts the output.
     "mtime_ranks": Reason.FILE_ORDER,
+    "in_place_mtimes": Reason.FILE_TIME,
     "outputs": Reason.OUTPUTS,
     "timeout_s": Reason.RESOURCES,
     "environment": Reason.ENVIRONMENT,
@@ -87,10 +91,8 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Compa
     add_reason(tasks[~inputs.compare_rows(tasks, earlier.inputs, counterparts[tasks])], Reason.INPUTS)
     is_equal = job.specs.compare_rows(tasks, earlier.specs, counterparts[tasks])
     changed = tasks[~is_equal | (job.is_command[tasks] & (job.settings != earlier.settings))]
-    add_reason(
-        changed,
-        [_compare_fields(_list_fields(job, each), _list_fields(earlier, counterparts[each])) for each in changed],
-    )
+    pairs = zip(changed.tolist(), counterparts[changed].tolist(), strict=True)
+    add_reason(changed, [_compare_definitions(job, task, earlier, counterpart) for task, counterpart in pairs])
 
     tasks = np.flatnonzero(reasons == Reason.NONE)
     add_reason(tasks[~source.has_domains[source.batch_indices[rows[tasks]]]], Reason.SANDBOX)
@@ -118,34 +120,55 @@ def _match_ids(job: JobGraph, earlier: JobGraph) -> Array:
     return counterparts
 
 
-def _list_fields(job: JobGraph, task: int) -> dict[str, object]:
-    spec = job.decode_spec(task)
-    return asdict(spec) | asdict(job.get_settings(task)) if job.is_command[task] else asdict(spec)
+def _compare_definitions(job: JobGraph, task: int, earlier: JobGraph, earlier_task: int) -> Reason:
+    spec, earlier_spec = job.decode_spec(task), earlier.decode_spec(earlier_task)
+    reason = _compare_fields(spec, earlier_spec)
+    if isinstance(spec, CommandSpec) and isinstance(earlier_spec, CommandSpec):
+        settings = get_task_settings(job.settings, spec), get_task_settings(earlier.settings, earlier_spec)
+        return min(reason, _compare_fields(*settings))
+    return reason
 
 
-def _compare_fields(current: dict[str, object], earlier: dict[str, object]) -> Reason:
-    if current.keys() != earlier.keys():
+def _compare_fields(current: Struct, earlier: Struct) -> Reason:
+    if type(current) is not type(earlier):
         return Reason.DEFINITION
-    changed = (name for name, value in current.items() if value != earlier[name])
-    return min((FIELD_REASONS.get(name, Reason.DEFINITION) for name in changed), default=Reason.NONE)
+    return _find_reason(*compress(current.__struct_fields__, map(ne, astuple(current), astuple(earlier))))
+
+
+@cache
+def _find_reason(*changed_fields: str) -> Reason:
+    return min((FIELD_REASONS.get(name, Reason.DEFINITION) for name in changed_fields), default=Reason.NONE)
 
 
 def _compare_tools(job: JobGraph, tasks: Array, source: SourceJob, rows: Array, tools: ClusterTools) -> list[Reason]:
     # Programs that the source never ran with may be an upgrade that has not reached every worker yet.
     has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.commands.tolist() if record})
 
-    def compare_result(settings: JobSettings, record: CommandRecord | None, mounts: dict[str, bytes]) -> Reason:
+    job_mounts = frozenset(job.settings.mounts)
+
+    @cache
+    def has_same_mounts(
+        paths: frozenset[str], stamps: tuple[bytes, ...], pin_sets: tuple[bytes, ...], batch: int
+    ) -> bool:
+        fingerprints = source.mount_fingerprints[batch]
+        for path, stamp, pin_set in zip_longest(sorted(paths), stamps, pin_sets):
+            if pin_set and not (path in tools.pin_sets and tools.pin_sets[path].id == pin_set):
+                return False
+            if stamp not in tools.mount_stamps.get(path, ()):
+                return False
+            if not fingerprints.get(path) or fingerprints[path] != tools.mount_fingerprints.get(path):
+                return False
+        return True
+
+    def compare_result(task: int, record: CommandRecord | None, batch: int) -> Reason:
         if record is None or record.sandbox_version != SANDBOX_VERSION:
             return Reason.SANDBOX
-        for path, stamp, pin_set in zip_longest(sorted(set(settings.mounts)), record.mount_stamps, record.pin_sets):
-            if pin_set and not (path in tools.pin_sets and tools.pin_sets[path].id == pin_set):
-                return Reason.MOUNTS
-            if stamp not in tools.mount_stamps.get(path, ()):
-                return Reason.MOUNTS
-            if not mounts.get(path) or mounts[path] != tools.mount_fingerprints.get(path):
-                return Reason.MOUNTS
+        mounts = frozenset(job.get_settings(task).mounts) if job.settings.task_mounts else job_mounts
+        if not has_same_mounts(mounts, record.mount_stamps, record.pin_sets, batch):
+            return Reason.MOUNTS
         has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
-        return Reason.NONE if has_same_programs or settings.image else Reason.HOST_PROGRAMS
+        return Reason.NONE if has_same_programs or job.get_settings(task).image else Reason.HOST_PROGRAMS
 
-    mounts = map(source.mount_fingerprints.__getitem__, source.batch_indices[rows].tolist())
-    return list(map(compare_result, map(job.get_settings, tasks.tolist()), source.commands[rows].tolist(), mounts))
+    return list(
+        map(compare_result, tasks.tolist(), source.commands[rows].tolist(), source.batch_indices[rows].tolist())
+    )

@@ -3,6 +3,9 @@
 from array import array
 from collections import defaultdict
 from itertools import count
+from typing import Any
+
+from msgspec import msgpack
 
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
@@ -41,6 +44,17 @@ class LogColumns:
         self.has_domains: list[bool] = []  # By batch. False in version 1 of the format.
         self._domains: dict[str, str] = {}
         self._name_indices: dict[str, int] = {}
+
+    def __getstate__(self) -> tuple[dict[str, Any], bytes]:
+        """pickle takes many times as long as MessagePack for a Struct."""
+        state = vars(self).copy()
+        return state, msgpack.encode((state.pop("other_outputs"), state.pop("commands")))
+
+    def __setstate__(self, state: tuple[dict[str, Any], bytes]) -> None:
+        vars(self).update(state[0])
+        self.other_outputs, self.commands = msgpack.decode(
+            state[1], type=tuple[dict[int, Output], dict[int, CommandRecord]]
+        )
 
     def add_batch(self, batch: CommitBatch) -> None:
         self.tasks.fromlist(batch.tasks)
