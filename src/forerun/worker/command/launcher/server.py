@@ -4,6 +4,7 @@ import fcntl
 import gc
 import marshal
 import os
+import select
 import signal
 import socket
 import sys
@@ -26,6 +27,28 @@ from forerun.worker.command.launcher.supervisor import Supervisor
 
 _TIOCSCTTY = 0x540E
 _EXIT_DELAY_S = 0.025  # An exit unmounts the sandbox, which would compete for the CPU with the next command's start.
+_MAX_STARTING_COUNT = 4
+_START_TIMEOUT_S = 1.0  # A supervisor may be a stopped process.
+
+
+class _StartLimiter:
+    """Bounds the supervisors that create their namespaces at once.
+
+    They all queue for one lock of the kernel, and a worker can cancel executions faster than that admits them.
+    """
+
+    def __init__(self) -> None:
+        self._readers: list[int] = []
+
+    def acquire_permit(self) -> int:
+        """Return a descriptor. The permit is released when every process has closed it."""
+        timeout_s = _START_TIMEOUT_S if len(self._readers) >= _MAX_STARTING_COUNT else 0
+        for reader in select.select(self._readers, [], [], timeout_s)[0]:
+            self._readers.remove(reader)
+            os.close(reader)
+        reader, writer = os.pipe()
+        self._readers.append(reader)
+        return writer
 
 
 def serve_worker(arguments: list[str]) -> None:
@@ -48,19 +71,27 @@ def serve_worker(arguments: list[str]) -> None:
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
         worker_socket.send(INTERCEPTING_MESSAGE if intercepts else READY_MESSAGE)
+        limiter = _StartLimiter()
         while (request := socket.recv_fds(worker_socket, 1, 4))[1]:
             message, fds, _, _ = request
             if confinement and message == REFRESH_AND_FORK_MESSAGE:
                 confinement.configuration.expire_copy()
+            permit_fd = limiter.acquire_permit()
             with socket.socket(fileno=fds[0]) as connection:
-                if _fork_supervisor(connection, confinement):
+                if not _is_closed(connection) and _fork_supervisor(connection, confinement):
                     try:
                         worker_socket.close()
-                        _serve_connection(connection, fds[1:], confinement, intercepts)
+                        _serve_connection(connection, fds[1:], permit_fd, confinement, intercepts)
                     finally:
                         os._exit(0)
-            for fd in fds[1:]:
+            for fd in (*fds[1:], permit_fd):
                 os.close(fd)
+
+
+def _is_closed(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 def _fork_supervisor(connection: socket.socket, confinement: Confinement | None) -> bool:
@@ -84,7 +115,7 @@ def _reap_supervisors(*_: object) -> None:
 
 
 def _serve_connection(
-    connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
+    connection: socket.socket, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
 ) -> None:
     signal.signal(signal.SIGCHLD, _ignore_signal)
     os.setsid()
@@ -93,7 +124,7 @@ def _serve_connection(
     if standard_fds and os.isatty(standard_fds[0]):
         fcntl.ioctl(standard_fds[0], _TIOCSCTTY)
     try:
-        result = _run_command(connection, standard_fds, confinement, intercepts)
+        result = _run_command(connection, standard_fds, permit_fd, confinement, intercepts)
     except Exception as error:  # A supervisor has no stderr.
         result = ProcessResult("lost", repr(error))
     connection.sendall(encode_message(result))
@@ -102,13 +133,14 @@ def _serve_connection(
 
 
 def _run_command(
-    connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
+    connection: socket.socket, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
 ) -> ProcessResult:
     try:
         if confinement is not None:
             confinement.create_sandbox()
     except OSError as error:
         return ProcessResult("no-sandbox", str(error))
+    os.close(permit_fd)
     stream = connection.makefile("rb")
     launch = Launch(*marshal.load(stream))
     try:
