@@ -1,7 +1,10 @@
 """The request with which a client learns, through a scheduler, what commands would see on the workers."""
 
+from hashlib import sha256
+
 from msgspec import Struct
 
+EMPTY_FINGERPRINT = sha256().digest()  # Of a mount without files, such as the mount point of a lost filesystem.
 # Replaces a mount's fingerprint, followed by the path below it of a large file that differs from the job's version.
 DIFFERING_FILE_PREFIX = b"differing file "
 

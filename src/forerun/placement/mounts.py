@@ -2,15 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from hashlib import sha256
 
 from forerun.job.spec import JobSettings
-from forerun.net.fingerprints import DIFFERING_FILE_PREFIX
+from forerun.net.fingerprints import DIFFERING_FILE_PREFIX, EMPTY_FINGERPRINT
 from forerun.partition.retries import Site
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_NAMED_WORKERS = 10
-EMPTY_FINGERPRINT = sha256().digest()  # Also what a lost filesystem leaves at its mount point.
 
 
 class JobMounts:

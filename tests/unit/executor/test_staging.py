@@ -112,6 +112,15 @@ def test_command_whose_emulated_calls_are_always_interrupted_fails(worker):
     assert "signals keep interrupting" in str(worker.get_error(f"perl -MTime::HiRes=ualarm -e '{script}' > out"))
 
 
+def test_stored_index_stays_newer_than_the_in_place_file_of_each_concurrent_task(harness, worker):
+    index, command = harness.store_file("index", LARGE_DATA), "[[ index -nt $(echo *.bam) ]]"
+    first, second = harness.share_file("a.bam", LARGE_DATA), harness.share_file("b.bam", LARGE_DATA)
+    os.utime(first.shared_path, (10**9, 10**9))
+    with harness.pause_command(worker, "touch out", command, files=[first, index], mtime_ranks=[1, 2]) as task:
+        assert worker.read_stdout(f"{command}; echo newer", files=[second, index], mtime_ranks=[1, 2]) == "newer\n"
+    assert task.exception() is None
+
+
 def test_only_the_changed_file_is_copied(harness, worker):
     files = [harness.share_file(name, LARGE_DATA) for name in "ab"]
     inode = worker.read_stdout("echo x >> a; stat -c %i b", files=files)

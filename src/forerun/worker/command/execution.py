@@ -13,7 +13,7 @@ from forerun.worker.command.external_files import ExternalLayout
 from forerun.worker.command.failure import classify_failure
 from forerun.worker.command.files import write_file
 from forerun.worker.command.images import hold_image
-from forerun.worker.command.launcher.protocol import SHELL, UNKNOWN_FILE, Guard, Launch, ProcessResult
+from forerun.worker.command.launcher.protocol import SHELL, UNKNOWN_FILE, InterceptionLevel, Launch, ProcessResult
 from forerun.worker.command.output_listing import OutputLister
 from forerun.worker.command.sandbox import (
     SANDBOX_DIRECTORY,
@@ -95,9 +95,7 @@ class CommandExecution:
             memory_mb=request.memory_mb,
             idle_timeout_s=IDLE_TIMEOUT_S,
             mounts=mounts,
-            guard=int(
-                Guard.DIRECTORIES if staged.has_directory_mounts else Guard.FILES if staged.mounts else Guard.NONE
-            ),
+            interception_level=int(staged.interception_level),
         )
 
     def needs_restart(self, result: ProcessResult) -> bool:
@@ -109,7 +107,7 @@ class CommandExecution:
             self._policy.record_interruption(result.duration_s, staged.mounted_bytes)
         elif file := staged.find_mounted_file(result.blocked_file):
             self._policy.copy_file(file)
-        elif staged.has_directory_mounts and result.blocked_file != UNKNOWN_FILE:
+        elif staged.interception_level is InterceptionLevel.DIRECTORIES and result.blocked_file != UNKNOWN_FILE:
             self._policy.expand_directories()
         else:
             self._policy.copy_everything()

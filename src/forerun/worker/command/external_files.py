@@ -47,7 +47,7 @@ class ExternalLayout:
         return ExternalLayout(single_files, stored_trees=dict(self.stored_trees), anchor_rank=self.anchor_rank)
 
 
-class LaidOutSpec(CommandSpec):
+class SpecWithLayout(CommandSpec):
     """The spec of a task with directories. They are expanded into files unless earlier_layout has their trees."""
 
     earlier_layout: ExternalLayout | None = None
@@ -59,7 +59,7 @@ class ExpansionRequiredError(Exception):
 
 
 class ExternalFileResolver:
-    """Lays out the external files of one worker's executions, and checks those that are in place."""
+    """Computes the layout of the external files of one worker's executions, and checks those that are in place."""
 
     def __init__(self) -> None:
         self._file_verifier = InPlaceVerifier()
@@ -67,7 +67,7 @@ class ExternalFileResolver:
 
     async def resolve_files(self, spec: CommandSpec, mounts_directories: bool) -> ExternalLayout:
         """Raise ExecutionError if an in-place file differs from its pin."""
-        if isinstance(spec, LaidOutSpec) and spec.earlier_layout:
+        if isinstance(spec, SpecWithLayout) and spec.earlier_layout:
             if not mounts_directories:
                 raise ExpansionRequiredError
             layout = spec.earlier_layout.copy_trees(tuple(spec.files))
@@ -76,7 +76,7 @@ class ExternalFileResolver:
             if mounts_directories and len(spec.files) > MAX_SEPARATE_FILE_COUNT:
                 await self._extract_directories(layout, spec)
         layout.in_place_files = await self._file_verifier.verify_files(layout.single_files.files)
-        if isinstance(spec, LaidOutSpec):
+        if isinstance(spec, SpecWithLayout):
             spec.layout = layout
         return layout
 

@@ -65,9 +65,9 @@ class InPlaceVerifier:
         return is_verified
 
     async def _hash_files(self, files: list[InPlaceFile]) -> None:
-        settled_files = [file for file in files if not is_recently_changed(file.version.ctime_ns)]
+        cacheable_files = [file for file in files if not is_recently_changed(file.version.ctime_ns)]
         await run_blocking(_check_digests, files)
-        self._verified.update(dict.fromkeys(settled_files))
+        self._verified.update(dict.fromkeys(cacheable_files))
         while len(self._verified) > _MAX_VERIFIED_FILE_COUNT:
             self._verified.popitem(last=False)
 

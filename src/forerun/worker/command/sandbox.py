@@ -20,7 +20,7 @@ from forerun.worker.request import ExecutionError
 SANDBOX_DIRECTORY = ExecutionDirectory(Path("/forerun"))
 SANDBOX_TEMPORARY_DIRECTORY = Path("/tmp")
 CONFIGURATION_DIRECTORY = "/etc"
-CONFINEMENT_REMEDY = (
+_CONFINEMENT_HINT = (
     "The worker needs Linux 5.12 and a bubblewrap that may create user namespaces (see docs/commands.md). "
     'Or set "confined": false in the job header to run commands without confinement.'
 )
@@ -168,5 +168,5 @@ def is_reserved_mount(path: Path) -> bool:
 def build_unavailable_error(reason: str) -> ExecutionError:
     """Return the refusal of a confined command. It uses a retry, because another worker may have confinement."""
     return ExecutionError(
-        ErrorKind.TASK_FAILED, f"confinement is unavailable: {reason}\n{CONFINEMENT_REMEDY}", is_inconclusive=True
+        ErrorKind.TASK_FAILED, f"confinement is unavailable: {reason}\n{_CONFINEMENT_HINT}", is_inconclusive=True
     )

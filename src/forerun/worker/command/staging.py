@@ -23,7 +23,7 @@ from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.external_files import ExternalLayout, FileList, StoredTree
 from forerun.worker.command.files import FileVersion, create_directory, read_version, write_file
 from forerun.worker.command.in_place import InPlaceFile
-from forerun.worker.command.launcher.protocol import FileIdentity
+from forerun.worker.command.launcher.protocol import FileIdentity, InterceptionLevel
 from forerun.worker.command.shared_files import SharedFiles, build_change_error, has_metadata
 from forerun.worker.command.timestamps import STAGED_MTIME_NS, StagedFile, assign_modification_times
 from forerun.worker.request import ExecutionError
@@ -50,7 +50,8 @@ class StagingPolicy:
         return len(self.interrupted_durations_s) < _MAX_INTERRUPTION_COUNT
 
     def mounts_file(self, file: StagedFile) -> bool:
-        return not (file.is_small or file.size <= self.max_copied_bytes or file.name in self.copied_names)
+        is_copied = file.size <= self.max_copied_bytes or file.name in self.copied_names
+        return not (file.is_small or file.has_unique_mtime or is_copied)
 
     def copy_file(self, file: StagedFile) -> None:
         """Copy file from now on. After a few such files, the script is probably looping over many."""
@@ -84,8 +85,10 @@ class StagedFiles:
     external_versions: dict[str, FileVersion | None] = field(default_factory=dict)
 
     @property
-    def has_directory_mounts(self) -> bool:
-        return len(self.mounts) > len(self.mounted_files)
+    def interception_level(self) -> InterceptionLevel:
+        if len(self.mounts) > len(self.mounted_files):
+            return InterceptionLevel.DIRECTORIES
+        return InterceptionLevel.FILES if self.mounts else InterceptionLevel.NONE
 
     def find_mounted_file(self, identity: FileIdentity) -> StagedFile | None:
         """Blocks."""

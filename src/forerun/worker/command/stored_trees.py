@@ -7,7 +7,7 @@ from contextlib import ExitStack, suppress
 from msgspec.structs import asdict
 
 from forerun.job.spec import CommandSpec, ExternalFile, list_output_rules
-from forerun.worker.command.external_files import ExpansionRequiredError, ExternalLayout, LaidOutSpec
+from forerun.worker.command.external_files import ExpansionRequiredError, ExternalLayout, SpecWithLayout
 from forerun.worker.command.shared_files import SharedFiles
 from forerun.worker.request import ExecutionRequest, ExecutionResult
 
@@ -19,7 +19,7 @@ ExecuteRequest = Callable[[ExecutionRequest, list[ExternalFile]], Awaitable[Exec
 
 
 class StoredTreeCache:
-    """Remembers how earlier executions were laid out, by everything that decides the content and times of the trees."""
+    """Caches the layouts of earlier executions, by everything that decides the content and times of the trees."""
 
     def __init__(self, shared_files: SharedFiles) -> None:
         self._shared_files = shared_files
@@ -35,9 +35,9 @@ class StoredTreeCache:
         with ExitStack() as holds, suppress(ExpansionRequiredError):
             if (layout := self._layouts.get(key)) and not _has_inner_outputs(spec) and self._hold_trees(layout, holds):
                 self._layouts.move_to_end(key)
-                request.spec = LaidOutSpec(**asdict(spec), earlier_layout=layout)
+                request.spec = SpecWithLayout(**asdict(spec), earlier_layout=layout)
                 return await execute_request(request, [tree.origin for tree in layout.stored_trees.values()])
-        expanded = request.spec = LaidOutSpec(**asdict(await expand_spec(request, spec)))
+        expanded = request.spec = SpecWithLayout(**asdict(await expand_spec(request, spec)))
         result = await execute_request(request, [])
         if (layout := expanded.layout) and _has_only_trees(spec, layout):
             self._layouts[key] = layout.copy_trees(layout.single_files.files)

@@ -10,6 +10,7 @@ NS_PER_S = 10**9
 STAGED_MTIME_NS = STAGED_MTIME_S * NS_PER_S
 
 _RANKED_MTIME_NS = STAGED_MTIME_NS - 14 * 86_400 * NS_PER_S  # Leaves room for a million files before the inputs.
+_MAX_INTERLEAVED_BYTES = 64 << 20  # They are copied for each execution.
 _INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
 
 
@@ -23,6 +24,7 @@ class StagedFile:
     mtime_rank: int = 0  # Among the task's external files at submission, or 0 if it has none.
     mtime_ns: int = STAGED_MTIME_NS
     is_in_place: bool = False
+    has_unique_mtime: bool = False  # If set, no other task could share a copy.
 
     @property
     def is_small(self) -> bool:
@@ -73,7 +75,7 @@ def _interleave_with_real_times(files: list[StagedFile], real_times: dict[int, i
     """Date the stored files that were newer than an in-place file after it. real_times are by rank."""
     first_rank = min(real_times)
     newer_files = [file for file in files if file.mtime_rank >= first_rank]
-    if not newer_files or not all(file.is_small for file in newer_files):  # A large one would be copied for each task.
+    if not newer_files or sum(file.size for file in newer_files) > _MAX_INTERLEAVED_BYTES:
         return
     times: dict[int, int] = {}
     end_rank, end_ns = max(file.mtime_rank for file in newer_files) + 1, None
@@ -82,4 +84,4 @@ def _interleave_with_real_times(files: list[StagedFile], real_times: dict[int, i
         times |= {rank: start_ns + (rank - start_rank) * step_ns for rank in range(start_rank, end_rank)}
         end_rank, end_ns = start_rank, start_ns
     for file in newer_files:
-        file.mtime_ns = times[file.mtime_rank]
+        file.mtime_ns, file.has_unique_mtime = times[file.mtime_rank], True

@@ -28,9 +28,9 @@ def hash_large_file(path: bytes, status: os.stat_result, image_id: bytes, is_reh
             drop_cached_pages(path)
         elif entry and entry[0] == version:
             return entry
-        is_settled = not is_recently_changed(status.st_ctime_ns)
+        is_cacheable = not is_recently_changed(status.st_ctime_ns)
         digest = _hash_blocks(path)
-        return version if is_settled and _encode_version(os.lstat(path)) + image_id == version else b"", digest
+        return version if is_cacheable and _encode_version(os.lstat(path)) + image_id == version else b"", digest
 
     name = f"digest-{hash((status.st_dev, status.st_ino)) % _CACHE_FILE_COUNT}"
     lock_timeout_s = _MIN_LOCK_TIMEOUT_S + status.st_blocks * 512 / _MIN_READ_BYTES_PER_S

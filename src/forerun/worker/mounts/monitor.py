@@ -25,7 +25,7 @@ MIN_REHASH_DELAY_S = 5.0
 _MIN_MISMATCH_COUNT = 3
 _REHASH_DELAY_FACTOR = 8
 _MAX_REHASH_DELAY_S = 3600.0
-_OPEN_POLL_INTERVAL_S = 0.05  # The kernel queues 16,384 events.
+_OPEN_POLL_INTERVAL_S = 0.01  # The kernel queues 16,384 events.
 
 
 class RehashSchedule:
@@ -143,8 +143,8 @@ class MountMonitor:
         self._poll_timer = loop.call_later(_OPEN_POLL_INTERVAL_S, self._poll_opens) if self._execution_count else None
 
     def _record_mismatch(self) -> None:
-        is_doubtful = self.last_state.fingerprint not in (b"", self._confirmed_fingerprint)
-        if is_doubtful and self._rehash_schedule.record_mismatch():
+        is_unconfirmed = self.last_state.fingerprint not in (b"", self._confirmed_fingerprint)
+        if is_unconfirmed and self._rehash_schedule.record_mismatch():
             self._scanner.request_scan(needs_rehash=True)
 
     async def _serve_waiters(self) -> None:

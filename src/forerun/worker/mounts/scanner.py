@@ -148,7 +148,7 @@ class MountScanner:
         scan_s = time.monotonic() - started_at
         snapshot = self._state.snapshot
         is_rehash, self._needs_rehash = self._needs_rehash, False
-        is_trusted = snapshot.is_settled or (bool(snapshot.image_id) and has_no_events)
+        is_trusted = snapshot.is_cacheable or (bool(snapshot.image_id) and has_no_events)
         if is_rehash or stat_digests != self._stat_digests or not is_trusted:
             has_image = not types.isdisjoint(IMAGE_FILESYSTEMS)
             snapshot = self._builder.build_snapshot(

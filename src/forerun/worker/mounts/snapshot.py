@@ -12,6 +12,7 @@ from pathlib import Path
 
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
+from forerun.net.fingerprints import EMPTY_FINGERPRINT
 from forerun.outputs import DIGEST_BYTES
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.mounts.content import HashBudget, hash_entry
@@ -29,14 +30,14 @@ _DIGESTS_FORMAT = StoredFormat("mount-digests", 2, dict[bytes, bytes])
 class MountSnapshot:
     """What one scan found in a mount. The defaults describe one without files."""
 
-    fingerprint: bytes = sha256().digest()
+    fingerprint: bytes = EMPTY_FINGERPRINT
     root: bytes = b""
     metadata_digest: bytes = b""  # Of what commands can see, but may differ between equal copies.
     git_paths: Sequence[bytes] = ()
     budget: HashBudget = field(default_factory=lambda: HashBudget(()))
     large_file_parents: Sequence[bytes] = ()  # Their directories, or root if it is a large file itself.
     versions: Sequence[int] = ()  # Sorted hashes of each file's path and FileVersion.
-    is_settled: bool = True  # Whether equal stat data will imply equal content.
+    is_cacheable: bool = True  # Whether equal stat data will imply equal content.
     image_id: bytes = b""  # Random, on a filesystem whose stat data does not identify content.
 
     def has_version(self, path: bytes, status: os.stat_result) -> bool:
@@ -70,7 +71,7 @@ class SnapshotBuilder:
         budget = HashBudget(file for each in walk() if isinstance(each, FileGroup) for file in each.files)
         saved_digests = {} if has_image or is_rehash else self._load_digests()
         image_id = os.urandom(_STAMP_BYTES) if has_image else b""
-        hasher, metadata_hasher, versions, is_settled = sha256(), sha256(), array("q"), not has_image
+        hasher, metadata_hasher, versions, is_cacheable = sha256(), sha256(), array("q"), not has_image
         digests, git_paths, large_file_parents = {}, [], set()
         for group in walk():
             if isinstance(group, Directory):
@@ -88,10 +89,10 @@ class SnapshotBuilder:
                 elif is_rehash:
                     drop_cached_pages(root + path)
             key = sha256(b"".join(group.encode_stat_data()) + bytes(large_flags)).digest()
-            is_group_settled = not any(is_recently_changed(status.st_ctime_ns) for _, status in group.files)
+            is_group_cacheable = not any(is_recently_changed(status.st_ctime_ns) for _, status in group.files)
             hasher.update(digest := saved_digests.get(key) or self._hash_group(root, group, large_flags))
-            is_settled &= is_group_settled
-            if is_group_settled:
+            is_cacheable &= is_group_cacheable
+            if is_group_cacheable:
                 digests[key] = digest
         if is_rehash or digests != saved_digests:
             self._save_digests(digests)
@@ -103,7 +104,7 @@ class SnapshotBuilder:
             budget,
             sorted(large_file_parents),
             array("q", sorted(versions)),
-            is_settled,
+            is_cacheable,
             image_id,
         )
 

@@ -69,7 +69,7 @@ class Confinement:
         for mount in launch.mounts:
             _add_mount(mount)
         self._limit_processors(launch.cpus)
-        if launch.guard:
+        if launch.interception_level:
             _replace_mount_table(launch)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
@@ -80,7 +80,7 @@ class Confinement:
         for name in _DEVICES:
             linux.clear_mount_attributes(f"{_ROOT}/dev/{name}", linux.MOUNT_ATTR_NODEV)
         linux.clear_mount_attributes(f"{_ROOT}/dev/pts", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NODEV)
-        if launch.guard:
+        if launch.interception_level:
             self._enter_detached_root()
         else:
             linux.replace_root(_ROOT)

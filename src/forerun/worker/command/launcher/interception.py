@@ -13,7 +13,7 @@ import struct
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
-from forerun.worker.command.launcher.protocol import UNKNOWN_FILE, FileIdentity, Guard, Launch
+from forerun.worker.command.launcher.protocol import UNKNOWN_FILE, FileIdentity, InterceptionLevel, Launch
 
 _RECEIVE, _SEND, _SET_FLAGS = 0xC050_2100, 0xC018_2101, 0x4008_2104  # SECCOMP_IOCTL_NOTIF_*.
 _SYNCHRONOUS_WAKE_UP = 1
@@ -27,8 +27,8 @@ _PROBE_TIMEOUT_S = 10
 _AT_FDCWD = 0xFFFF_FF9C  # As an unsigned argument.
 
 _FILTERS: dict[tuple[int, bool], bytes] = {
-    (guard, has_memory_limit): seccomp.build_filter(guard, has_memory_limit)
-    for guard in Guard
+    (interception_level, has_memory_limit): seccomp.build_filter(interception_level, has_memory_limit)
+    for interception_level in InterceptionLevel
     for has_memory_limit in (False, True)
     if seccomp.IS_SUPPORTED
 }
@@ -42,7 +42,7 @@ def can_intercept() -> bool:
     if (pid := os.fork()) == 0:
         try:
             os.close(writer)
-            linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[Guard.NONE, False])
+            linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[InterceptionLevel.NONE, False])
             os.read(reader, 1)
             os._exit(0)
         finally:
@@ -64,7 +64,9 @@ class Interceptor:
         self._last_call_id: int | None = None  # Of the last call that got its answer.
         # A signal can end a call before it is received, and the program may take that EINTR for the call's result.
         self.has_lost_call = False
-        self.fd = linux.install_filter(seccomp.SECCOMP_NUMBER, _FILTERS[launch.guard, launch.memory_mb > 0])
+        self.fd = linux.install_filter(
+            seccomp.SECCOMP_NUMBER, _FILTERS[launch.interception_level, launch.memory_mb > 0]
+        )
         with suppress(OSError):  # Since Linux 6.6.
             fcntl.ioctl(self.fd, _SET_FLAGS, _SYNCHRONOUS_WAKE_UP)
         self._probe_lock = _thread.allocate_lock()
@@ -131,7 +133,7 @@ class Interceptor:
             if path in _DEVICE_PATHS:
                 continue
             if effect == "remove" or not os.access(path, os.F_OK):
-                if effect in ("change", "test") or self._launch.guard < Guard.DIRECTORIES:
+                if effect in ("change", "test") or self._launch.interception_level < InterceptionLevel.DIRECTORIES:
                     continue
                 path = path.rstrip(b"/").rpartition(b"/")[0]
             elif effect == "create":

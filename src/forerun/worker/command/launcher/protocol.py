@@ -50,7 +50,7 @@ Outcome = Literal[
 ]
 
 
-class Guard(IntEnum):
+class InterceptionLevel(IntEnum):
     """The most that is mounted in the working directory."""
 
     NONE = 0
@@ -67,7 +67,7 @@ class Launch(NamedTuple):
     memory_mb: int  # 0 means no limit.
     idle_timeout_s: float  # For the processes that outlive the script.
     mounts: list[Mount]  # In order. Empty for an unconfined command.
-    guard: int  # The value of a Guard.
+    interception_level: int  # The value of a InterceptionLevel.
 
 
 class ProcessResult(NamedTuple):

@@ -5,7 +5,7 @@ import os
 import struct
 from typing import Literal, NamedTuple
 
-from forerun.worker.command.launcher.protocol import Guard
+from forerun.worker.command.launcher.protocol import InterceptionLevel
 
 _AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine
@@ -25,12 +25,13 @@ class SystemCall(NamedTuple):
     name: str
     x86_64: int
     aarch64: int | None
-    guard: Guard = Guard.NONE  # The call is intercepted from this level on.
+    interception_level: InterceptionLevel = InterceptionLevel.NONE  # The call is intercepted from this level on.
     paths: tuple[PathArgument, ...] = ()
     condition: tuple[int, int] | None = None  # The index of an argument, and a mask of which it must have a bit.
     result: int | None = None  # If set, the filter itself answers with this errno.
 
 
+_FILES, _DIRECTORIES = InterceptionLevel.FILES, InterceptionLevel.DIRECTORIES
 _SYSTEM_CALLS = (
     SystemCall("sysinfo", 99, 179),
     SystemCall("sched_getaffinity", 204, 123),
@@ -40,41 +41,41 @@ _SYSTEM_CALLS = (
     SystemCall("request_key", 249, 218, result=errno.ENOSYS),
     SystemCall("keyctl", 250, 219, result=errno.ENOSYS),
     SystemCall("io_uring_setup", 425, 425, result=errno.ENOSYS),  # Its operations bypass the filter.
-    SystemCall("open", 2, None, Guard.FILES, (("open", None, 0),), (1, WRITE_FLAGS)),
-    SystemCall("openat", 257, 56, Guard.FILES, (("open", 0, 1),), (2, WRITE_FLAGS)),
-    SystemCall("openat2", 437, 437, Guard.FILES, (("open", 0, 1),)),
-    SystemCall("creat", 85, None, Guard.FILES, (("open", None, 0),)),
-    SystemCall("access", 21, None, Guard.FILES, (("test", None, 0),), (1, os.W_OK)),
-    SystemCall("faccessat", 269, 48, Guard.FILES, (("test", 0, 1),), (2, os.W_OK)),
-    SystemCall("faccessat2", 439, 439, Guard.FILES, (("test", 0, 1),), (2, os.W_OK)),
-    SystemCall("link", 86, None, Guard.FILES, (("change", None, 0), ("create", None, 1))),
-    SystemCall("linkat", 265, 37, Guard.FILES, (("change", 0, 1), ("create", 2, 3))),
-    SystemCall("truncate", 76, 45, Guard.FILES, (("change", None, 0),)),
-    SystemCall("chmod", 90, None, Guard.FILES, (("change", None, 0),)),
-    SystemCall("fchmod", 91, 52, Guard.FILES, (("change", 0, None),)),
-    SystemCall("fchmodat", 268, 53, Guard.FILES, (("change", 0, 1),)),
-    SystemCall("fchmodat2", 452, 452, Guard.FILES, (("change", 0, 1),)),
-    SystemCall("chown", 92, None, Guard.FILES, (("change", None, 0),)),
-    SystemCall("fchown", 93, 55, Guard.FILES, (("change", 0, None),)),
-    SystemCall("lchown", 94, None, Guard.FILES, (("change", None, 0),)),
-    SystemCall("fchownat", 260, 54, Guard.FILES, (("change", 0, 1),)),
-    SystemCall("utime", 132, None, Guard.FILES, (("change", None, 0),)),
-    SystemCall("utimes", 235, None, Guard.FILES, (("change", None, 0),)),
-    SystemCall("futimesat", 261, None, Guard.FILES, (("change", 0, 1),)),
-    SystemCall("utimensat", 280, 88, Guard.FILES, (("change", 0, 1),)),
-    SystemCall("setxattr", 188, 5, Guard.FILES, (("change", None, 0),)),
-    SystemCall("mkdir", 83, None, Guard.DIRECTORIES, (("create", None, 0),)),
-    SystemCall("mkdirat", 258, 34, Guard.DIRECTORIES, (("create", 0, 1),)),
-    SystemCall("mknod", 133, None, Guard.DIRECTORIES, (("create", None, 0),)),
-    SystemCall("mknodat", 259, 33, Guard.DIRECTORIES, (("create", 0, 1),)),
-    SystemCall("symlink", 88, None, Guard.DIRECTORIES, (("create", None, 1),)),
-    SystemCall("symlinkat", 266, 36, Guard.DIRECTORIES, (("create", 1, 2),)),
-    SystemCall("rmdir", 84, None, Guard.DIRECTORIES, (("remove", None, 0),)),
-    SystemCall("unlink", 87, None, Guard.DIRECTORIES, (("remove", None, 0),)),
-    SystemCall("unlinkat", 263, 35, Guard.DIRECTORIES, (("remove", 0, 1),)),
-    SystemCall("rename", 82, None, Guard.DIRECTORIES, (("remove", None, 0), ("remove", None, 1))),
-    SystemCall("renameat", 264, 38, Guard.DIRECTORIES, (("remove", 0, 1), ("remove", 2, 3))),
-    SystemCall("renameat2", 316, 276, Guard.DIRECTORIES, (("remove", 0, 1), ("remove", 2, 3))),
+    SystemCall("open", 2, None, _FILES, (("open", None, 0),), (1, WRITE_FLAGS)),
+    SystemCall("openat", 257, 56, _FILES, (("open", 0, 1),), (2, WRITE_FLAGS)),
+    SystemCall("openat2", 437, 437, _FILES, (("open", 0, 1),)),
+    SystemCall("creat", 85, None, _FILES, (("open", None, 0),)),
+    SystemCall("access", 21, None, _FILES, (("test", None, 0),), (1, os.W_OK)),
+    SystemCall("faccessat", 269, 48, _FILES, (("test", 0, 1),), (2, os.W_OK)),
+    SystemCall("faccessat2", 439, 439, _FILES, (("test", 0, 1),), (2, os.W_OK)),
+    SystemCall("link", 86, None, _FILES, (("change", None, 0), ("create", None, 1))),
+    SystemCall("linkat", 265, 37, _FILES, (("change", 0, 1), ("create", 2, 3))),
+    SystemCall("truncate", 76, 45, _FILES, (("change", None, 0),)),
+    SystemCall("chmod", 90, None, _FILES, (("change", None, 0),)),
+    SystemCall("fchmod", 91, 52, _FILES, (("change", 0, None),)),
+    SystemCall("fchmodat", 268, 53, _FILES, (("change", 0, 1),)),
+    SystemCall("fchmodat2", 452, 452, _FILES, (("change", 0, 1),)),
+    SystemCall("chown", 92, None, _FILES, (("change", None, 0),)),
+    SystemCall("fchown", 93, 55, _FILES, (("change", 0, None),)),
+    SystemCall("lchown", 94, None, _FILES, (("change", None, 0),)),
+    SystemCall("fchownat", 260, 54, _FILES, (("change", 0, 1),)),
+    SystemCall("utime", 132, None, _FILES, (("change", None, 0),)),
+    SystemCall("utimes", 235, None, _FILES, (("change", None, 0),)),
+    SystemCall("futimesat", 261, None, _FILES, (("change", 0, 1),)),
+    SystemCall("utimensat", 280, 88, _FILES, (("change", 0, 1),)),
+    SystemCall("setxattr", 188, 5, _FILES, (("change", None, 0),)),
+    SystemCall("mkdir", 83, None, _DIRECTORIES, (("create", None, 0),)),
+    SystemCall("mkdirat", 258, 34, _DIRECTORIES, (("create", 0, 1),)),
+    SystemCall("mknod", 133, None, _DIRECTORIES, (("create", None, 0),)),
+    SystemCall("mknodat", 259, 33, _DIRECTORIES, (("create", 0, 1),)),
+    SystemCall("symlink", 88, None, _DIRECTORIES, (("create", None, 1),)),
+    SystemCall("symlinkat", 266, 36, _DIRECTORIES, (("create", 1, 2),)),
+    SystemCall("rmdir", 84, None, _DIRECTORIES, (("remove", None, 0),)),
+    SystemCall("unlink", 87, None, _DIRECTORIES, (("remove", None, 0),)),
+    SystemCall("unlinkat", 263, 35, _DIRECTORIES, (("remove", 0, 1),)),
+    SystemCall("rename", 82, None, _DIRECTORIES, (("remove", None, 0), ("remove", None, 1))),
+    SystemCall("renameat", 264, 38, _DIRECTORIES, (("remove", 0, 1), ("remove", 2, 3))),
+    SystemCall("renameat2", 316, 276, _DIRECTORIES, (("remove", 0, 1), ("remove", 2, 3))),
 )
 CALLS_BY_NUMBER: dict[int, SystemCall] = {
     number: call for call in _SYSTEM_CALLS if (number := getattr(call, _MACHINE, None)) is not None
@@ -85,17 +86,17 @@ def is_native(architecture: int) -> bool:
     return architecture == _AUDIT_ARCHITECTURES[_MACHINE]
 
 
-def build_filter(guard: Guard, has_memory_limit: bool) -> bytes:
+def build_filter(interception_level: InterceptionLevel, has_memory_limit: bool) -> bytes:
     """Return a classic BPF program. Each instruction is (operation, skip if true, skip if false, operand)."""
     instructions = [
         (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
         (_JUMP_IF_EQUAL, 1, 0, _AUDIT_ARCHITECTURES[_MACHINE]),
-        (_RETURN, 0, 0, _NOTIFY if guard else _ALLOW),
+        (_RETURN, 0, 0, _NOTIFY if interception_level else _ALLOW),
         (_LOAD, 0, 0, _NUMBER_OFFSET),
     ]
     numbers_by_action: dict[tuple[tuple[int, int] | None, int | None], list[int]] = {}
     for number, call in CALLS_BY_NUMBER.items():
-        if call.guard <= guard and (has_memory_limit or call.name != "sysinfo"):
+        if call.interception_level <= interception_level and (has_memory_limit or call.name != "sysinfo"):
             numbers_by_action.setdefault((call.condition, call.result), []).append(number)
     for (condition, result), numbers in numbers_by_action.items():
         action = [(_RETURN, 0, 0, _NOTIFY if result is None else _ERRNO | result)]

@@ -18,7 +18,7 @@ from forerun.worker.command.launcher.protocol import (
     READY_MESSAGE,
     REFRESH_AND_FORK_MESSAGE,
     START_MESSAGE,
-    Guard,
+    InterceptionLevel,
     Launch,
     ProcessResult,
     encode_message,
@@ -115,7 +115,11 @@ def _reap_supervisors(*_: object) -> None:
 
 
 def _serve_connection(
-    connection: socket.socket, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
+    connection: socket.socket,
+    standard_fds: list[int],
+    permit_fd: int,
+    confinement: Confinement | None,
+    intercepts: bool,
 ) -> None:
     signal.signal(signal.SIGCHLD, _ignore_signal)
     os.setsid()
@@ -133,7 +137,11 @@ def _serve_connection(
 
 
 def _run_command(
-    connection: socket.socket, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
+    connection: socket.socket,
+    standard_fds: list[int],
+    permit_fd: int,
+    confinement: Confinement | None,
+    intercepts: bool,
 ) -> ProcessResult:
     try:
         if confinement is not None:
@@ -147,7 +155,7 @@ def _run_command(
         if confinement is not None:
             confinement.enter_sandbox(launch)
         if standard_fds:  # A shell cannot be restarted, so a write to a mounted input fails instead.
-            launch = launch._replace(guard=Guard.NONE)
+            launch = launch._replace(interception_level=InterceptionLevel.NONE)
         supervisor = Supervisor(launch, connection.fileno(), Interceptor(launch) if intercepts else None)
         if stream.read(len(START_MESSAGE)) != START_MESSAGE:
             return ProcessResult("cancelled")
