@@ -139,7 +139,7 @@ Median wall time of `Executor.run`, with both versions running at once at a load
 | A worker's first command, one run | 42 ms | 101 ms |
 
 The supervisor is requested before staging and waits for its command, so starting it one execution earlier needs no
-change to the protocol. The launcher exits after 3 s without a command.
+change to the protocol. The launcher exits after 30 s without a command.
 
 The first version had a fault that a process per execution cannot have: where mounts are private, as in most
 containers, the launcher's mount table goes stale, and a job would have seen the empty directory under a new mount.

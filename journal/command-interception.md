@@ -37,12 +37,25 @@ Known costs:
 - A program that opens a large file for writing and never writes, as SQLite does, causes a copy.
 - A signal whose handler lacks `SA_RESTART` can make an intercepted `open` return EINTR. Under 1,000 alarms a second,
   270 of Perl's 20,000 opens did. The audit was first relied on to catch a program that hides the error, but one that only
-  reports *whether* an open failed gave the same wrong answer three times of three. A gap in the notification ids between two
-  calls of one thread now restarts the command with copies, as does a failure that prints that error. Shells are exempt: they
-  repeat the call, and counting every gap made a plain bash loop with `< <(...)` copy its inputs in 3 runs of 8. For any other
-  interruption, the audit is still relied on.
+  reports *whether* an open failed gave the same wrong answer three times of three. See the next section.
 - A 32-bit process has other call numbers, so its first call restarts the command with copies. io_uring is refused.
 - The ARM64 call numbers were not run.
+
+## Interrupted calls
+
+The kernel numbers a filter's notifications consecutively, so an interrupted call leaves a gap. The first rule counted only a
+gap between two calls of one thread that was no shell. It missed a process whose last call was the interrupted one.
+
+| Option | Problem |
+| --- | --- |
+| Force `SA_RESTART` on every handler | Breaks timeouts by `alarm`. |
+| ptrace stops, which no signal interrupts | Ignored signals then interrupt other calls. |
+| Intercept `exit_group`, to attribute a gap to a live process | That call can then fail too. |
+| Count every gap (chosen) | Also restarts a command whose call the kernel would have repeated. |
+
+Only the last was built. A thread of the supervisor makes one intercepted call before the script and one after its last process,
+so no gap is invisible. Shells had been exempt because a loop with `< <(...)` left a gap in 3 runs of 8, and a gap meant copying
+every input. Now the command first restarts with its mounts, until the lost time exceeds that of copying at 200 MB/s.
 
 ## The size of the machine
 

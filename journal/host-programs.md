@@ -24,7 +24,16 @@ scan through a file; checking that it still applies takes 30 ms. At first no sca
 inotify on every directory would use this machine's whole limit with 66 workers. Only `/etc`, the `bin` directories and
 those in which package managers install are watched. Elsewhere a change is found by the next scan, after 60 s or 100 times
 the scan's duration, and by the scan that every `submit --reuse` forces. A result from within that interval carries the old
-fingerprint, and would be reused wrongly if the change were later undone exactly. The shared file therefore remembers the
-ctimes of each state, and the fingerprint includes how often they have changed. A count keeps hosts with equal histories
-equal; a random salt would end reuse on a large cluster. A file that is only added and deleted again is still missed, because
-the ctimes of directories also change with every `__pycache__`.
+fingerprint, and would be reused wrongly if the change were later undone exactly. The shared file therefore counts, for each state, how
+often the next scan found any difference, in ctimes too, and the fingerprint includes that count. A count keeps hosts with
+equal histories equal; a random salt would end reuse on a large cluster.
+
+A file that is added and deleted again shows only in its directory's ctime. So does a new `__pycache__`, which would end reuse
+whenever root imports a module for the first time. The shared file keeps checksums for each directory (148 kB here), and a ctime is
+excused if that directory's ignored entries changed. Both in one directory between two scans are still missed.
+
+Workers in user namespaces cannot read some directories. They shared the file with others, and each switch between the two views
+counted as a change. Each view now has its own file.
+
+The launcher compared its copy of `/etc` with the host's at most every 2 s, so a command could see an old file and record the new
+fingerprint. Each new scan now makes it compare.

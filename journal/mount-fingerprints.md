@@ -12,12 +12,59 @@ stay cheap for a terabyte.
 | Names and sizes | `echo v1` equals `echo v2`. |
 | Everything | At 1.2 GB/s, 14 minutes per terabyte on each worker (calculated). |
 | Every file below a fixed size | A terabyte of 1 MB files is read in full. |
-| The smallest files up to a budget, and samples of the others (chosen) | Reads at most 10 GiB, plus 128 MiB or 8 KiB per sampled file. |
+| The smallest files up to a budget, and 2 to 256 samples of the others (until 47ad5d8) | An edit of equal size between the samples kept the fingerprint, so a job could mix versions. |
+| The smallest files up to a budget, and the *large* others once a command opens them (chosen) | Reads at most 10 GiB before the first command. |
 
 Programs have their own budget, so data cannot displace them. The choice depends only on names, sizes and modes, and
-never on elapsed time, so two machines read the same bytes. The first and last blocks are always sampled: they hold ELF
-build ids, gzip checksums and zip directories. An edit of equal size between the samples of a large data file keeps the
-fingerprint. Only reading everything closes that gap, which is what an in-place file does.
+never on elapsed time, so two machines read the same bytes.
+
+## Learning which large files a command opens
+
+Only the last option was built.
+
+| Option | Problem |
+| --- | --- |
+| Intercept every `open` with seccomp | Exact, but 50 µs per call, and [a signal can make the call fail](command-interception.md). Misses unconfined commands. |
+| fanotify on the sandbox's mount | Needs root, or a far newer kernel than 5.12. |
+| An overlay per sandbox, with inotify on that | Hides the mounts below it, and its lower layer may not change. |
+| Access times | A read-only mount keeps none. |
+| inotify's `IN_OPEN` on the directories of large files (chosen) | Does not name the process, so it yields a superset. |
+
+inotify reports this host's opens on any filesystem, through bind mounts and symbolic links, and for `execve`. A superset
+costs only time, but it means that workers must not open large files idly: the other workers of the host would hash the
+whole mount. So sampling is gone, and NFS attributes are revalidated with `statx`. If events may be missing, every file
+counts as opened.
+
+The hash follows the command, when the slot is free and the file is in the page cache. It is valid for the command because
+the file's stat data is compared before the command and after the hash. Blocks of zeros are left out of the digest, so
+holes need no reading. With 5 local workers and a mount of one 2.5 GB file and an unread sparse terabyte, 200 commands that read the
+former took 5.0 s in both of two runs, on the loaded development machine.
+
+## Pinning their digests
+
+| Option | Problem |
+| --- | --- |
+| Beside the mount's fingerprint, in the job's record | Every commit batch and every worker gets that record. A job may open 80,000 files. |
+| A digest for each of 256 shards of the mount | A command waits for files that nobody reads. |
+| In each result, checked by the scheduler | A result needs a new state, also across failovers, and lists the files of all concurrent commands. |
+| Workers vote in the sink before they report (chosen) | A result that opened a new file waits for one write, and for a majority of stores. |
+
+A vote is accepted if it equals the pin, or if no other domain has voted. It cannot wait for the second vote, because the
+audit may be queued behind it. That is still safe: the later of an attempt's two executions always finds another domain's vote,
+so it is accepted only with the pinned version. If the earlier one was outvoted, the outputs are either equal, and so right, or the
+audit fails. Each result carries checksums of up to 64 files, by which the scheduler then blames nobody.
+
+With two domains that disagree, the accepted one gets no further execution, so repairing its file would change nothing. Workers
+therefore repeat every vote that is not pinned each 2 s.
+
+Comparing ctimes at `--reuse` is not enough, because a file can change between the submission and its first read in the new
+job. The new job shares the pin set of its source.
+
+## Times and reuse
+
+`ls -t` and `make` see the mtimes of mounted files, and `tar` stores them. They stay out of the fingerprint, but each result
+records a stamp of its worker's modes and mtimes, those of directories too. Only the order of the times would survive a `touch`,
+but not cover `tar`.
 
 ## What equal installations do not share
 
@@ -32,7 +79,7 @@ uv's environments and Cargo's `target` carry it and do hold tools.
 ## The check around an execution
 
 `python -m benchmarks.executor mounts` on an idle 32-core EPYC VM, range of three runs. The files are sparse, so the
-figures leave out the disk.
+figures leave out the disk. They were taken while large files were sampled.
 
 | Check | 100,000 files of 20 kB | 1,000 files of 1 GB |
 | --- | --- | --- |
@@ -50,19 +97,21 @@ scan. Three things escape directory watches:
 
 - A renamed parent or a switched `current` link. Each check compares the root's inode.
 - A write through a hard link elsewhere, as in conda's package cache. Watching 100,000 files for each of 24 local workers
-  would exceed this machine's limit of 1,048,576 watches. The 4,096 files nearest to the root are watched, and a scan
-  about once a minute finds the rest.
+  would exceed this machine's limit of 1,048,576 watches. The 4,096 files nearest to the root are watched. A scan each
+  minute found the rest too late, so each check now compares the stat data of those that were opened since the last.
 - Writes by another machine. Unless the filesystem is known to be local, each result waits for a scan that started after
   its command ended. All waiting executions share it, and it also serves as the next command's first check.
 
 On NFS, opening every file would cost 100,000 round trips per scan. It is not needed: the command's own `open` revalidated
 the attributes of what it read, so `lstat` on the same client is at least as new. The first version stopped there, and
-overlooked a file that is overwritten while it is open. Files of 1 MiB or more are now opened by the scan. This is
+overlooked a file that is overwritten while it is open. Files of 1 MiB or more are now revalidated by the scan. This is
 reasoning and a test with an imitated attribute cache; no NFS server was run.
 
-An upgrade that is reverted during an execution leaves equal fingerprints, so a change of inode, size or mtime discards
-the execution too. The ctime does not, because creating another conda environment changes it. A file that is touched
-every minute would then stop every long task, so after three such changes in a row only the fingerprint counts.
+An upgrade that is reverted during an execution leaves equal fingerprints, so a write event or a change of stat data discards
+the execution too. A ctime does not count if a link count or an ignored name changed with it, as when another conda environment
+or a `__pycache__` is created. A file that is touched every minute would stop every long task. At first, only the fingerprint
+counted after three such changes, which accepted a fourth reverted upgrade. Now that holds only where inotify shows that nothing
+was written. Elsewhere the executions start to use the task's retries, and the failure names the mount.
 
 ## Hanging mounts
 
