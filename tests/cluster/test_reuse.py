@@ -87,11 +87,12 @@ def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
         {"id": "bus", "command": "kill -BUS $$"},
         {"id": "nfs", "command": "echo 'cat: reads: Stale file handle' >&2; exit 1"},
         {"id": "tool", "command": "missing-tool"},
+        {"id": "quiet-tool", "command": "missing-tool 2> /dev/null"},
         {"id": "image", "command": "true", "image": "no-bash.tar"},
         {"id": "exit", "command": "timeout 0.1 sleep 60"},
     ]
     cohorts = [
-        {"id": f"cohort-{each['id']}", "command": "true", "inputs": [each["id"]], "max_failed_inputs": 1}
+        {"id": f"cohort-{each['id']}", "command": "ls inputs", "inputs": [each["id"]], "max_failed_inputs": 1}
         for each in samples
     ]
     job = write_job_file(tmp_path / "job.jsonl", samples + cohorts)

@@ -200,6 +200,7 @@ class _Session:
             cpus=int(graph.cpus[vertex]),
             memory_mb=int(graph.memory_mb[vertex]),
             corruption=None,
+            omits_all_inputs=not inputs and bool(graph.levels[vertex]),
         )
 
     async def _load_graph(self, task: int) -> PartitionGraph:

@@ -41,7 +41,7 @@ class DispatchEntry(Struct, array_like=True, gc=False):
     spec: bytes  # An encoded TaskSpec.
     inputs: list[bytes | int | FileSet]  # An int is a key of DefinePartition.shared_inputs.
     remote_attempts: list[int] | None = None  # The attempt number of each input from another partition.
-    input_tasks: list[int] | None = None  # Set if an input is a FileSet.
+    input_tasks: list[int] | None = None  # Set if an input is a FileSet. Empty if a command omits all its inputs.
     inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
 
 

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from forerun.job.graph import EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
+from forerun.job.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import TaskTable
 from forerun.net.messages import AUDIT, COMPARE, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
 from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
@@ -47,6 +47,7 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
+        self._omission_limits = graph.max_failed_inputs
         self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [
             MAX_INLINE_BYTES if flags & (PUBLISH_FLAG | HUB_FLAG | EARLY_FLAG) else compute_inline_bytes(job_task_count)
@@ -103,6 +104,8 @@ class DispatchBuilder:
                     continue
                 elif not is_inline:
                     input_tasks = list(map(tasks.get_task, input_vertices))
+            if not inputs and vertex in self._omission_limits and flags[vertex] & COMMAND_FLAG:
+                input_tasks = []
             entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit)
             entries.append(entry)
             if role == PRIMARY and is_inline:

@@ -237,7 +237,13 @@ class FailureHandler:
             return self._reissue_execution(attempt, role)
         if is_at_fault:
             step.mark_failed_everywhere()
-        self._fail_task(attempt, _build_failure(attempt, site.worker, error.message, is_at_fault, error.command))
+        message = error.message
+        if history.has_succeeded or (history.is_omissible(kind) and not is_at_fault):
+            evidence = "it succeeded elsewhere" if history.has_succeeded else "hosts that differ could not be tried"
+            domains = ", ".join(sorted(history.error_domains))
+            reason, newline, details = message.partition("\n")
+            message = f"{reason}\nhint: it failed on {domains}, which may be at fault: {evidence}{newline}{details}"
+        self._fail_task(attempt, _build_failure(attempt, site.worker, message, is_at_fault, error.command))
 
     def stop_speculation(self, attempt: Attempt, site: Site, description: str) -> None:
         """Roll back a speculative attempt. Its task runs again when its inputs are verified."""

@@ -66,7 +66,7 @@ class TaskHistory:
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
         self._errors_attempt_id = 0
-        self._has_succeeded = False
+        self.has_succeeded = False
         self._unprobed_sites: list[Site] = []
         self._probed_domain_count = 0  # The size of error_domains when the latest probe began.
         self._unconfirmed_doubling_count = 0
@@ -81,7 +81,7 @@ class TaskHistory:
 
     def is_omissible(self, kind: ErrorKind) -> bool:
         """Return whether the errors point to the task itself, now that it has exhausted the retries of kind."""
-        return kind in OMISSIBLE_ERRORS and len(self.conclusive_domains) > 1 and not self._has_succeeded
+        return kind in OMISSIBLE_ERRORS and len(self.conclusive_domains) > 1 and not self.has_succeeded
 
     def are_outputs_distinct(self) -> bool:
         """Return False if some output was computed twice, so that the others may come from faulty machines."""
@@ -148,8 +148,8 @@ class TaskHistory:
         """Count an attempt on verified inputs whose error is confirmed. Returns whether to retry."""
         self._errors = {}
         self.stall_count, self.stall_reason = 0, ""
-        self._has_succeeded |= has_result
-        limit = ATTEMPT_LIMITS[kind] * (DISPUTED_LIMIT_FACTOR if self._has_succeeded else 1)
+        self.has_succeeded |= has_result
+        limit = ATTEMPT_LIMITS[kind] * (DISPUTED_LIMIT_FACTOR if self.has_succeeded else 1)
         self._failed_attempt_counts[kind] = min(self._failed_attempt_counts[kind] + 1, limit)  # Probes use no retry.
         return self._failed_attempt_counts[kind] < limit
 

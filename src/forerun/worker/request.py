@@ -61,6 +61,7 @@ class ExecutionRequest(Struct):
     slot: Slot = Slot()
     run: int = 0  # JobRecord.run.
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
+    omits_all_inputs: bool = False
 
     @property
     def partition_key(self) -> PartitionKey:

@@ -68,6 +68,8 @@ class CommandExecution:
         archive = request.settings.image
         image = holds.enter_context(hold_image(self._shared_files, archive.digest)) if archive else None
         directory.create_directories()
+        if request.omits_all_inputs:
+            (directory.work / INPUTS_DIRECTORY).mkdir()
         staged = Stager(directory, self._shared_files, self._policy, holds).stage_files(inputs, layout)
         visible_directory = ExecutionDirectory(directory.root.resolve()) if sandbox is None else SANDBOX_DIRECTORY
         texts = {str(visible_directory.script): self._spec.command}

@@ -18,7 +18,9 @@ FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
 _MACHINE_FAULT_MESSAGES = (
     *map(os.strerror, (errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.EUCLEAN)),
     *(": command not found", ": error while loading shared libraries"),
+    *("ModuleNotFoundError: ", "there is no package called", ".pm in @INC"),
 )
+_UNUSABLE_PROGRAM_STATUSES = (126, 127)  # A shell or a loader could not execute or find a program.
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
@@ -90,8 +92,10 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
     hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_text]
     # SIGBUS is the I/O error of a mapped file, and SIGILL means that the processor lacks an instruction.
-    is_inconclusive = fatal_signal in (signal.SIGBUS, signal.SIGILL) or any(
-        message in result.stderr_text for message in _MACHINE_FAULT_MESSAGES
+    is_inconclusive = (
+        fatal_signal in (signal.SIGBUS, signal.SIGILL)
+        or result.exit_status in _UNUSABLE_PROGRAM_STATUSES
+        or any(message in result.stderr_text for message in _MACHINE_FAULT_MESSAGES)
     )
     return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]), is_inconclusive=is_inconclusive)
 
