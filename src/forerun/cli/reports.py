@@ -1,6 +1,7 @@
 """A job's report and a group's status as text."""
 
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -61,6 +62,8 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
     if report.failed_count:
         yield f"  failures: {report.failed_count:,} failed, {report.blocked_count:,} blocked by a failed ancestor"
         yield from format_causes(report.failure_causes)
+        if 0 < len(report.failures) < report.failed_count:
+            yield f"    These are the causes of the first {len(report.failures):,} failures."
     yield from _format_omissions(report.omitted_inputs)
     yield from format_failures(report.failures)
 
@@ -142,9 +145,10 @@ def format_failures(failures: list[Failure], limit: int | None = MAX_PRINTED_FAI
     """Above limit, print only the first failure of each cause."""
     printed = failures
     if limit is not None and len(failures) > limit:
-        printed = [*{failure.cause: failure for failure in reversed(failures)}.values()][:limit]
+        examples = {failure.cause: failure for failure in reversed(failures)}
+        printed = [examples[cause] for cause, _ in Counter(each.cause for each in failures).most_common(limit)]
     for failure in printed:
         yield f"task {failure.id} failed (attempt {failure.attempt}, worker {failure.worker or 'none'}):"
         yield from indent_text(failure.message, "    ")
     if len(failures) > len(printed):
-        yield f"{len(failures) - len(printed):,} more failures; `forerun status --failures` prints all."
+        yield "These are examples of the causes. `forerun status JOB_ID --failures` prints every failure."

@@ -1,6 +1,7 @@
 """forerun status."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Iterator
 from datetime import datetime
@@ -34,11 +35,12 @@ from forerun.net.status import WorkerStatus
 T = TypeVar("T")
 
 MAX_LISTED_WORKERS = 20
+MAX_SUMMARIZED_FAILURES = 4000
 
 
 def show_status(
     cluster: ClusterOption,
-    job_id: Annotated[str | None, typer.Argument(metavar="[JOB_ID]", help="Show this job's report so far.")] = None,
+    job_id: Annotated[str | None, typer.Argument(metavar="JOB_ID", help="Show this job's report so far.")] = None,
     as_json: JsonOption = False,
     show_all: Annotated[bool, typer.Option("--all", help="List every worker, ended job or incident.")] = False,
     group: GroupOption = None,
@@ -55,7 +57,10 @@ def show_status(
         raise InvalidInputError("--group, --find, --failures and --steps need a JOB_ID")
 
     def print_answer(answer: T, format_answer: Callable[[T], Iterable[str]]) -> None:
-        print(format_json(answer)) if as_json else print_lines(format_answer(answer))
+        if as_json:
+            print(format_json(answer))
+        else:
+            print_lines(format_answer(answer))
 
     if job_id is None:
         limit = None if show_all else DEFAULT_ENDED_JOB_LIMIT
@@ -66,7 +71,9 @@ def show_status(
     async def read_job(monitor: ClusterMonitor) -> Report | GroupStatus | FailureList | Lookup:
         job, summaries = await monitor.sink.get_job(job_id)
         if steps or not selection_count:
-            return await monitor.create_full_report(job, summaries, steps)
+            return await monitor.create_full_report(
+                job, summaries, steps, math.inf if as_json else MAX_SUMMARIZED_FAILURES
+            )
         index = JobIndex(monitor.sink, await JobCatalog.load(monitor.sink, job))
         if group is not None:
             return await get_group_status(monitor, index, group)

@@ -1,5 +1,6 @@
 """Reads the diagnoses of a job's failed tasks, groups them by cause, and searches them."""
 
+import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
@@ -19,7 +20,7 @@ MAX_LISTED_STEPS = 5
 _EXIT_STATUS = re.compile(r"^exit status: (\d+)$", re.MULTILINE)
 _STDERR_HEADING = "\nend of stderr:\n"
 _ERROR_WORD = re.compile(r"error|fatal|exception|fail|abort|panic|cannot|\[E::", re.IGNORECASE)
-_VARIABLE_WORD = re.compile(r"(?<![\w-])[\w-]*\d[\w-]*")
+_VARIABLE_WORD = re.compile(r"(?<![\w-])[\w-]*\d[\w-]*(?:[.,:]\d+)*")
 
 
 class FailureList(Struct, frozen=True):
@@ -38,30 +39,37 @@ class FailureLog:
         self._failures: list[dict[int, Failure]] = [{} for _ in range(catalog.job.partition_count)]
         self._log_lengths = [0] * catalog.job.partition_count
 
-    async def read_failures(self, summaries: Sequence[PartitionSummary]) -> dict[int, Failure]:
-        """Return, by ascending task index, at least the failures that summaries count."""
+    async def read_failures(
+        self, summaries: Sequence[PartitionSummary], max_count: float = math.inf
+    ) -> dict[int, Failure]:
+        """Return, by ascending task index, at least the failures that summaries count, or about max_count."""
         start_indices = {
             partition: self._log_lengths[partition]
             for partition, summary in enumerate(summaries)
             if summary.failed_count > len(self._failures[partition])
         }
         logs = await self._sink.read_log_entries(self._catalog.job, start_indices) if start_indices else {}
+        share = min(max_count / max(sum(summary.failed_count for summary in summaries), 1), 1)
         for partition, entries in logs.items():
-            digests = [entry.failure_batch_digest for entry in entries if entry.failure_batch_digest]
-            for batch in await self._sink.read_batches(digests):
-                await self._add_failures(partition, batch)
-            if not digests:  # An entry of version 1 has its failures only in its batch.
-                async for batch in iterate_batches(self._sink, [entry.batch_digest for entry in entries]):
-                    await self._add_failures(partition, batch)
-            self._log_lengths[partition] = start_indices[partition] + len(entries)
+            found, expected_count = self._failures[partition], share * summaries[partition].failed_count
+            limit = expected_count if share < 1 else math.inf
+            await self._add_failures(found, [*filter(None, (entry.failure_batch_digest for entry in entries))], limit)
+            if len(found) < expected_count:  # An entry of version 1 has its failures only in its batch.
+                await self._add_failures(found, [entry.batch_digest for entry in entries], limit)
+            if share == 1:
+                self._log_lengths[partition] = start_indices[partition] + len(entries)
         return {task: part[task] for part in self._failures for task in sorted(part)}
 
-    async def _add_failures(self, partition: int, batch: CommitBatch) -> None:
-        for each in batch.failures if batch.run == self.run else ():
-            task_id, group = await self._catalog.get_task_id(each.task), await self._catalog.get_group(each.task)
-            cause = describe_cause(each.message, task_id, group)
-            failure = Failure(task_id, each.attempt, each.worker, each.message, group, batch.committed_at, cause)
-            self._failures[partition][each.task] = failure
+    async def _add_failures(self, found: dict[int, Failure], digests: list[bytes], limit: float) -> None:
+        async for batch in iterate_batches(self._sink, digests):
+            for each in batch.failures if batch.run == self.run else ():
+                if len(found) >= limit:
+                    return
+                task_id, group = await self._catalog.get_task_id(each.task), await self._catalog.get_group(each.task)
+                cause = describe_cause(each.message, task_id, group)
+                found[each.task] = Failure(
+                    task_id, each.attempt, each.worker, each.message, group, batch.committed_at, cause
+                )
 
 
 def describe_cause(message: str, task_id: str, group: str | None) -> str:

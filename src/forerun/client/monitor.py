@@ -1,6 +1,7 @@
 """Gathers the status of jobs and nodes from the stores and the schedulers."""
 
 import asyncio
+import math
 import time
 from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import suppress
@@ -32,9 +33,10 @@ from forerun.sink.tasks import discard_tasks, run_until_first
 T = TypeVar("T")
 
 SCHEDULER_TIMEOUT_S = 1.0
+REPEATED_TIMEOUT_S = 0.1  # Directly after a timeout, so that one command waits for a silent scheduler only once.
 OUTAGE_CHECK_INTERVAL_S = 0.25
 ELECTION_TIMEOUT_S = 2.0
-REFUSAL_TIMEOUT_S = 0.9  # A store that is found unreachable within this time has refused, and is not merely slow.
+REFUSAL_TIMEOUT_S = 0.9  # A node that is found unreachable within this time has refused, and is not merely slow.
 DEFAULT_ENDED_JOB_LIMIT = 50
 MAX_HISTORY_AGE_S = 60.0  # An older history of a running job ends at an outage that the stores have yet to record.
 MAX_CACHED_REPORTS = 1000
@@ -54,6 +56,7 @@ class ClusterMonitor:
             member.name: RpcClient(member.address, config.credentials, Role.SCHEDULER) for member in config.schedulers
         }
         self._config = config
+        self._timeout_times: dict[RpcClient, float] = {}
         self._ended_reports: dict[JobRecord, Report] = {}
 
     async def close(self) -> None:
@@ -67,8 +70,14 @@ class ClusterMonitor:
         """Return the replies of the schedulers that answer in time."""
 
         async def call_scheduler(scheduler: RpcClient) -> T | None:
+            started_at = time.monotonic()
+            is_silent = started_at - self._timeout_times.get(scheduler, -math.inf) < SCHEDULER_TIMEOUT_S
             with suppress(ClusterUnavailableError):
-                return await scheduler.call(request, reply_type, SCHEDULER_TIMEOUT_S)
+                return await scheduler.call(
+                    request, reply_type, REPEATED_TIMEOUT_S if is_silent else SCHEDULER_TIMEOUT_S
+                )
+            if time.monotonic() - started_at > REFUSAL_TIMEOUT_S:
+                self._timeout_times[scheduler] = time.monotonic()
             return None
 
         replies = await asyncio.gather(*map(call_scheduler, self.schedulers.values()))
@@ -154,7 +163,11 @@ class ClusterMonitor:
         return report
 
     async def create_full_report(
-        self, job: JobRecord, summaries: Sequence[PartitionSummary], steps: bool = False
+        self,
+        job: JobRecord,
+        summaries: Sequence[PartitionSummary],
+        steps: bool = False,
+        max_failure_count: float = math.inf,
     ) -> Report:
         """Return the report. It has the steps of a large job only if steps is set."""
         reporting = asyncio.create_task(self.create_progress_report(job, summaries))
@@ -162,7 +175,8 @@ class ClusterMonitor:
             failures, omitted_inputs = [], {}
             if any(summary.failed_count or summary.omitting_entries for summary in summaries):
                 catalog = await JobCatalog.load(self.sink, job)
-                failures = list((await FailureLog(self.sink, catalog, job.run).read_failures(summaries)).values())
+                log = FailureLog(self.sink, catalog, job.run)
+                failures = list((await log.read_failures(summaries, max_failure_count)).values())
                 omitted_inputs = await self._read_omitted_inputs(catalog, summaries)
             step_summaries = await summarize_steps(self.sink, job, summaries, steps)
             report = await reporting

@@ -68,18 +68,22 @@ async def read_release_state(
     uncommitted = frontier = await committed.select_uncommitted(np.array(tasks, np.int64))
     if not len(uncommitted):
         return ReleaseState([], [], {})
-    failures = await index.read_failures(job.run, summaries)
-    is_failed, is_visited, is_uncommitted, has_awaited_input = np.zeros((4, job.task_count), np.bool_)
-    is_failed[list(failures)] = is_visited[tasks] = is_uncommitted[uncommitted] = True
-    for _ in range(MAX_SEARCH_DEPTH):
-        if not len(frontier := frontier[~is_failed[frontier]]):
-            break
+    is_visited, is_uncommitted, is_failed, has_awaited_input = np.zeros((4, job.task_count), np.bool_)
+    is_visited[tasks] = is_uncommitted[uncommitted] = True
+    edges: list[tuple[Array, Array]] = []
+    while len(frontier) and len(edges) < MAX_SEARCH_DEPTH:
         consumers, inputs = await index.catalog.list_edges(frontier)
         candidates = np.unique(inputs[~is_visited[inputs]])
         frontier = await committed.select_uncommitted(candidates)
         is_visited[candidates] = is_uncommitted[frontier] = True
+        edges.append((consumers, inputs))
+    partitions = index.catalog.split_by_partition(np.flatnonzero(is_uncommitted))
+    relevant = [summary if each in partitions else PartitionSummary() for each, summary in enumerate(summaries)]
+    failures = await index.read_failures(job.run, relevant)
+    is_failed[list(failures)] = True
+    for consumers, inputs in edges:
         has_awaited_input[consumers[is_uncommitted[inputs] & ~is_failed[inputs]]] = True
-    roots = np.flatnonzero(is_uncommitted & ~has_awaited_input)
+    roots = np.flatnonzero(is_uncommitted & (is_failed | ~has_awaited_input))
     roots = roots[np.argsort(~np.isin(roots, uncommitted), kind="stable")]
     failed = {task: failures[task] for task in roots[is_failed[roots]].tolist()}
     return ReleaseState(uncommitted.tolist(), roots[~is_failed[roots]].tolist(), failed)

@@ -19,7 +19,7 @@ def create_failure(group, step, stderr, exit_status=1):
         ("", ""),
         ("reading\ncannot open /data/al.bam at offset 0x1f00\ncleaning up\n", ": cannot open /data/*.bam at offset *"),
         ("java.io.IOException: also bad\n\tat Reader.fail(Reader.java:12)\n", ": java.io.IOException: also bad"),
-        ("50%\r100%\rdone at 12:00:07", ": done at *:*:*"),
+        ("50%\r100%\rdone at 12:00:07", ": done at *"),
     ],
 )
 def test_cause_is_the_last_error_line_without_names_and_numbers(stderr, expected_end):

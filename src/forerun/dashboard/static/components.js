@@ -2,6 +2,8 @@
 
 import { createElement, getElement } from "./dom.js";
 
+export const PROGRESS_STATES = ["committed", "unverified", "running", "failed", "blocked"];
+
 export function createPlaceholder(text) {
   return createElement("p", { class: "empty" }, text);
 }
@@ -27,8 +29,8 @@ export function createBar(countsByState, total) {
 }
 
 export function createProgressBar(report) {
-  const states = ["committed", "unverified", "running", "failed", "blocked"];
-  return createBar(Object.fromEntries(states.map((state) => [state, report[`${state}_count`]])), report.task_count);
+  const counts = PROGRESS_STATES.map((state) => [state, report[`${state}_count`]]);
+  return createBar(Object.fromEntries(counts), report.task_count);
 }
 
 /** The columns from firstNumberIndex on are right-aligned. */

@@ -41,8 +41,12 @@ function createTask(jobId, status) {
     task.worker && `attempt ${task.attempt} on ${task.worker}${group === null ? "" : " · "}`,
     group !== null && ["sample ", createLookupLink(jobId, group)],
   ];
-  const isWaiting = !["failed", "blocked", "uncommitted"].includes(task.state);
-  return [createHeading(`Task ${task.id}`, task.state, note), createDependencies(jobId, status.reasons, status, isWaiting)];
+  const failure = status.failures.find(({ id }) => id === task.id);
+  const isWaiting = !["blocked", "uncommitted"].includes(task.state);
+  return [
+    createHeading(`Task ${task.id}`, task.state, note),
+    failure ? createElement("pre", {}, failure.message) : createDependencies(jobId, status.reasons, status, isWaiting),
+  ];
 }
 
 function createHeading(title, state, note) {
@@ -58,7 +62,7 @@ function createDependencies(jobId, reasons, { waiting_for, waiting_for_count, fa
   ];
   const rows = [...failures.slice(0, MAX_LISTED_FAILURES), ...(isWaiting ? waiting_for : [])].map(createRow);
   const sentences = [
-    failures.length && `${formatQuantity(failures.length, "task")} in its ancestry failed.`,
+    failures.length && `It depends on ${formatQuantity(failures.length, "failed task")}.`,
     isWaiting && waiting_for_count && `Its release waits first for ${formatQuantity(waiting_for_count, "task")}.`,
   ];
   return [

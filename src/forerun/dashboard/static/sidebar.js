@@ -26,7 +26,9 @@ export function getJobListParameters(recentJobs) {
 /** Return the running jobs and then the others, each newest first. */
 export function sortJobs(reports) {
   const isRunning = (report) => report.state === "running";
-  return reports.toSorted((first, second) => isRunning(second) - isRunning(first) || second.submitted_at - first.submitted_at);
+  return reports.toSorted(
+    (first, second) => isRunning(second) - isRunning(first) || second.submitted_at - first.submitted_at,
+  );
 }
 
 /** recentJobs is null without a majority of stores, and the list then stays as it is. */

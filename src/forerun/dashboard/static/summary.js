@@ -1,6 +1,6 @@
 // A job's progress, end, released samples and failures, and what it waits for.
 
-import { createBadge, createProgressBar } from "./components.js";
+import { createBadge, createProgressBar, PROGRESS_STATES } from "./components.js";
 import { createElement, renderChildren } from "./dom.js";
 import { formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 
@@ -8,7 +8,7 @@ const RATE_WINDOW_S = 10;
 const PRECISE_END_S = 600;
 
 export function renderSummary(report) {
-  const properties = [`submitted ${formatTime(report.submitted_at)}`, `speculation ${report.speculation ? "on" : "off"}`];
+  const properties = `submitted ${formatTime(report.submitted_at)} · speculation ${report.speculation ? "on" : "off"}`;
   renderChildren(
     "summary",
     createElement(
@@ -17,7 +17,7 @@ export function renderSummary(report) {
       createElement("h1", {}, report.name || report.job_id),
       createBadge(report.state),
       createElement("small", {}, report.job_id),
-      createElement("small", {}, properties.join(" · ")),
+      createElement("small", {}, properties),
     ),
     createElement("dl", { class: "statistics" }, listStatistics(report).map(createStatistic)),
     createProgressBar(report),
@@ -32,9 +32,10 @@ function listStatistics(report) {
   const samples = group_count
     ? [formatCount(released_group_count), `of ${formatCount(group_count)}`]
     : ["–", group_count === 0 ? "no task has a group" : "not counted for this job"];
-  const blocked = failed_count ? `${formatCount(report.blocked_count)} more blocked by them` : "";
+  const blocked = report.blocked_count ? `${formatCount(report.blocked_count)} more blocked by them` : "";
+  const committed = `${formatCount(committed_count)} of ${formatQuantity(task_count, "task")}`;
   return [
-    ["Progress", `${report.committed_percent}%`, `${formatCount(committed_count)} of ${formatQuantity(task_count, "task")}`],
+    ["Progress", `${report.committed_percent}%`, committed],
     describeEnd(report),
     ["Samples released", ...samples],
     ["Failed tasks", formatCount(failed_count), blocked, failed_count ? "failed" : ""],
@@ -56,13 +57,14 @@ function createStatistic([label, value, note, className = ""]) {
 }
 
 function createLegend(report) {
-  const states = ["committed", "unverified", "running", "failed", "blocked"].map((state) => [state, report[`${state}_count`]]);
-  const pendingCount = states.reduce((remainder, [, count]) => remainder - count, report.task_count);
+  const counts = PROGRESS_STATES.map((state) => [state, report[`${state}_count`], state]);
+  const pendingCount = counts.reduce((remainder, [, count]) => remainder - count, report.task_count);
   const isRunning = report.state === "running";
-  const entries = [...states, ["pending", Math.max(pendingCount, 0), "not started"]]
+  const entries = [...counts, ["pending", Math.max(pendingCount, 0), "not started"]]
     .filter(([state, count]) => count || (isRunning && !["failed", "blocked"].includes(state)))
-    .map(([state, count, label = state]) => createElement("span", { class: `dot ${state}` }, `${formatCount(count)} ${label}`));
-  return [entries, isRunning && createElement("small", {}, `${formatCount(computeCommitRate(report.timeline))} commits per second`)];
+    .map(([state, count, label]) => createElement("span", { class: `dot ${state}` }, `${formatCount(count)} ${label}`));
+  const rate = `${formatCount(computeCommitRate(report.timeline))} commits per second`;
+  return [entries, isRunning && createElement("small", {}, rate)];
 }
 
 function computeCommitRate(timeline) {
