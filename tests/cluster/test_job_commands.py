@@ -43,6 +43,7 @@ def test_submit_is_idempotent_and_delete_removes_the_job(tmp_path, run_command):
     assert (result.stdout, result.stderr) == (f"{job_id}\n", "")
     result = run_command("submit", job_file, "--job-id", job_id)
     assert result.stdout == f"{job_id}\n" and "changed nothing" in result.stderr and "speculation off" in result.stderr
+    assert "reuses only what" in run_command("submit", job_file, "--job-id", job_id, "--reuse", job_id).stderr
     assert run_command("submit", other_file, "--job-id", job_id, expected_status=2).stdout == ""
     run_command("wait", job_id, "--report", tmp_path / "report.json")
 

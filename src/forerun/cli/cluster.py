@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from forerun.cli.options import DiskOption
+from forerun.cli.options import DiskOption, reject_nan
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
@@ -43,7 +43,9 @@ def start_cluster(
     slowdown: Annotated[
         list[str] | None, typer.Option(metavar="WORKER=FACTOR", help="Stand-in: lengthen its synthetic tasks.")
     ] = None,
-    timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait until it is ready.")] = READY_TIMEOUT_S,
+    timeout: Annotated[
+        float, typer.Option(min=0, callback=reject_nan, help="Seconds to wait until it is ready.")
+    ] = READY_TIMEOUT_S,
 ) -> None:
     """Start a local cluster in the background, or restart the one in DIR. Returns when it is ready."""
     options = ClusterOptions(

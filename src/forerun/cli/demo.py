@@ -9,7 +9,7 @@ import typer
 
 from forerun.cli.cluster import SchedulersOption, StoresOption, WorkersOption
 from forerun.cli.jobs import wait_and_report
-from forerun.cli.options import SpeculationOption, Switch
+from forerun.cli.options import SpeculationOption, Switch, reject_nan
 from forerun.cli.output import print_lines
 from forerun.cli.verify import print_verification
 from forerun.client.api import start_local_cluster
@@ -25,7 +25,9 @@ MAX_DEFAULT_SAMPLES = 800
 
 def run_demo(
     samples: Annotated[int | None, typer.Option(min=1, help="Samples of 50 tasks. Default: fits the machine.")] = None,
-    time_scale: Annotated[float, typer.Option(min=0, max=1, help="Multiplies every duration.")] = 0.005,
+    time_scale: Annotated[
+        float, typer.Option(min=0, max=1, callback=reject_nan, help="Multiplies every duration.")
+    ] = 0.005,
     workers: WorkersOption = None,
     slots: Annotated[int, typer.Option(help="Slots per worker. The tasks sleep, so they need no core.")] = 16,
     schedulers: SchedulersOption = None,

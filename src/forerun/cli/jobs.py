@@ -15,6 +15,7 @@ from forerun.cli.options import (
     ReportOption,
     SpeculationOption,
     Switch,
+    reject_nan,
 )
 from forerun.cli.output import print_lines
 from forerun.cli.progress import show_progress
@@ -68,7 +69,9 @@ def submit_job(
 def wait_for_job(
     job_id: JobIdArgument,
     cluster: ClusterOption,
-    timeout: Annotated[float | None, typer.Option(min=0, metavar="SECONDS", help="Exit 3 after this time.")] = None,
+    timeout: Annotated[
+        float | None, typer.Option(min=0, callback=reject_nan, metavar="SECONDS", help="Exit 3 after this time.")
+    ] = None,
     report_path: ReportOption = None,
     group: GroupOption = None,
 ) -> None:

@@ -4,7 +4,6 @@ import io
 import os
 import signal
 import sys
-from collections.abc import Iterable
 from pkgutil import resolve_name
 
 import typer
@@ -12,31 +11,31 @@ import typer
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.text import escape_lines
 
-# Command name -> a function or a typer.Typer. Only the module of the invoked command is imported, which keeps
-# start-up short and a worker process small.
+# Command name -> a function or a typer.Typer, and its line in the list of commands. Only the module of the invoked
+# command is imported, which keeps start-up short and a worker process small.
 COMMANDS = {
-    "demo": "forerun.cli.demo:run_demo",
-    "run": "forerun.cli.run:run_job",
-    "validate": "forerun.cli.validate:validate_job",
-    "submit": "forerun.cli.jobs:submit_job",
-    "wait": "forerun.cli.jobs:wait_for_job",
-    "status": "forerun.cli.status:show_status",
-    "dashboard": "forerun.cli.dashboard:serve_dashboard",
-    "results": "forerun.cli.results:export_results",
-    "logs": "forerun.cli.logs:show_logs",
-    "cancel": "forerun.cli.jobs:cancel_job",
-    "retry": "forerun.cli.jobs:retry_job",
-    "delete": "forerun.cli.jobs:delete_job",
-    "explain": "forerun.cli.explain:explain_task",
-    "debug": "forerun.cli.debug:debug_task",
-    "verify": "forerun.cli.verify:verify_results",
-    "cluster": "forerun.cli.cluster:app",
-    "recover": "forerun.cli.recover:recover_stores",
-    "backup": "forerun.cli.backup:create_backup",
-    "restore": "forerun.cli.backup:restore_backup",
-    "store": "forerun.cli.nodes:run_store",
-    "scheduler": "forerun.cli.nodes:run_scheduler",
-    "worker": "forerun.cli.nodes:run_worker",
+    "demo": ("forerun.cli.demo:run_demo", "Run a sample job on a local cluster."),
+    "run": ("forerun.cli.run:run_job", "Run a job on a temporary local cluster."),
+    "validate": ("forerun.cli.validate:validate_job", "Check a job file and print its shape."),
+    "submit": ("forerun.cli.jobs:submit_job", "Submit a job and print its id."),
+    "wait": ("forerun.cli.jobs:wait_for_job", "Show progress until a job ends."),
+    "status": ("forerun.cli.status:show_status", "Show the cluster, a job or a sample."),
+    "dashboard": ("forerun.cli.dashboard:serve_dashboard", "Serve a live page about the cluster."),
+    "results": ("forerun.cli.results:export_results", "Export a job's ledger and files."),
+    "logs": ("forerun.cli.logs:show_logs", "Show a task's stdout and stderr."),
+    "cancel": ("forerun.cli.jobs:cancel_job", "Stop a job."),
+    "retry": ("forerun.cli.jobs:retry_job", "Resume a failed or cancelled job."),
+    "delete": ("forerun.cli.jobs:delete_job", "Remove a job and its results."),
+    "explain": ("forerun.cli.explain:explain_task", "Show a task's provenance, or what it waits for."),
+    "debug": ("forerun.cli.debug:debug_task", "Open a shell in a task's sandbox."),
+    "verify": ("forerun.cli.verify:verify_results", "Check an export without a cluster."),
+    "cluster": ("forerun.cli.cluster:app", "Start, stop or configure a cluster."),
+    "recover": ("forerun.cli.recover:recover_stores", "Resume without a lost store."),
+    "backup": ("forerun.cli.backup:create_backup", "Copy every job to a directory."),
+    "restore": ("forerun.cli.backup:restore_backup", "Load a backup into an empty cluster."),
+    "store": ("forerun.cli.nodes:run_store", "Run a store."),
+    "scheduler": ("forerun.cli.nodes:run_scheduler", "Run a scheduler."),
+    "worker": ("forerun.cli.nodes:run_worker", "Run a worker."),
 }
 
 
@@ -48,7 +47,7 @@ def print_version(requested: bool) -> None:
         raise typer.Exit
 
 
-def create_app(command_names: Iterable[str]) -> typer.Typer:
+def create_app(invoked_name: str) -> typer.Typer:
     app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False, rich_markup_mode=None)
 
     @app.callback()
@@ -60,12 +59,13 @@ def create_app(command_names: Iterable[str]) -> typer.Typer:
         Exit status: 0 success, 1 the job failed, 2 invalid input or usage, 3 cluster unavailable or timeout.
         """
 
-    for name in command_names:
-        command = resolve_name(COMMANDS[name])
-        if isinstance(command, typer.Typer):
-            app.add_typer(command, name=name)
-        else:
-            app.command(name)(command)
+    if invoked_name not in COMMANDS:
+        for name, (_, summary) in COMMANDS.items():
+            app.command(name, short_help=summary)(lambda: None)
+    elif isinstance(command := resolve_name(COMMANDS[invoked_name][0]), typer.Typer):
+        app.add_typer(command, name=invoked_name)
+    else:
+        app.command(invoked_name)(command)
     return app
 
 
@@ -75,9 +75,9 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # The locale may be unable to encode an id.
     signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell starts background jobs with it ignored.
-    invoked = [name for name in sys.argv[1:2] if name in COMMANDS]
+    invoked_name = next((argument for argument in sys.argv[1:] if argument != "--"), "")
     try:
-        create_app(invoked or COMMANDS)(prog_name="forerun")
+        create_app(invoked_name)(prog_name="forerun")
     except KeyboardInterrupt:  # typer handles it only after the command's module is imported.
         sys.exit(130)
     except (ForerunError, OSError) as error:  # Network errors arrive as ForerunError, so an OSError is about a path.

@@ -1,5 +1,6 @@
 """Arguments and options that several commands share."""
 
+import math
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
@@ -10,6 +11,13 @@ import typer
 class Switch(StrEnum):
     ON = "on"
     OFF = "off"
+
+
+def reject_nan(value: float | None) -> float | None:
+    """A callback for float options, whose range checks NaN passes."""
+    if value is not None and math.isnan(value):
+        raise typer.BadParameter("nan is not a number")
+    return value
 
 
 JobFileArgument = Annotated[Path, typer.Argument(metavar="JOB_FILE", help="JSON Lines, optionally gzip-compressed.")]

@@ -177,6 +177,8 @@ class Client:
             warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)
         if record.priority != priority:
             warnings.warn(f"{prefix}, with priority {record.priority}", stacklevel=2)
+        if reuse and not is_new:
+            warnings.warn(f"{prefix}, and reuses only what its first submission named", stacklevel=2)
         if record.state in ("failed", "cancelled"):
             warnings.warn(f"{prefix}, in the state {record.state!r}; `retry` resumes it", stacklevel=2)
         return job_id

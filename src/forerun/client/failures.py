@@ -12,7 +12,7 @@ from forerun.client.commits import iterate_batches
 from forerun.client.report import Failure, FailureCause
 from forerun.client.steps import StepKey, name_steps, remove_group
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommitBatch, PartitionSummary
+from forerun.sink.records import PartitionSummary
 
 MAX_CAUSE_LINE_LENGTH = 200
 MAX_LISTED_STEPS = 5

@@ -15,7 +15,13 @@ def test_unknown_command_and_missing_cluster_exit_2(tmp_path):
     assert str(tmp_path) in run_forerun("status", "--cluster", tmp_path, expected_status=2).stderr
 
 
-@pytest.mark.parametrize("command", ["worker", "verify"])
+def test_timeout_must_be_a_number(tmp_path):
+    assert (
+        "--timeout" in run_forerun("wait", "job", "--cluster", tmp_path, "--timeout", "nan", expected_status=2).stderr
+    )
+
+
+@pytest.mark.parametrize("command", ["worker", "verify", "--help"])
 def test_command_imports_no_large_library(monkeypatch, command):
     monkeypatch.setenv("PYTHONPROFILEIMPORTTIME", "1")
     modules = {line.rpartition("|")[2].strip() for line in run_forerun(command, "--help").stderr.splitlines()}
