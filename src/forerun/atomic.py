@@ -9,14 +9,17 @@ from typing import BinaryIO
 
 
 @contextmanager
-def open_atomically(path: Path) -> Iterator[BinaryIO]:
-    """Yield a temporary file that replaces path if the block completes."""
+def open_atomically(path: Path, is_only_writer: bool = False) -> Iterator[BinaryIO]:
+    """Yield a temporary file that replaces path if the block completes.
+
+    With is_only_writer its name is fixed, so that crashes leave at most one such file.
+    """
     if path.exists() and not path.is_file():  # A rename would replace even /dev/null.
         raise FileExistsError(errno.EEXIST, "Not a regular file", str(path))
     path = path.resolve()
-    temporary_path = path.with_name(f".forerun-{os.urandom(8).hex()}.partial")
+    temporary_path = path.with_name(f".forerun-{path.name if is_only_writer else os.urandom(8).hex()}.partial")
     try:
-        with temporary_path.open("xb") as file:
+        with temporary_path.open("wb" if is_only_writer else "xb") as file:
             yield file
         sync_path(temporary_path)
         temporary_path.replace(path)

@@ -150,13 +150,16 @@ async def test_stores_discard_nothing_until_they_have_compared_it(tmp_path):
         assert paths["store-2"].read_bytes() == intact_content
 
 
+@pytest.mark.parametrize("is_flush_witnessed", [True, False])
 @pytest.mark.parametrize("store_count", [3, 5])
 @run_async
-async def test_damage_to_any_file_of_a_minority_under_load(tmp_path, store_count):
-    await run_damage_rounds(tmp_path, store_count, seed=store_count, round_count=len(DAMAGE_KINDS) * len(STOPPED_SETS))
+async def test_damage_to_any_file_of_a_minority_under_load(tmp_path, store_count, is_flush_witnessed):
+    seed, round_count = store_count, len(DAMAGE_KINDS) * len(STOPPED_SETS)
+    await run_damage_rounds(tmp_path, store_count, seed, round_count, is_flush_witnessed)
 
 
-async def run_damage_rounds(directory, store_count, seed, round_count):
+async def run_damage_rounds(directory, store_count, seed, round_count, is_flush_witnessed=True):
+    """Unless is_flush_witnessed, the damage comes at once after an acknowledgement."""
     generator = random.Random(seed)
     rounds = itertools.islice(itertools.cycle(itertools.product(DAMAGE_KINDS, STOPPED_SETS)), round_count)
     async with run_stores(directory, store_count) as cluster, run_load(cluster) as writers:
@@ -165,7 +168,7 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
         for kind, stopped_set in rounds:
             images = {name: cluster.copy_disk(name) for name in victims}
             await wait_for_appends(writers)
-            for name in victims:  # Otherwise the image may be current.
+            for name in victims if is_flush_witnessed else ():
                 await wait_for_witnessed_flush(cluster, name)
             stopped = {"none": [], "victims": victims, "all": cluster.stores}[stopped_set]
             await cluster.kill_stores(*stopped)
@@ -177,7 +180,8 @@ async def run_damage_rounds(directory, store_count, seed, round_count):
             await wait_for_appends(writers)
             for name in victims:
                 await wait_for_current_file(cluster, name)
-                assert count_damage_notices(cluster, name) > notice_counts[name], (kind, stopped_set)
+                if is_flush_witnessed or (kind, stopped_set) != ("roll back", "all"):  # That may look like lagging.
+                    assert count_damage_notices(cluster, name) > notice_counts[name], (kind, stopped_set)
             await cluster.wait_until_ready()
         digests = [digest for writer in writers for digest in await writer.read_digests()]
         for name in victims:

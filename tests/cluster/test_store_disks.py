@@ -3,7 +3,7 @@
 import asyncio
 import os
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -12,6 +12,7 @@ from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Role
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail, make_reads_hang
 from tests.harness.coroutines import run_async, wait_until
+from tests.harness.disk_damage import flip_bits
 from tests.harness.stores import compile_job, run_stores, serve_worker_blobs
 
 
@@ -95,6 +96,26 @@ async def test_blob_that_no_store_has_is_reported_and_stops_nothing(tmp_path):
             await cluster.client.read_blob(lost)
         await cluster.client.read_blob(intact)
         await writer.check_log()
+
+
+@run_async
+async def test_copy_that_was_misread_once_is_served_while_a_store_is_paused(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        (digest, content), _ = (await finish_job(cluster))[1].items()
+        path = find_blob_path(cluster.get_data_dir("store-0"), digest)
+        offset = path.read_bytes().index(content)
+
+        async def read_blob():
+            with suppress(BlobUnavailableError):
+                return await cluster.client.read_blob(digest)
+
+        with cluster.keep_paused("store-2"):
+            flip_bits(path, [offset])
+            find_blob_path(cluster.get_data_dir("store-1"), digest).unlink()  # As if it had not yet copied the blob.
+            assert await read_blob() is None
+            await wait_until(lambda: cluster.count_messages("store-0", "waiting for store-2"))
+            flip_bits(path, [offset])
+            assert await wait_until(read_blob) == content
 
 
 @run_async

@@ -1,5 +1,6 @@
 """The data directories of the release db27b0b open whole. fixtures/write_released_stores.py describes them."""
 
+import fcntl
 import re
 import shutil
 import subprocess
@@ -8,10 +9,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from platformdirs import user_cache_path
 
 from forerun import Client
 from forerun.errors import InvalidInputError
 from forerun.store.etcd.process import find_etcd
+from tests.cluster.fixtures.write_released_stores import SCHEDULER_PORT, STORE_PORTS
 from tests.harness.coroutines import run_async
 from tests.harness.disk_damage import flip_bits_at
 from tests.harness.stores import run_stores
@@ -28,10 +31,20 @@ EXPECTED_JOBS = [
 
 @pytest.fixture
 def released_stores(tmp_path):
-    """Unpacks the archive into tmp_path. The stores then get other ports than its etcd members had."""
+    """Unpacks the archive into tmp_path. By default the stores then get other ports than its etcd members had."""
     with tarfile.open(Path(__file__).with_name("fixtures") / "released-stores.tar.xz") as archive:
         for member in archive:
             archive.extract(member, tmp_path / "data" if member.name.startswith("store-") else tmp_path, filter="data")
+
+
+@pytest.fixture(params=["new ports", "unchanged ports"])
+def ports(request):
+    if request.param == "new ports":
+        yield None
+        return
+    with open(user_cache_path("forerun", ensure_exists=True) / "upgrade-test.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield [*STORE_PORTS, SCHEDULER_PORT]
 
 
 async def check_upgrade(cluster):
@@ -65,8 +78,8 @@ def finish_jobs(directory):
 
 
 @run_async
-async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, released_stores):
-    async with run_stores(tmp_path, start=False) as cluster:
+async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, released_stores, ports):
+    async with run_stores(tmp_path, start=False, ports=ports) as cluster:
         cluster.start_nodes(*cluster.stores)
         jobs = await check_upgrade(cluster)
         assert len(list(tmp_path.glob("data/store-*/etcd-before-upgrade/1-*/member"))) == 3
@@ -78,8 +91,8 @@ async def test_finished_and_running_jobs_survive_the_upgrade(tmp_path, released_
 
 @pytest.mark.parametrize("damage", ["bit in a key", "bit in a revision", "unreadable log", "empty disk"])
 @run_async
-async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, released_stores, damage):
-    async with run_stores(tmp_path, start=False) as cluster:
+async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, released_stores, ports, damage):
+    async with run_stores(tmp_path, start=False, ports=ports) as cluster:
         member_directory = cluster.get_data_dir("store-0") / "etcd" / "1" / "member"
         if damage == "bit in a key":
             assert flip_bits_at(member_directory / "snap" / "db", b"jobs/finished")
@@ -127,7 +140,7 @@ async def test_upgrade_waits_while_a_majority_of_logs_is_unreadable(tmp_path, re
         await check_upgrade(cluster)
 
 
-@pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.4.15", "etcd Version: 4.0.0", "other"])
+@pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.4.15", "etcd Version: 3.6.0", "other"])
 def test_unsupported_etcd_on_path_is_refused(tmp_path, monkeypatch, output):
     (tmp_path / "etcd").write_text(f"#!/bin/sh\necho {output}\n")
     (tmp_path / "etcd").chmod(0o755)

@@ -35,7 +35,7 @@ class LaunchOptions:
 class ProcessCluster:
     """Each node and each client is a host of network with the same name."""
 
-    def __init__(self, directory, network, store_count, scheduler_count):
+    def __init__(self, directory, network, store_count, scheduler_count, ports=None):
         self.directory = directory
         self.network = network
         self.stores = [f"store-{index}" for index in range(store_count)]
@@ -45,7 +45,7 @@ class ProcessCluster:
         self.processes = {}
         self._started_names = set()
         members = self.stores + self.schedulers
-        ports = reserve_ports(directory, len(members) * PORTS_PER_MEMBER)[::PORTS_PER_MEMBER]
+        ports = ports or reserve_ports(directory, len(members) * PORTS_PER_MEMBER)[::PORTS_PER_MEMBER]
         self.ports = dict(zip(members, ports, strict=True))
         addresses = [f"{network.get_address(name)}:{port}" for name, port in self.ports.items()]
         create_cluster_files(self.config_directory, addresses[:store_count], addresses[store_count:])

@@ -7,6 +7,7 @@ import sys
 
 from msgspec.structs import force_setattr, replace
 
+from forerun import atomic
 from forerun.cli.main import main
 from forerun.store import commands, tables
 from forerun.store.etcd.client import EtcdClient
@@ -19,7 +20,7 @@ from forerun.store.ordering.table import RecordCopy
 RECOVERY_STEPS = {
     "write_promise": planner,
     "allocate_directory": MemberDirectories,
-    "sync_path": files,  # A temporary file is complete, and not yet renamed.
+    "sync_path": atomic,  # A temporary file is complete, and not yet renamed.
     "write_snapshot": files.RecordFile,
     "remove_member": EtcdClient,
     "add_learner": EtcdClient,

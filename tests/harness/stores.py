@@ -36,8 +36,8 @@ from tests.harness.network import LoopbackNetwork
 
 
 class StoreCluster(ProcessCluster):
-    def __init__(self, directory, store_count):
-        super().__init__(directory, LoopbackNetwork(), store_count, scheduler_count=1)
+    def __init__(self, directory, store_count, ports):
+        super().__init__(directory, LoopbackNetwork(), store_count, scheduler_count=1, ports=ports)
         self.metrics_addresses = {name: f"127.0.0.1:{self.ports[name] + PORTS_PER_STORE}" for name in self.stores}
         for name, address in self.metrics_addresses.items():
             self.launch_options[name].options = ["--metrics-address", address]
@@ -132,8 +132,8 @@ class StoreCluster(ProcessCluster):
 
 
 @asynccontextmanager
-async def run_stores(directory, store_count=3, start=True):
-    with closing(StoreCluster(directory, store_count)) as cluster:
+async def run_stores(directory, store_count=3, start=True, ports=None):
+    with closing(StoreCluster(directory, store_count, ports)) as cluster:
         try:
             if start:
                 cluster.start_nodes(*cluster.stores, bootstrap=True)

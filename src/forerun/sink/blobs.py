@@ -51,13 +51,14 @@ class SinkBlobs:
     async def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of each digest. The caller bounds their total size."""
 
-        async def read_batch(batch: list[bytes], link: StoreLink) -> dict[bytes, bytes]:
-            sources = dict.fromkeys([link.address, *self._list_sources()])
+        async def read_batch(batch: list[bytes], tried: set[str], link: StoreLink) -> dict[bytes, bytes]:
+            sources = dict.fromkeys([link.address, *sorted(self._list_sources(), key=tried.__contains__)])
+            tried.add(link.address)
             return await self._blob_client.read_blobs(batch, list(sources))
 
         blobs: dict[bytes, bytes] = {}
         for batch in split_batches(digests, MAX_BATCH_BLOBS):  # A failover repeats one batch at most.
-            blobs |= await self._pool.run_on_any(partial(read_batch, batch))
+            blobs |= await self._pool.run_on_any(partial(read_batch, batch, set()))
         return blobs
 
     async def download_blob(self, digest: bytes, path: Path) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
@@ -29,6 +30,8 @@ _MIN_SUSPICION_TIMEOUT_S = 0.3
 _MAX_SUSPICION_TIMEOUT_S = 2.0
 MAX_LAGGING_OPERATIONS = 32  # For each store: operations that continue after a majority has finished them.
 _DISCONNECTION_TIMEOUT_S = 5.0
+# A long poll or an upload can run for hours between two failures. Those further apart than this are separate outages.
+_MAX_FAILURE_INTERVAL_S = 60.0
 
 
 class StoreLink:
@@ -200,18 +203,37 @@ def is_transient(error: BaseException | None) -> bool:
     return isinstance(error, ClusterUnavailableError | InternalError) and not isinstance(error, BlobUnavailableError)
 
 
-async def retry_write(timeout_s: float, operation: Callable[[], Awaitable[T]]) -> T:
-    """Repeat operation after transient errors, until timeout_s after the first."""
-    deadline = None
+async def retry_operation(
+    operation: Callable[[], Awaitable[T]],
+    timeout_s: float,
+    interval_s: float,
+    is_retryable: Callable[[ClusterUnavailableError], bool] = lambda error: True,
+) -> T:
+    """Repeat operation while it raises ClusterUnavailableError, until one outage has lasted timeout_s."""
+    outage_started_at = failed_at = -math.inf
     while True:
         try:
             return await operation()
         except ClusterUnavailableError as error:
-            deadline = deadline or time.monotonic() + timeout_s
-            if time.monotonic() >= deadline or not (is_transient(error) or isinstance(error, MissingUploadError)):
+            if not is_retryable(error):
                 raise
-            logger.info("retrying a write to the sink: %s", error)
-        await asyncio.sleep(RETRY_INTERVAL_S)
+            previous_failed_at, failed_at = failed_at, time.monotonic()
+            if failed_at - previous_failed_at > _MAX_FAILURE_INTERVAL_S:
+                outage_started_at = failed_at
+                logger.info("retrying after a failure: %s", error)
+            if failed_at - outage_started_at >= timeout_s:
+                raise
+        await asyncio.sleep(interval_s)
+
+
+async def retry_write(timeout_s: float, operation: Callable[[], Awaitable[T]]) -> T:
+    """Like retry_operation, but a blob that no source supplies ends the retries."""
+    return await retry_operation(
+        operation,
+        timeout_s,
+        RETRY_INTERVAL_S,
+        lambda error: is_transient(error) or isinstance(error, MissingUploadError),
+    )
 
 
 async def _wait_for_first(tasks: Collection[asyncio.Task[T]], timeout_s: float | None) -> set[asyncio.Task[T]]:

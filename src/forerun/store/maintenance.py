@@ -51,6 +51,7 @@ class Maintenance:
         self._excluded_stores = excluded_stores
         self._collection_requested = asyncio.Event()
         self._stale_groups: set[str] = set()  # Their jobs must be repaired from the start.
+        self._rescan_times: dict[str, float] = {}  # By group: the earliest time.monotonic() of its next rescan.
         # By result group.
         self._cursors: dict[str, ReferenceCursor] = {}  # Every blob before the cursor is here.
         self._fingerprints: dict[str, bytes] = {}  # Of the ended jobs whose blobs are all here. Survives a restart.
@@ -167,15 +168,22 @@ class Maintenance:
         if not missing:
             return set()
         lost = await self._replica.pull_blobs(group, dict.fromkeys(missing, ()))
+        if lost and await self._rescan_if_due(job, group):
+            lost = list(await self._storage.verify_blobs(group, lost))
         if lost:
             await self._confirm_loss(job, lost)
-            if get_result_group(job) not in self._lost_digests:
-                await self._storage.rescan_group(group)  # A file that was unreadable may have recovered.
-                lost = list(await self._storage.verify_blobs(group, lost))
-        if lost:
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
             self._lost_digests[get_result_group(job)].update(lost)
         return set(lost)
+
+    async def _rescan_if_due(self, job: JobRecord, group: str) -> bool:
+        """A copy that was unreadable may have recovered, and the only other one may be on an absent store."""
+        started_at = time.monotonic()
+        if get_result_group(job) in self._lost_digests or started_at < self._rescan_times.get(group, 0):
+            return False
+        await self._storage.rescan_group(group)
+        self._rescan_times[group] = started_at + (time.monotonic() - started_at) / _SCRUB_DUTY_CYCLE
+        return True
 
     async def _confirm_loss(self, job: JobRecord, digests: list[bytes]) -> None:
         """Raise ClusterUnavailableError unless every other store lacks digests too."""

@@ -193,6 +193,19 @@ def test_upgrade_starts_from_the_legacy_log_with_every_acknowledged_write(other_
     assert [name for name in logs if decide_start(name, reports) == Propose(1)] == ["b"]
 
 
+def test_proposer_has_an_etcd_version_that_all_stores_or_else_a_majority_can_join():
+    def list_proposers(versions, failure_counts):
+        reports = {
+            name: MemberReport("stopped", create_head(1, b""), failure_count=failure_count, etcd_version=version)
+            for name, version, failure_count in zip("abc", versions, failure_counts, strict=True)
+        }
+        return [name for name in reports if isinstance(decide_start(name, reports), Propose)]
+
+    assert list_proposers([5, 5, 4], [0, 0, 0]) == ["c"]
+    assert list_proposers([5, 5, 4], [0, 0, 1]) == ["a"]
+    assert list_proposers([5, 4, 4], [0, 2, 1]) == ["c"]
+
+
 def test_exclusion_never_leaves_a_minority_and_sinks_are_never_mixed():
     report = MemberReport("stopped", create_head(1, b""), promised_generation=1)
     assert decide_start("a", {"a": report, "b": report, "c": None}, "c") == Propose(2)

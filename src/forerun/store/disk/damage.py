@@ -9,7 +9,7 @@ logger = logging.getLogger(__name__)
 _RESOURCE_ERRORS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM}
 
 
-class DamageLog:
+class BlobDamageLog:
     """Any thread reports damage, and the store's maintenance repairs it."""
 
     def __init__(self) -> None:

@@ -11,7 +11,7 @@ from typing import Annotated, Any, TypeVar
 from msgspec import Meta, ValidationError, convert
 
 from forerun.sink.tasks import split_batches
-from forerun.store.disk.damage import DamageLog
+from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.layout import NO_PACK, UNGROUPED, Location
 from forerun.store.disk.packs import Extent
 
@@ -42,7 +42,7 @@ _IN_GROUP = "group_id = (SELECT id FROM groups WHERE name = ?)"
 class BlobIndex:
     """Thread-safe and blocking. A method that finds the database damaged empties it, and raises OSError."""
 
-    def __init__(self, path: Path, damage: DamageLog) -> None:
+    def __init__(self, path: Path, damage: BlobDamageLog) -> None:
         self.reset_count = 0
         self._path = path
         self._damage = damage

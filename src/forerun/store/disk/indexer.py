@@ -6,7 +6,7 @@ from contextlib import suppress
 from forerun.atomic import sync_path
 from forerun.blobs.protocol import SlowReadError
 from forerun.blobs.reads import list_hanging_paths
-from forerun.store.disk.damage import DamageLog, raise_unless_damage
+from forerun.store.disk.damage import BlobDamageLog, raise_unless_damage
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
 from forerun.store.disk.packs import scan_pack
@@ -18,7 +18,7 @@ _MTIME_RESOLUTION_NS = 2 * 10**9  # A directory that is younger may change again
 class Indexer:
     """Indexes the files and records that a crash left out, and finds deleted and truncated files."""
 
-    def __init__(self, layout: Layout, index: BlobIndex, damage: DamageLog) -> None:
+    def __init__(self, layout: Layout, index: BlobIndex, damage: BlobDamageLog) -> None:
         self._layout = layout
         self._index = index
         self._damage = damage

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
 from forerun.blobs.reads import iterate_chunks, list_hanging_paths, read_ranges
-from forerun.store.disk.damage import DamageLog, raise_unless_damage
+from forerun.store.disk.damage import BlobDamageLog, raise_unless_damage
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import Layout, Location
 
@@ -18,7 +18,7 @@ HANG_TIMEOUT_S = 10.0  # A file counts as damaged once one read of it has taken 
 class BlobReader:
     """A copy that is corrupt or unreadable is reported and leaves the index. Its bytes stay on the disk."""
 
-    def __init__(self, layout: Layout, index: BlobIndex, damage: DamageLog) -> None:
+    def __init__(self, layout: Layout, index: BlobIndex, damage: BlobDamageLog) -> None:
         self._layout = layout
         self._index = index
         self._damage = damage

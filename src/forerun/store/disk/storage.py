@@ -16,7 +16,7 @@ from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_parent_group
 from forerun.store.disk.batcher import WriteBatcher
-from forerun.store.disk.damage import DamageLog
+from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
 from forerun.store.disk.layout import UNGROUPED, Layout
@@ -41,7 +41,7 @@ class BlobStorage:
     """Any method may raise one of DISK_ERRORS. run_checks must be running."""
 
     def __init__(self, root: Path) -> None:
-        self.damage = DamageLog()
+        self.damage = BlobDamageLog()
         self._layout = Layout(root)
         self.temporary_directory = self._layout.temporary_directory
         self._index = BlobIndex(self._layout.index_path, self.damage)

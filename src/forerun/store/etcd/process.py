@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from forerun.config import EtcdCredentials, Member
 from forerun.errors import InvalidInputError
@@ -28,7 +28,7 @@ _TERMINATION_TIMEOUT_S = 0.3  # Enough for a leader to transfer its leadership.
 
 SNAPSHOT_INTERVAL_ENTRIES = 5_000
 _MIN_VERSION = (3, 4, 16)
-_END_VERSION = (3, 8)  # The first that is not supported.
+_END_VERSION = (3, 6)  # The first with which the tests have not run.
 _VERSION_TIMEOUT_S = 60
 
 # Flags that are passed as environment variables, because etcd ignores a variable that its version does not know.
@@ -55,7 +55,12 @@ def set_parent_death_signal() -> None:
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
-def find_etcd() -> Path:
+class EtcdProgram(NamedTuple):
+    path: Path
+    minor_version: int  # A member cannot join a cluster whose members all have a greater one.
+
+
+def find_etcd() -> EtcdProgram:
     """Return etcd from PATH, or else the newest supported one on conda-forge. Refuses an unsupported version."""
     minimum, end = (".".join(map(str, version)) for version in (_MIN_VERSION, _END_VERSION))
     program = find_program("etcd", f"etcd >={minimum},<{end}")
@@ -70,7 +75,7 @@ def find_etcd() -> Path:
             f"{program} {found}; forerun supports etcd from {minimum} to before {end}. "
             "Put a supported etcd first on PATH, or remove this one so that forerun installs its own."
         )
-    return program
+    return EtcdProgram(program, int(match[2]))
 
 
 def get_peer_url(member: Member) -> str:
@@ -80,9 +85,9 @@ def get_peer_url(member: Member) -> str:
 class EtcdLauncher:
     """Starts etcd with the ports and credentials of one store."""
 
-    def __init__(self, program: Path, store: Member, listen_host: str, credentials: EtcdCredentials) -> None:
+    def __init__(self, program: EtcdProgram, store: Member, listen_host: str, credentials: EtcdCredentials) -> None:
         self.peer_url = get_peer_url(store)
-        self._program = program
+        self._program = program.path
         client_url = f"https://127.0.0.1:{store.etcd_client_port}"
         tls_flags: dict[str, object] = {
             "client-cert-auth": "true",
@@ -153,4 +158,6 @@ async def _forward_log(process: asyncio.subprocess.Process) -> str:
             continue
         text = line[:1000].decode(errors="replace").rstrip()
         logger.warning("etcd: %s", text)
+    if "incompatible with current running cluster" in text:
+        text = "the other stores run a later minor version of etcd; install it here too, and restart this store"
     return f"etcd exited with status {await process.wait()}: {text}"

@@ -8,7 +8,7 @@ logger = logging.getLogger(__name__)
 _NOTICE_DURATION_S = 24 * 3600.0
 
 
-class DamageLog:
+class RecordDamageLog:
     def __init__(self) -> None:
         self.count = 0
         self._peer_revisions: dict[str, int] = {}

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
-from forerun.atomic import sync_path
+from forerun.atomic import open_atomically
 from forerun.formats import StoredFormat
 from forerun.store.ordering.position import Head, LegacyLog
 from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
@@ -96,7 +96,9 @@ class RecordFile:
         frame = _build_frame(marker, SNAPSHOT_FORMAT.encode(snapshot))
         snapshot.verify_records()
         compaction_length = _compute_compaction_length(len(frame))
-        _replace_file(self.path, frame, compaction_length + _RESERVED_BYTES)
+        with open_atomically(self.path, is_only_writer=True) as file:
+            os.posix_fallocate(file.fileno(), 0, compaction_length + _RESERVED_BYTES)
+            file.write(frame)
         self._marker, self._inode, self._content_hash = marker, self.path.stat().st_ino, sha256(frame)
         self._length, self._compaction_length = len(frame), compaction_length
 
@@ -132,25 +134,12 @@ def read_promise(data_dir: Path) -> int:
 
 
 def write_promise(data_dir: Path, generation: int) -> None:
-    frame = _build_frame(os.urandom(_MARKER_BYTES), _PROMISE_FORMAT.encode(generation))
-    _replace_file(data_dir / "generation", frame, len(frame))
+    with open_atomically(data_dir / "generation", is_only_writer=True) as file:
+        file.write(_build_frame(os.urandom(_MARKER_BYTES), _PROMISE_FORMAT.encode(generation)))
 
 
 def _compute_compaction_length(snapshot_bytes: int) -> int:
     return snapshot_bytes + max(snapshot_bytes, _MIN_COMPACTION_BYTES)
-
-
-def _replace_file(path: Path, content: bytes, allocated_bytes: int) -> None:
-    temporary_path = path.with_suffix(".partial")  # A fixed name, so that crashes leave at most one such file.
-    try:
-        with open(temporary_path, "wb") as file:
-            os.posix_fallocate(file.fileno(), 0, allocated_bytes)
-            file.write(content)
-        sync_path(temporary_path)
-        temporary_path.replace(path)
-        sync_path(path.parent)
-    finally:
-        temporary_path.unlink(missing_ok=True)
 
 
 def _build_frame(marker: bytes, payload: bytes) -> bytes:

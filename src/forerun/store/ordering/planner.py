@@ -17,7 +17,7 @@ from forerun.store.etcd.client import EtcdMember
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import get_peer_url
 from forerun.store.ordering import startup
-from forerun.store.ordering.damage import DamageLog
+from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.files import RecordFile, StoredCopy, read_promise, write_promise
 from forerun.store.ordering.position import Head
 from forerun.store.ordering.protocol import AdmitMember
@@ -46,7 +46,7 @@ class StartPlanner:
         data_dir: Path,
         pool: StorePool,
         exchange: ReportExchange,
-        damage_log: DamageLog,
+        damage_log: RecordDamageLog,
         load_legacy_copy: Callable[[], Awaitable[StoredCopy]],
     ) -> None:
         self._store = store

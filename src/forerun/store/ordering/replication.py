@@ -14,7 +14,7 @@ from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool
 from forerun.sink.tasks import run_until_first
 from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdClient, EtcdError
 from forerun.store.ordering import protocol
-from forerun.store.ordering.damage import DamageLog
+from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.entries import REQUEST_ID_BYTES, DamagedMemberError, Entry, append_entry, watch_entries
 from forerun.store.ordering.notifier import Notifier
 from forerun.store.ordering.position import HISTORY_LENGTH, Position, PositionTracker
@@ -60,7 +60,7 @@ class ReplicatedRecords:
         etcd: EtcdClient,
         pool: StorePool,
         writer: RecordWriter,
-        damage_log: DamageLog,
+        damage_log: RecordDamageLog,
         execute: CommandExecutor,
     ) -> None:
         self.last_error = ""  # Why the file does not hold the current records.

@@ -19,8 +19,8 @@ _REPORT_TIMEOUT_S = 1.0
 
 
 class ReportExchange:
-    def __init__(self, name: str, may_bootstrap: bool, pool: StorePool) -> None:
-        self.report = MemberReport("inspecting", may_bootstrap=may_bootstrap)
+    def __init__(self, name: str, may_bootstrap: bool, etcd_version: int, pool: StorePool) -> None:
+        self.report = MemberReport("inspecting", may_bootstrap=may_bootstrap, etcd_version=etcd_version)
         self.wait_reason = "starting"
         self.excluded_stores: set[str] = set()  # By the operator, for the present outage.
         self._name = name

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from pathlib import Path
 from typing import NoReturn
 
 from forerun.config import ClusterConfig, EtcdCredentials, NodeConfig
@@ -12,9 +11,9 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.pool import StorePool
 from forerun.store.etcd.client import EtcdClient, EtcdError, EtcdStatus
-from forerun.store.etcd.process import EtcdLauncher
+from forerun.store.etcd.process import EtcdLauncher, EtcdProgram
 from forerun.store.ordering import protocol
-from forerun.store.ordering.damage import DamageLog
+from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.files import RecordFile, StoredCopy
 from forerun.store.ordering.membership import Membership
 from forerun.store.ordering.planner import StartPlanner
@@ -35,7 +34,7 @@ class OrderingService:
         self,
         config: ClusterConfig,
         node: NodeConfig,
-        program: Path,
+        program: EtcdProgram,
         credentials: EtcdCredentials,
         execute: CommandExecutor,
         load_legacy_copy: LegacyLoader,
@@ -46,8 +45,8 @@ class OrderingService:
         self._command_etcd = EtcdClient(store.etcd_client_port, credentials)
         etcd = self._etcd = EtcdClient(store.etcd_client_port, credentials)
         launcher = EtcdLauncher(program, store, node.listen_host, credentials)
-        exchange = self.exchange = ReportExchange(node.name, node.bootstrap, pool)
-        self.damage_log = DamageLog()
+        exchange = self.exchange = ReportExchange(node.name, node.bootstrap, program.minor_version, pool)
+        self.damage_log = RecordDamageLog()
         self._writer = RecordWriter(RecordFile(node.data_dir), self.damage_log)
         self.records = ReplicatedRecords(node.name, self._command_etcd, pool, self._writer, self.damage_log, execute)
         self._membership = Membership(config, node.name, etcd, exchange.collect_reports)

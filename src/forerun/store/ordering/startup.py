@@ -42,6 +42,7 @@ class MemberReport(Struct, frozen=True):
     has_quorum: bool = False  # etcd orders this store's commands, and the store applies them.
     failure_count: int = 0  # Starts since the store last served.
     may_bootstrap: bool = False
+    etcd_version: int = 0  # The minor version. No store with a lesser one can join a generation that this one starts.
     legacy_log: LegacyLog | None = None  # From which head was read, if the store has no record file yet.
 
 
@@ -121,7 +122,12 @@ def apply_decision(report: MemberReport, decision: StartDecision, new_proposal_i
 
 
 def apply_stop(report: MemberReport) -> MemberReport:
-    return MemberReport("inspecting", failure_count=report.failure_count, may_bootstrap=report.may_bootstrap)
+    return MemberReport(
+        "inspecting",
+        failure_count=report.failure_count,
+        may_bootstrap=report.may_bootstrap,
+        etcd_version=report.etcd_version,
+    )
 
 
 def apply_inspection(report: MemberReport, head: Head | None, is_damaged: bool, promise: int) -> MemberReport:
@@ -175,8 +181,7 @@ def _decide_cold_start(name: str, reports: Reports) -> StartDecision:
     newest_log = select_newest_log(logs) if logs else None
     heads = [report.head for report in present.values() if report.head and report.legacy_log in (None, newest_log)]
     newest = select_newest([head for head in heads if head.is_used] or heads) if heads else None
-    # Any store can start the generation, so one that cannot start etcd does not block the others.
-    ranking = sorted(present, key=lambda store: (present[store].failure_count, present[store].head != newest, store))
+    ranking = _rank_proposers(present, newest, compute_majority(len(reports)))
     own, proposer = present[name], present[ranking[0]]
     if name != ranking[0]:
         if proposer.phase == "proposing" and proposer.generation > own.promised_generation:
@@ -188,6 +193,23 @@ def _decide_cold_start(name: str, reports: Reports) -> StartDecision:
         if report.promised_generation >= own.generation and report.proposal_id != own.proposal_id:
             return Withdraw()
     return StartGeneration(own.generation, next(store for store in ranking if present[store].head == newest), newest)
+
+
+def _rank_proposers(reports: Mapping[str, MemberReport], newest: Head | None, majority: int) -> list[str]:
+    """Any store can start the generation, so one that cannot start etcd does not block the others."""
+    max_version = sorted(report.etcd_version for report in reports.values())[-majority]
+
+    def get_rank(store: str) -> tuple[bool, int, int, bool, str]:
+        report = reports[store]
+        return (
+            report.etcd_version > max_version,
+            report.failure_count,
+            report.etcd_version,
+            report.head != newest,
+            store,
+        )
+
+    return sorted(reports, key=get_rank)
 
 
 def should_stop(

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import NoReturn, TypeVarTuple
 
 from forerun.blocking import run_blocking
-from forerun.store.ordering.damage import DamageLog
+from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.files import RecordFile
 from forerun.store.ordering.notifier import Notifier
 from forerun.store.ordering.position import Position
@@ -26,7 +26,7 @@ _STALL_TIMEOUT_S = 10.0
 
 
 class RecordWriter:
-    def __init__(self, file: RecordFile, damage_log: DamageLog) -> None:
+    def __init__(self, file: RecordFile, damage_log: RecordDamageLog) -> None:
         self._last_error = ""  # Set while the file cannot be written.
         self._stall_deadline = math.inf
         self._file = file

@@ -3,13 +3,12 @@
 Each member runs alone, so the result depends neither on the other disks nor on the addresses that the members had.
 """
 
-import asyncio
 import logging
-from contextlib import suppress
 from pathlib import Path
 
 from forerun.blocking import run_blocking
 from forerun.errors import InvalidInputError
+from forerun.sink.pool import retry_operation
 from forerun.store.etcd.client import EtcdClient, EtcdError
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import EtcdLauncher
@@ -61,11 +60,7 @@ async def _read_directory(
 
 async def _wait_for_revision(etcd: EtcdClient) -> int:
     """Return the member's revision once it has applied its log."""
-    async with asyncio.timeout(_START_TIMEOUT_S):
-        while True:
-            with suppress(EtcdError):
-                return await etcd.probe_quorum()
-            await asyncio.sleep(_POLL_INTERVAL_S)
+    return await retry_operation(etcd.probe_quorum, _START_TIMEOUT_S, _POLL_INTERVAL_S)
 
 
 async def _read_snapshot(etcd: EtcdClient) -> Snapshot:
