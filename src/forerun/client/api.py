@@ -120,6 +120,7 @@ class Client:
         self._loop = LoopThread()
         self._monitor = self._loop.run(create_monitor())
         self._sink = self._monitor.sink
+        self._loop.start(self._sink.get_store_statuses())  # Connects while the caller builds its first job.
 
     def __enter__(self) -> Self:
         return self
