@@ -10,6 +10,7 @@ from tests.simulation.scenarios import (
     count_running_executions,
     finish_job,
     make_tasks,
+    make_workers,
     start_cluster,
     sum_counter,
 )
@@ -102,3 +103,17 @@ def test_nothing_starts_early_beside_a_running_job():
     start_sources(cluster, make_job(SOURCES["command"]), "night", 2)
     cluster.run_for(2)
     assert count_running_executions(cluster) == 2
+
+
+def test_an_execution_that_is_claimed_and_cancelled_before_it_starts_leaves_nothing():
+    cluster, job = start_cluster(make_workers(2, slots=1)), make_job(SOURCES["synthetic"])
+    for worker in cluster.list_workers():
+        worker.pause()  # So that scheduler-0 does not learn that the slots are taken.
+        cluster.loop.call_later(0.2, worker.resume)
+    start_sources(cluster, make_job(SOURCES["synthetic"]), "other", 1)
+    cluster.run_for(0.1)
+    submit_after(cluster, job, 1)
+    cluster.run_until(lambda: job["source"].attempts)
+    cluster.run_for(0.1)
+    cluster.sink.cancel_job(job)
+    finish_job(cluster, job, "cancelled")

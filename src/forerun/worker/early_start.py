@@ -3,11 +3,12 @@
 An early execution has no owner, so its outcome stays on this worker. A Dispatch of the identical execution *claims*
 it, and from then on it is that Dispatch's execution.
 
-| From               | To        | Method          | When                                   |
-| (new)              | unclaimed | add_execution   | A scheduler sends StartEarly           |
-| unclaimed          | claimed   | claim_execution | An identical Dispatch names its key    |
-| unclaimed          | (gone)    | take_expired    | Its lease ends, or its claim differs   |
-| claimed            | (gone)    | end_execution   | It has ended. The ResultTable gets it. |
+| From      | To        | Method           | When                                   |
+| (new)     | unclaimed | add_execution    | A scheduler sends StartEarly           |
+| unclaimed | claimed   | claim_execution  | An identical Dispatch names its key    |
+| unclaimed | (gone)    | take_expired     | Its lease ends, or its claim differs   |
+| claimed   | (gone)    | end_execution    | It has ended. The ResultTable gets it. |
+| claimed   | (gone)    | remove_execution | It is dropped from the queue           |
 """
 
 from dataclasses import dataclass
@@ -86,8 +87,7 @@ class EarlyExecutions:
     def end_execution(self, execution: AcceptedExecution) -> None:
         """Replaces ResultTable.add_ended for an execution whose Dispatch has an early_key."""
         key = execution.dispatch.early_key
-        entry = self._entries.get(key)
-        if entry is not None and entry.execution is execution:
+        if entry := self._find_entry(execution):
             entry.has_ended = True
             if entry.expires_at < inf:
                 return
@@ -96,6 +96,11 @@ class EarlyExecutions:
             self._remove_entry(key)
         if execution.partition.key.job_key != key:  # Otherwise it has expired.
             self._results.add_ended(execution, queued_count=0)
+
+    def remove_execution(self, execution: AcceptedExecution) -> None:
+        """Forget an execution that was dropped before it started."""
+        if self._find_entry(execution):
+            self._remove_entry(execution.dispatch.early_key)
 
     def take_expired(self, now: float) -> set[int]:
         """Return the keys whose leases have ended. The caller drops their executions."""
@@ -116,6 +121,10 @@ class EarlyExecutions:
 
     def exclude_live_keys(self, message: EndedJobs) -> EndedJobs:
         return replace(message, job_keys=[key for key in message.job_keys if key not in self._entries])
+
+    def _find_entry(self, execution: AcceptedExecution) -> _Entry | None:
+        entry = self._entries.get(execution.dispatch.early_key)
+        return entry if entry and entry.execution is execution else None
 
     def _remove_entry(self, key: int) -> None:
         del self._entries[key]

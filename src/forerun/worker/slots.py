@@ -285,6 +285,8 @@ class WorkerSlots:
         for execution in selected:
             execution.is_dropped = True
             self._effects.abort_execution(execution)
+            if execution.dispatch.early_key:
+                self._early.remove_execution(execution)
         return selected
 
     def _return_queued(self, scheduler: str, ids: set[int]) -> None:
