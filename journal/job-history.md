@@ -1,0 +1,66 @@
+# A job's history
+
+"What happened last night?" could not be answered. The time series lived in the dashboard's memory, and lost nodes and
+quarantines were only in the logs of up to 600 machines. The history must exist without a dashboard, survive a restart, stay
+bounded, and cost the commit path nothing.
+
+## Who records it
+
+These options were compared on paper; only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| A file that the dashboard writes | Needs a dashboard that ran all night, on the same machine. |
+| Derive it from the commit logs | Reads every batch of 2M tasks, and gives only commit times: no unverified tasks, no faults. |
+| Add it to each log entry's summary | Kilobytes with every commit of every partition. Nothing is appended during a stall, which is the interesting time. |
+| One record for each scheduler | Grows with the schedulers. Nothing records that all of them were down. |
+| Stores poll the schedulers | The documented firewall rules do not let a store reach a scheduler's port, so a correct deployment would record every scheduler as down. |
+| Schedulers send their status to every store, and stores write one record for each job | Chosen. It uses existing connections, and the scheduler's state machine is unchanged. |
+
+The functions that turn statuses into incidents and counts are pure, in `monitoring/`. A client applies the same functions to the
+stored history and the present statuses, so a notice never waits for a write and cannot disagree with the later record.
+
+## Which store writes
+
+The etcd leader is the obvious writer, but an outage has no leader, and a leader that dies takes its observations with it. So every
+store observes, keeps what the stored record does not cover, and writes with compare-and-set after a delay that grows with its index.
+
+The first version had only that delay. Its tests found two faults:
+
+- A store that was cut off for 2 s saw the other two as down, and wrote that before they wrote their view. A store cannot tell its
+  own isolation from an outage, except by whether anyone else wrote meanwhile. It now waits until a majority would have written,
+  and then discards its view. A restarted store waits longer still, because all that it knows is a gap.
+- Dropping every second pending observation moved the start of an outage from second 23 to second 624. The thinning now keeps the
+  observations at which the number of faults changes.
+
+A scheduler forgets a lost worker after an hour or a restart. An incident therefore ends only when the worker is seen again, which
+is why a status lists the names of the responsive workers instead of their count.
+
+## Size and cost
+
+The record is stored with the job's other records, not as a blob, so deletion and backup needed one line each.
+
+| Case | Compressed size |
+| --- | --- |
+| 2M tasks, 87 points, measured | 1.6 kB |
+| 600 workers lost 10 times, at the limit of 2,000 incidents, in a test | Under 10 kB |
+
+A job that ends within a second usually writes none.
+
+## Released samples
+
+Counting them in a client would read every commit record. The compiler numbers the groups instead, and each partition subtracts
+every log entry's tasks from a count for each group, in one NumPy call. The total goes into the entry's summary, so it is exact at
+every revision, also for a job that has failed.
+
+A group can span partitions. A bitmap of unfinished groups is unknown until a partition's first entry, so each partition lists the
+shared groups that it has *finished*, with their number of partitions. A group is released when that many partitions list it.
+
+## Failures and lookups without the logs
+
+With 3,076 failures in 2M tasks, 1,288 batches held one, so an index of log entries would still read a large part of the log. An
+entry with failures now has a second, small blob with only those.
+
+Whether tasks are committed comes from a bitmap: from the partition's owner while the job runs, accepted only if it has at least the
+sink's count, and from the last summary of a partition that has failed. Only a cancelled job, or a partition without an owner, still
+needs its log. Names are searched in their packed form, without 2M Python strings.
