@@ -33,6 +33,10 @@ The first version had only that delay. Its tests found two faults:
 - Dropping every second pending observation moved the start of an outage from second 23 to second 624. The thinning now keeps the
   observations at which the number of faults changes.
 
+A trial on a real cluster found a third. Two stores were paused three times for 7 s, and no outage was recorded: on waking, the first
+store wrote its overdue observations from before the pause, and the survivor took that as proof of its own isolation. A pause now
+counts like a restart.
+
 A scheduler forgets a lost worker after an hour or a restart. An incident therefore ends only when the worker is seen again, which
 is why a status lists the names of the responsive workers instead of their count.
 

@@ -41,16 +41,22 @@ def has_majority(stores: Sequence[StoreStatus]) -> bool:
 
 
 def assess_health(
-    stores: Sequence[StoreStatus], scheduler_names: Iterable[str], schedulers: Sequence[SchedulerStatus], now: float
+    stores: Sequence[StoreStatus],
+    scheduler_names: Iterable[str],
+    schedulers: Sequence[SchedulerStatus],
+    now: float,
+    timeout_s: float = 0,
 ) -> ClusterHealth:
-    """schedulers are the statuses of those among scheduler_names that have answered."""
+    """schedulers are the statuses of those among scheduler_names that have answered in the last timeout_s."""
     faults = [] if has_majority(stores) else [Incident("outage", "", now)]
-    for store in stores:
+    # During an outage, the other stores only wait for the failed ones.
+    failed = [store for store in stores if faults and store.state in ("unreachable", "faulty")]
+    for store in failed or stores:
         if store.state != "ready":
             detail = "" if store.state == "unreachable" else f"{store.state}: {store.detail}"[:MAX_DETAIL_LENGTH]
             faults.append(Incident("store", store.name, now, detail=detail))
     answered = {scheduler.name for scheduler in schedulers}
-    faults += [Incident("scheduler", name, now) for name in scheduler_names if name not in answered]
+    faults += [Incident("scheduler", name, now - timeout_s) for name in scheduler_names if name not in answered]
     responsive = frozenset().union(*(scheduler.responsive_workers for scheduler in schedulers))
     absences = {name: absent_s for scheduler in schedulers for name, absent_s in scheduler.lost_workers.items()}
     faults += [Incident("worker", name, round(now - absences[name], 1)) for name in absences.keys() - responsive]

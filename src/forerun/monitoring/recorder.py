@@ -15,6 +15,7 @@ from forerun.sink.records import JobRecord
 
 MAX_PENDING_OBSERVATIONS = 120
 MAX_WRITE_INTERVAL_S = MAX_GAP_S / 2
+PAUSE_THRESHOLD_S = 3.0  # A longer time between two observations counts like a restart.
 STORE_DELAY_S = 1.5
 OUTAGE_DELAY_S = 3 * STORE_DELAY_S  # If this store was only cut off, one of the first three is in the majority.
 RESTART_DELAY_S = OUTAGE_DELAY_S + 5 * STORE_DELAY_S  # Any store that has kept running knows more.
@@ -60,16 +61,22 @@ class JobRecorder:
     def is_write_due(self, store_index: int, now: float) -> bool:
         if not self._pending or self._pending[-1].health.has_outage:
             return False
-        first, incidents = self._pending[0], self._stored.incidents
-        outage_times = [each.point.time for each in self._pending if each.health.has_outage]
-        if first.observing_since > self.recorded_at + STORE_DELAY_S and first.run == self._stored.run:
-            due_at = max([first.point.time, *outage_times]) + RESTART_DELAY_S
-        elif outage_times:
-            due_at = outage_times[-1] + OUTAGE_DELAY_S
+        first, last, incidents = self._pending[0], self._pending[-1], self._stored.incidents
+        if self.job.state == "running" and now - last.point.time > PAUSE_THRESHOLD_S:
+            return False
+        outage_ends = [
+            earlier.point.time
+            for earlier, later in pairwise(self._pending)
+            if earlier.health.has_outage and not later.health.has_outage
+        ]
+        if last.observing_since > self.recorded_at + STORE_DELAY_S and last.run == self._stored.run:
+            due_at = max([last.observing_since, *outage_ends]) + RESTART_DELAY_S
+        elif outage_ends:
+            due_at = outage_ends[0] + OUTAGE_DELAY_S
         else:
             due_at = first.point.time + min((first.point.time - self.job.submitted_at) / 10, MAX_WRITE_INTERVAL_S)
             changes = (each for each in self._pending if update_incidents(incidents, each.health) != incidents)
-            if urgent := next(changes, None if self.job.state == "running" else self._pending[-1]):
+            if urgent := next(changes, None if self.job.state == "running" else last):
                 due_at = min(due_at, urgent.point.time)
         return now >= due_at + store_index * STORE_DELAY_S
 

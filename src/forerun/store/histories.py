@@ -11,7 +11,7 @@ from forerun.config import ClusterConfig
 from forerun.errors import ForerunError
 from forerun.monitoring.history import encode_history, observe_job
 from forerun.monitoring.incidents import assess_health
-from forerun.monitoring.recorder import JobRecorder
+from forerun.monitoring.recorder import PAUSE_THRESHOLD_S, JobRecorder
 from forerun.net.status import SchedulerStatus
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, JobProgress, ReportStatus
@@ -22,7 +22,6 @@ from forerun.store.ordering.replication import ReplicatedRecords
 logger = logging.getLogger(__name__)
 
 SCHEDULER_TIMEOUT_S = 3 * STATUS_INTERVAL_S
-PAUSE_THRESHOLD_S = 5 * STATUS_INTERVAL_S
 MAX_WRITES_PER_INTERVAL = 8
 
 
@@ -106,6 +105,6 @@ class HistoryService:
         schedulers = [status for arrived_at, status in self._statuses.values() if arrived_at >= deadline]
         if len(schedulers) < len(self._scheduler_names) and now - observing_since < SCHEDULER_TIMEOUT_S:
             return  # Their first reports may still arrive.
-        health = assess_health(stores, self._scheduler_names, schedulers, now)
+        health = assess_health(stores, self._scheduler_names, schedulers, now, SCHEDULER_TIMEOUT_S)
         for key, (job, summaries) in self._progress.items():
             self._recorders[key].add_observation(job, observe_job(job, summaries, schedulers, health, observing_since))

@@ -22,6 +22,7 @@ from forerun.net.status import SchedulerStatus
 from forerun.sink.records import JobRecord, StoreStatus
 
 JOB = JobRecord("job", 7, "name", b"", b"", 1000, 2, True, "running", 1, submit_s=0.5, submitted_at=0)
+PAUSED = object()
 WORKERS = [f"worker-{index}" for index in range(600)]
 
 
@@ -40,12 +41,13 @@ def build_history(observations):
 
 
 def record_with_three_stores(observe, duration_s):
-    """observe(store index, time) returns an Observation, or None while that store is dead."""
+    """observe(store index, time) returns an Observation, PAUSED, or None while that store is dead."""
     recorders, data = [JobRecorder(JOB) for _ in range(3)], b""
     for time in range(1, duration_s):
         for index, recorder in enumerate(recorders):
             if (observation := observe(index, time)) is None:
                 recorders[index] = JobRecorder(JOB)
+            if observation in (None, PAUSED):
                 continue
             recorder.add_observation(JOB, observation)
             if not observation.health.has_outage:
@@ -97,6 +99,24 @@ def test_surviving_store_records_a_long_outage():
     assert record_with_three_stores(observe, 1020).incidents == [
         Incident(kind, node, 23, 1000) for kind, node in [("outage", ""), ("store", "store-0"), ("store", "store-1")]
     ]
+
+
+def test_stores_that_were_paused_repeatedly_leave_the_recording_to_the_other():
+    pauses = [range(23, 30), range(35, 42), range(47, 54)]
+
+    def observe(index, time):
+        if any(time in pause for pause in pauses):
+            return create_observation(time, down=[0, 1]) if index == 2 else PAUSED
+        return create_observation(
+            time, since=max(each.stop if each.stop <= time and index < 2 else 0 for each in pauses)
+        )
+
+    assert record_with_three_stores(observe, 80).incidents[0] == Incident("outage", "", 23, 54)
+
+
+def test_store_that_waits_for_dead_ones_is_no_fault():
+    stores = [StoreStatus(name, "", "no quorum" if name == "c" else "unreachable") for name in "abc"]
+    assert [fault.node for fault in assess_health(stores, [], [], 0).faults] == ["", "a", "b"]
 
 
 @pytest.mark.parametrize("end", [25, 29, 36, 47, 500])
