@@ -67,10 +67,15 @@ class Attempt(Struct, gc=False, eq=False):
     digest: bytes = b""
     audit_digest: bytes = b""
     input_digest: bytes = b""  # Empty if the two executions read different inputs.
-    audit_files: FileSet | None = None
+    audit_files: FileSet | None = None  # Until the audit has passed.
+    file_count: int = 0  # From then on.
     command: CommandRecord | None = None
     audit_command: CommandRecord | None = None  # Only if it read large mounted files.
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
+
+    def discard_audit_files(self) -> None:
+        assert self.audit_files is not None
+        self.file_count, self.audit_files, self.audit_digest = len(self.audit_files.files), None, self.digest
 
     def awaits_result(self, role: int) -> bool:
         return bool(self.phase & PHASE_BITS[role])

@@ -114,18 +114,19 @@ class DispatchBuilder:
 
     def _locate_inputs(self, inputs: list[Any], input_vertices: Sequence[int], worker: str) -> list[int]:
         """Return the unavailable vertices. If there is none, pin each BlobOutput and replace it with its FileSet."""
-        unavailable, blobs = [], []
+        unavailable, pins = [], []
         for index, value in enumerate(inputs):
             if type(value) is BlobOutput:
-                sources = self._replicas.list_sources(value.task, value.digest)
+                task, digest, _ = value.unpack_fields()
+                sources = self._replicas.list_sources(task, digest)
                 if not (sources or self._outputs.is_published(input_vertices[index])):
                     unavailable.append(input_vertices[index])
                 inputs[index] = replace(value.decode_files(), sources=sources)
-                blobs.append(value)
+                pins.append((task, digest))
             elif value is None:
                 unavailable.append(input_vertices[index])
-        for blob in () if unavailable else blobs:
-            self._replicas.add_pin(blob.task, blob.digest, worker, False)
+        for task, digest in () if unavailable else pins:
+            self._replicas.add_pin(task, digest, worker, False)
         return unavailable
 
     def _locate_compared_outputs(self, vertex: int, worker: str) -> list[Any]:

@@ -203,7 +203,7 @@ class CommitPipeline:
         reused_from: dict[str, list[int]] = {}
         for attempt in reused:
             reused_from.setdefault(attempt.reused_from, []).append(first_task + attempt.vertex)
-        stored = filter(self._outputs.is_published, [attempt.vertex for attempt in reused if attempt.audit_files])
+        stored = filter(self._outputs.is_published, [attempt.vertex for attempt in reused if attempt.file_count])
         return CommitBatch(
             run=self._claim.job.run,
             committed_at=self._committed_at,
@@ -286,10 +286,10 @@ def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:
     checked_worker = checked_auditor = None
     file_count = 0
     for index, attempt in enumerate(attempts):
-        if attempt.audit_files is not None:
+        if attempt.file_count or attempt.command:
             if file_count >= MAX_BATCH_FILES:
                 return attempts[:index], domains
-            file_count += len(attempt.audit_files.files)
+            file_count += attempt.file_count
             if attempt.command:
                 file_count += (len(attempt.command.stdout) + len(attempt.command.stderr)) // BYTES_PER_FILE
         if attempt.worker is not checked_worker or attempt.auditor is not checked_auditor:

@@ -1,6 +1,8 @@
 """The outputs that a partition's tasks can still need, and their reference counts."""
 
+import struct
 from collections.abc import Iterable
+from typing import Self
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -18,18 +20,42 @@ MAX_SHARED_INPUTS = 16
 
 _encode_listing = msgpack.Encoder().encode
 _decode_listing = msgpack.Decoder(FileSet).decode
+_HEADER = struct.Struct("<IIf")  # Task index, offset of the digest, and approximate size.
+_unpack_header = _HEADER.unpack_from
 
 
 class BlobOutput(Struct, frozen=True, eq=False, gc=False):
-    """An output whose content is on workers."""
+    """An output whose content is on workers. A night has 500,000 of these at once, so it is one byte string."""
 
-    task: int
-    digest: bytes
-    size: int
-    listing: bytes  # The encoded FileSet, in a quarter of the memory of its objects.
+    packed: bytes  # _HEADER, the encoded FileSet, and the output's digest unless the FileSet contains it.
+    has_appended_digest: bool
+
+    @classmethod
+    def pack_output(cls, task: int, size: int, output: FileSet) -> Self:
+        body, digest = _encode_listing(output), compute_output_digest(output)
+        if is_appended := digest not in body:
+            body += digest
+        return cls(_HEADER.pack(task, _HEADER.size + body.rindex(digest), size) + body, is_appended)
+
+    @property
+    def task(self) -> int:
+        return self.unpack_fields()[0]
+
+    @property
+    def digest(self) -> bytes:
+        return self.unpack_fields()[1]
+
+    @property
+    def size(self) -> int:
+        return self.unpack_fields()[2]
+
+    def unpack_fields(self) -> tuple[int, bytes, int]:
+        """Return task, digest and size."""
+        task, offset, size = _unpack_header(self.packed)
+        return task, self.packed[offset : offset + DIGEST_BYTES], int(size)
 
     def decode_files(self) -> FileSet:
-        return _decode_listing(self.listing)
+        return _decode_listing(self.packed[_HEADER.size : -DIGEST_BYTES if self.has_appended_digest else None])
 
 
 class OutputTable:
@@ -112,8 +138,7 @@ class OutputTable:
     def _store_file_set(self, vertex: int, output: FileSet) -> None:
         self._layouts[vertex] = compute_layout(output)
         if sizes := [file.size for file in output.files if file.data is None]:
-            task, digest = self._tasks.get_task(vertex), compute_output_digest(output)
-            self.values[vertex] = BlobOutput(task, digest, sum(sizes), _encode_listing(output))
+            self.values[vertex] = BlobOutput.pack_output(self._tasks.get_task(vertex), sum(sizes), output)
             self.has_blobs = True
 
     def mark_committed(self, vertices: list[int]) -> None:

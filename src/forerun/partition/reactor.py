@@ -142,7 +142,8 @@ class PartitionReactor:
             if type(output) is FileSet and output.list_blob_digests():
                 self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True)
             for blob in self.list_blob_inputs(execution.attempt) if execution else ():
-                self.parts.replicas.add_pin(blob.task, blob.digest, worker, is_complete=True)
+                task, digest, _ = blob.unpack_fields()
+                self.parts.replicas.add_pin(task, digest, worker, is_complete=True)
 
     def _name_output(self, attempt: Attempt, output: Output) -> Output:
         """Return output with every field that the audit does not compare taken from the job."""
@@ -171,6 +172,8 @@ class PartitionReactor:
                 has_equal_files = isinstance(value, FileSet) and value.files == audit_files.files
             if attempt.digest == attempt.audit_digest and attempt.input_digest and has_equal_files:
                 passed.append(attempt)
+                if audit_files is not None:
+                    attempt.discard_audit_files()
             elif attempt.phase != CLOSED:
                 failed.append(attempt)
         self._instructions.record_verdicts(attempts)

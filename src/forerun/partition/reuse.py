@@ -178,7 +178,7 @@ class ResultReuse:
                 auditor=candidates.auditors[row],
                 digest=candidates.get_digest(row),
                 input_digest=input_digest,
-                audit_files=output if type(output) is FileSet else None,
+                file_count=len(output.files) if type(output) is FileSet else 0,
                 command=self._plan.commands.get(row),
                 reused_from=candidates.origins[row],
             )

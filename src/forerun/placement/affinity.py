@@ -7,7 +7,7 @@ more CPU time than the execution's other overhead.
 from itertools import chain
 
 from forerun.partition.attempts import DEFAULT_REQUIREMENTS, Attempt
-from forerun.placement.loads import PREFETCH_S, LoadTable, WorkerLoad
+from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.selection import SAMPLE_SIZE, SATURATED_WAIT_S, Candidates
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import GroupKey
@@ -27,8 +27,9 @@ class _Capacities(dict[str, int]):
     def __missing__(self, name: str) -> int:
         load, count = self._loads.by_name.get(name), 0
         if load and _is_allowed(load, self._candidates):
-            slack_s = PREFETCH_S + SATURATED_WAIT_S - self._loads.estimate_wait(load, 1, 0, self._now)
-            count = min(int(load.share * slack_s / load.mean_duration_s), MAX_QUEUED_WINDOWS * load.window - load.cpus)
+            slack_s = SATURATED_WAIT_S - self._loads.estimate_wait(load, 1, 0, self._now)
+            limit = MAX_QUEUED_WINDOWS * load.window if load.window > load.share else load.window
+            count = min(int(load.window + load.share * slack_s / load.mean_duration_s), limit - load.cpus)
             count = max(count, load.window - load.cpus)
         self[name] = count
         return count
@@ -57,10 +58,11 @@ def take_local_batches(
             break
         local_bytes, total_bytes = {fallback: 0}, 0
         for blob in list_blob_inputs(attempt.vertex):
-            total_bytes += blob.size
-            if len(workers := tables.locate_output(partition, blob)) < SAMPLE_SIZE:  # Others soon are everywhere.
-                for name in workers:
-                    local_bytes[name] = local_bytes.get(name, 0) + blob.size
+            task, digest, size = blob.unpack_fields()
+            total_bytes += size
+            workers = tables.locate_output(partition, task, digest)
+            for name in workers if len(workers) < SAMPLE_SIZE else ():  # A popular input soon is everywhere.
+                local_bytes[name] = local_bytes.get(name, 0) + size
         if total_bytes > MAX_SMALL_INPUT_BYTES:
             break
         best = fallback

@@ -1,16 +1,14 @@
 """Which workers hold the outputs that one partition produces or reads."""
 
 from array import array
-from collections.abc import Callable, Collection, Iterable, Iterator
-from functools import lru_cache
+from collections.abc import Callable, Collection, Iterable
 from math import inf
-
-from msgspec import Struct
 
 from forerun.net.messages import PartitionKey, Release
 from forerun.partition.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import Worker, WorkerRegistry
+from forerun.placement.replica_rows import ReplicaRows
 
 MAX_LISTED_SOURCES = 4
 RETURN_TIMEOUT_S = 10.0  # How long an absent holder, which may be restarting, delays the recomputation of an output.
@@ -21,34 +19,7 @@ UNREACHABLE_READER_COUNT = 2
 _PINNED = 1  # The worker keeps it for this partition, until a Release.
 _COMPLETE = 2  # The worker can serve it.
 
-_MAX_SHARED_STATES = 4
 _MIN_TASK_LIST_LIMIT = 1024
-
-
-@lru_cache(maxsize=8192)
-def _share_states(*items: tuple[str, int]) -> dict[str, int]:
-    return dict(items)
-
-
-class _ReplicaSet(Struct, gc=False):
-    """The replicas of one output. A night has 400,000 of these at once, so equal small dicts are one object."""
-
-    digest: bytes
-    states: dict[str, int]  # By worker. Shared, and never changed, up to _MAX_SHARED_STATES entries.
-    previous: "_ReplicaSet | None"  # Of another output of the same task.
-
-    def set_state(self, worker: str, state: int) -> None:
-        if len(self.states) > _MAX_SHARED_STATES:
-            self.states[worker] = state
-        else:
-            states = {**self.states, worker: state}
-            self.states = states if len(states) > _MAX_SHARED_STATES else _share_states(*states.items())
-
-
-def _iterate_sets(latest: _ReplicaSet | None) -> Iterator[_ReplicaSet]:
-    while latest is not None:
-        yield latest
-        latest = latest.previous
 
 
 class ReplicaIndex:
@@ -61,7 +32,8 @@ class ReplicaIndex:
         self._registry = registry
         self._outbox = outbox
         self._get_time = get_time
-        self._replicas: dict[int, _ReplicaSet] = {}  # By task.
+        self._rows = ReplicaRows()
+        self._find_states = self._rows.find_states
         # By worker, the task of each pin. Released ones stay until the array reaches its limit.
         self._pinned_tasks: dict[str, array[int]] = {}
         self._task_list_limits: dict[str, int] = {}
@@ -73,55 +45,38 @@ class ReplicaIndex:
         """After a takeover, workers that this scheduler has not heard of yet may hold any output."""
         self._incomplete_until = self._get_time() + RETURN_TIMEOUT_S
 
-    def _find_states(self, task: int, digest: bytes) -> dict[str, int]:
-        replicas = self._replicas.get(task)
-        while replicas is not None:
-            if replicas.digest == digest:
-                return replicas.states
-            replicas = replicas.previous
-        return {}
-
-    def _get_set(self, task: int, digest: bytes) -> _ReplicaSet:
-        replicas = latest = self._replicas.get(task)
-        while replicas is not None:
-            if replicas.digest == digest:
-                return replicas
-            replicas = replicas.previous
-        replicas = self._replicas[task] = _ReplicaSet(digest, {}, latest)
-        return replicas
-
     def add_pin(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
-        replicas = self._get_set(task, digest)
-        state = replicas.states.get(worker, 0)
+        row = self._rows.get_row(task, digest)
+        state = self._rows.states[row].get(worker, 0)
         if (new_state := state | _PINNED | _COMPLETE * is_complete) == state:
             return
         if not state & _PINNED:
             if len(self._pinned_tasks.get(worker, ())) >= self._task_list_limits.get(worker, 0):
                 self._compact_task_list(worker)
             self._pinned_tasks[worker].append(task)
-        replicas.set_state(worker, new_state)
+        self._rows.set_state(row, worker, new_state)
 
     def _compact_task_list(self, worker: str) -> "array[int]":
-        present = filter(self._replicas.__contains__, self._pinned_tasks.get(worker, ()))
+        present = self._rows.select_present(self._pinned_tasks.get(worker, ()))
         tasks = self._pinned_tasks[worker] = array("i", dict.fromkeys(present))
         self._task_list_limits[worker] = max(2 * len(tasks), _MIN_TASK_LIST_LIMIT)
         return tasks
 
     def add_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
         """Record replicas that another partition has pinned."""
-        replicas = self._get_set(task, digest)
+        row = self._rows.get_row(task, digest)
         for worker in workers:
-            replicas.set_state(worker, replicas.states.get(worker, 0) | _COMPLETE)
+            self._rows.set_state(row, worker, self._rows.states[row].get(worker, 0) | _COMPLETE)
 
     def list_tasks(self) -> list[int]:
-        return list(self._replicas)
+        return self._rows.list_tasks()
 
     def list_pins(self, worker: str) -> list[tuple[int, bytes]]:
         return [
-            (task, replicas.digest)
+            (task, digest)
             for task in self._compact_task_list(worker)
-            for replicas in _iterate_sets(self._replicas[task])
-            if replicas.states.get(worker, 0) & _PINNED
+            for digest, states in self._rows.list_outputs(task)
+            if states.get(worker, 0) & _PINNED
         ]
 
     def list_holders(self, task: int, digest: bytes, limit: int | None = MAX_LISTED_SOURCES) -> list[str]:
@@ -140,8 +95,8 @@ class ReplicaIndex:
                 holders.append(worker)
                 if len(holders) == limit:
                     break
-        if holders and len(states) > _MAX_SHARED_STATES:
-            states[holders[0].name] = states.pop(holders[0].name)
+        if holders and len(states) > MAX_LISTED_SOURCES:
+            self._rows.move_to_end(self._rows.get_row(task, digest), holders[0].name)
         return holders
 
     def get_workers(self, task: int, digest: bytes) -> Collection[str]:
@@ -181,7 +136,7 @@ class ReplicaIndex:
     def remove_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
         for worker in workers:
             if state := self._find_states(task, digest).get(worker):
-                self._get_set(task, digest).set_state(worker, state & ~_COMPLETE)
+                self._rows.set_state(self._rows.get_row(task, digest), worker, state & ~_COMPLETE)
 
     def forget_content(self, worker: str) -> None:
         """Keep the worker's pins, but offer none of them until an inventory or a result shows it."""
@@ -194,22 +149,19 @@ class ReplicaIndex:
 
     def release_worker_pins(self, worker: str, blobs: list[BlobOutput]) -> None:
         for blob in blobs:
-            replicas = self._get_set(blob.task, blob.digest)
-            replicas.states = {name: state for name, state in replicas.states.items() if name != worker}
+            self._rows.remove_worker(self._rows.get_row(blob.task, blob.digest), worker)
         if blobs:
             self._outbox.queue_message(worker, Release(self._key, [(blob.task, blob.digest) for blob in blobs]))
 
     def release_pins(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""
         released: dict[str, list[tuple[int, bytes]]] = {}
-        for task in tasks if self._replicas else ():
-            if replicas := self._replicas.pop(task, None):
+        for task in tasks if self._rows.has_rows else ():
+            for digest, states in self._rows.pop_outputs(task):
                 self._failed_readers.pop(task, None)
                 self._failed_holders.pop(task, None)
-            while replicas is not None:
-                for worker, state in replicas.states.items():
+                for worker, state in states.items():
                     if state & _PINNED:
-                        released.setdefault(worker, []).append((task, replicas.digest))
-                replicas = replicas.previous
+                        released.setdefault(worker, []).append((task, digest))
         for worker, pins in released.items():
             self._outbox.defer_message(worker, Release(self._key, pins))

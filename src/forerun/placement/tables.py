@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Collection, Sequence
 from heapq import nlargest
+from operator import itemgetter
 from typing import NamedTuple
 
 from forerun.net.messages import ToWorker
@@ -39,19 +40,21 @@ class PlacementTables:
     def locate_inputs(self, partition: Partition, attempt: Attempt) -> list[InputLocation]:
         """Return where the attempt's largest inputs are."""
         reactor = partition.reactor
-        blobs = reactor.list_blob_inputs(attempt) if reactor.has_blobs else []
-        if len(blobs) > SAMPLE_SIZE:
-            blobs = nlargest(SAMPLE_SIZE, blobs, key=lambda blob: blob.size)
-        return [InputLocation(blob.size, self.locate_output(partition, blob)) for blob in blobs]
+        if not (reactor.has_blobs and (blobs := reactor.list_blob_inputs(attempt))):
+            return []
+        fields = list(map(BlobOutput.unpack_fields, blobs))
+        if len(fields) > SAMPLE_SIZE:
+            fields = nlargest(SAMPLE_SIZE, fields, key=itemgetter(2))
+        return [InputLocation(size, self.locate_output(partition, task, digest)) for task, digest, size in fields]
 
     def record_missing_inputs(self, load: WorkerLoad, inputs: list[InputLocation], now: float) -> None:
         """Call this when an execution with these inputs is assigned to load's worker."""
         if missing_bytes := sum([size for size, workers in inputs if load.worker.name not in workers]):
             self.loads.record_planned_transfer(load, missing_bytes / TRANSFER_BYTES_PER_S, now)
 
-    def locate_output(self, partition: Partition, blob: BlobOutput) -> Collection[str]:
-        workers = partition.replicas.get_workers(blob.task, blob.digest)
-        if len(workers) < SAMPLE_SIZE and (producer := find_live_attempt(partition.reactor, blob.task)):
+    def locate_output(self, partition: Partition, task: int, digest: bytes) -> Collection[str]:
+        workers = partition.replicas.get_workers(task, digest)
+        if len(workers) < SAMPLE_SIZE and (producer := find_live_attempt(partition.reactor, task)):
             # Its auditor probably has the same bytes, although the result is not due yet.
             auditor = self.executions.find_site(producer, is_audit=True)
             if auditor and auditor.worker not in workers:
