@@ -49,6 +49,12 @@ cohort steps are always withheld. The cost is that a harmless cohort script is v
 Withholding every own script that reads another group was rejected: a reference index in a group of its own would hide every
 aligner's command. Those names are masked instead.
 
+At first only the groups in a task's ancestry were masked, so a script with a sample sheet in it was exported whole. Below a
+cohort step every group is an ancestor, so there the same script lost its names and kept the birth dates beside them, and a
+group called `2` masked `head -n 2`. Masking now applies only to groups that the sample reads directly. Any other name withholds
+the script, an external file's path or an unpublished listing, and their digests remain. Single letters and numbers below 100
+identify nobody and are ignored.
+
 ## Finding one sample among 2M records
 
 The sink has no index by task, and adding one would cost every commit. A sample and its joins lie in few partitions, so the client

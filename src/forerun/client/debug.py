@@ -7,17 +7,18 @@ from contextlib import suppress
 from pathlib import Path
 from subprocess import CompletedProcess
 
-from msgspec import msgpack
+import numpy as np
 from msgspec.structs import replace
 
 from forerun.blocking import run_blocking
+from forerun.client.definitions import decode_spec
 from forerun.client.index import JobIndex
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.terminal import connect_terminal
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.graph import PartitionGraph
-from forerun.job.spec import CommandSpec, TaskSpec, get_task_settings
+from forerun.job.spec import CommandSpec, get_task_settings
 from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
@@ -28,8 +29,6 @@ from forerun.worker.command.shell import ShellRequest
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic import wrap_as_file
-
-_SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
 
 def run_shell(run_with_streams: Callable[[Sequence[int]], int], script: str | None) -> CompletedProcess[str]:
@@ -156,11 +155,10 @@ class _Session:
         job = self._catalog.job
         statuses = await self._monitor.call_schedulers(GetStatus(job.key), SchedulerStatus)
         if best := max(statuses, key=lambda status: status.worker_count, default=None):
-            for partition in set(map(self._catalog.find_partition, tasks)):
-                own_tasks = [task for task in tasks if self._catalog.find_partition(task) == partition]
+            for partition, own_tasks in self._catalog.split_by_partition(np.array(tasks)).items():
                 with suppress(ClusterUnavailableError):
                     await self._monitor.schedulers[best.name].call(
-                        StoreOutputs(job.id, partition, own_tasks), type(None), None
+                        StoreOutputs(job.id, partition, own_tasks.tolist()), type(None), None
                     )
 
     async def _compute_output(self, task: int, inputs: list[int]) -> None:
@@ -193,7 +191,7 @@ class _Session:
             job_key=self._catalog.job.key,
             partition=0,
             task=task,
-            spec=_SPEC_DECODER.decode(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]]),
+            spec=decode_spec(graph, task),
             settings=self._catalog.settings,
             inputs=[self._outputs[each] for each in inputs],
             input_tasks=inputs,

@@ -6,10 +6,10 @@ from msgspec import Struct, msgpack
 
 from forerun.client.ledger import ExternalSource, Tools
 from forerun.job.graph import PartitionGraph
-from forerun.job.spec import CommandSpec, JobSettings, get_task_settings
+from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
 from forerun.sink.records import CommandRecord
 
-_SPEC_DECODER = msgpack.Decoder(CommandSpec)
+_SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
 
 class Definition(Struct, frozen=True, gc=False):
@@ -18,15 +18,21 @@ class Definition(Struct, frozen=True, gc=False):
     tools: Tools
 
 
-def decode_command(graph: PartitionGraph, task: int) -> CommandSpec:
+def decode_spec(graph: PartitionGraph, task: int) -> TaskSpec:
     vertex = task - graph.first_task
     return _SPEC_DECODER.decode(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]])
 
 
 def describe_command(
-    spec: CommandSpec, job_settings: JobSettings, fingerprints: dict[str, str], record: CommandRecord | None
+    graph: PartitionGraph,
+    task: int,
+    job_settings: JobSettings,
+    fingerprints: dict[str, str],
+    record: CommandRecord | None,
 ) -> Definition:
     """fingerprints, by mount path, and record come from the task's commit. A mount without one has the value ""."""
+    spec = decode_spec(graph, task)
+    assert isinstance(spec, CommandSpec)
     settings = get_task_settings(job_settings, spec)
     pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)
     tools = Tools(

@@ -3,10 +3,10 @@
 from itertools import repeat
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from forerun.client.catalog import JobCatalog, JobNames, PartitionInputs
-from forerun.client.definitions import decode_command, describe_command
+from forerun.client.definitions import describe_command
 from forerun.client.ledger import LEDGER_VERSION, VERSION_WITHOUT_DOMAINS, LedgerEntry, compute_record_digest
 from forerun.job.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.outputs import DIGEST_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
@@ -81,13 +81,8 @@ def _add_commands(
     for task, entry in entries.items():
         assert partition.command_graph
         record = batch.commands.get(task)
-        spec = decode_command(partition.command_graph, task)
-        definition = describe_command(spec, catalog.settings, fingerprints, record)
-        entry.command, entry.external_files, entry.tools = (
-            definition.command,
-            definition.external_files,
-            definition.tools,
-        )
+        definition = describe_command(partition.command_graph, task, catalog.settings, fingerprints, record)
+        entry.command, entry.external_files, entry.tools = astuple(definition)
         if record:
             entry.duration_s, entry.cpu_s = round(record.duration_s, 3), round(record.cpu_s, 3)
             entry.peak_memory_mb = round(record.peak_memory_mb, 1)

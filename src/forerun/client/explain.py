@@ -5,7 +5,7 @@ from typing import Literal, Self
 from msgspec import Struct
 
 from forerun.client.catalog import JobCatalog
-from forerun.client.definitions import decode_command, describe_command
+from forerun.client.definitions import describe_command
 from forerun.client.entries import get_row_digest
 from forerun.client.index import JobIndex
 from forerun.client.ledger import ExternalSource, Tools
@@ -130,7 +130,7 @@ async def _add_provenance(index: JobIndex, task: int, explanation: Explanation) 
     explanation.group = await catalog.get_group(task)
     graph = (await catalog.load_inputs(catalog.find_partition(task))).command_graph
     if graph and graph.flags[task - graph.first_task] & COMMAND_FLAG:
-        _copy_fields(describe_command(decode_command(graph, task), catalog.settings, {}, None), explanation)
+        _copy_fields(describe_command(graph, task, catalog.settings, {}, None), explanation)
     if explanation.task.committed_at is not None:
         _copy_fields((await index.read_entries([task]))[task].entry, explanation)
 

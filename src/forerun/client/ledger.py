@@ -33,9 +33,7 @@ class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
     environment: list[str] = []  # Names only, because a value may be a secret.
     sandbox_version: int | None = None
     confined: bool = True
-    large_files: dict[
-        str, str
-    ] = {}  # Mount path -> the id of the pinned version of its large files, if any was opened.
+    large_files: dict[str, str] = {}  # Mount path -> the pinned version of its large files, if any was opened.
 
 
 class ExternalSource(Struct, frozen=True, gc=False):

@@ -65,7 +65,7 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
             _redact_own_task(shown, unrelated_names)
         if entry.group == group and entry.published:
             published_files[entry.id] = files
-        entries.append(_seal_entry(shown, entry, scope))
+        entries.append(_record_redactions(shown, entry, scope))
     return GroupLedger(group, entries, published_files, len(set(members) - committed))
 
 
@@ -143,7 +143,7 @@ def _mask_command(entry: LedgerEntry, aliases: dict[str, str], input_names: Othe
     )
 
 
-def _seal_entry(shown: LedgerEntry, original: LedgerEntry, scope: Scope) -> LedgerEntry:
+def _record_redactions(shown: LedgerEntry, original: LedgerEntry, scope: Scope) -> LedgerEntry:
     """Name the fields of shown that were redacted, and compute its digest."""
     shown.redacted = [
         name for name in shown.__struct_fields__ if getattr(shown, name) != getattr(original, name)

@@ -46,9 +46,8 @@ async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, di
     create_output_directory(directory)
     ledger = directory / crate.LEDGER_NAME
     with replace_ledger(ledger) as writer:
-        if set(directory.iterdir()) - {directory / get_lock_path(ledger).name} and not _is_ledger_of(
-            ledger, job, content.group
-        ):
+        is_empty = {path.name for path in directory.iterdir()} <= {get_lock_path(ledger).name}
+        if not (is_empty or _is_ledger_of(ledger, job, content.group)):
             raise InvalidInputError(
                 f"cannot write an RO-Crate to {str(directory)!r}: it is neither empty nor the crate of group "
                 f"{content.group!r} of job {job.id!r}"

@@ -72,9 +72,8 @@ async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, t
     deadline = math.inf if timeout_s is None else time.monotonic() + timeout_s
     status, duration_s = await get_group_status(monitor, index, group), 0.0
     while status.state == "waiting" and (remaining_s := deadline - time.monotonic()) > 0:
-        await asyncio.sleep(
-            min(remaining_s, POLL_INTERVAL_S + 4 * duration_s)
-        )  # A large ancestry is polled less often.
+        # A large ancestry is polled less often.
+        await asyncio.sleep(min(remaining_s, POLL_INTERVAL_S + 4 * duration_s))
         started_at = time.thread_time()
         try:
             async with asyncio.timeout(None if timeout_s is None else deadline - time.monotonic() + POLL_INTERVAL_S):

@@ -45,9 +45,9 @@ def start_planning(loop: LoopThread, monitor: ClusterMonitor, source_ids: str | 
 
     async def wait_for_sources(job: JobGraph) -> tuple[list[SourceJob], ClusterTools]:
         sources = await loading
-        return sources, await _query_tools(
-            monitor, job, sources
-        ) if sources and job.is_command.any() else ClusterTools()
+        if not (sources and job.is_command.any()):
+            return sources, ClusterTools()
+        return sources, await _query_tools(monitor, job, sources)
 
     async def cancel_loading() -> None:
         loading.cancel()
