@@ -248,6 +248,9 @@ class Scheduler:
             self._update_quarantines()
             self._update_demand(force=False)
 
+    def predict_claims(self) -> list[Claim]:
+        return self._ownership.predict_claims(self.partitions.assignments)
+
     def _claim_partitions(self) -> None:
         for expected in [
             *self._ownership.find_claimable(self.partitions.assignments),

@@ -29,6 +29,9 @@ class _PeerLiveness:
     backoff: float = 1
     departed_incarnation: int = 0
 
+    def is_suspected(self) -> bool:
+        return self.expired or min(self.missed_beats, self.silent_beats) >= DISCONNECTED_TIMEOUT_BEATS * self.backoff
+
     def get_timeout_beats(self) -> float:
         if not self.connected:
             return DISCONNECTED_TIMEOUT_BEATS * self.backoff
@@ -85,7 +88,20 @@ class OwnershipTracker:
 
     def find_claimable(self, assignments: Assignments) -> Iterator[Claim]:
         """Yield the present ownership of each partition that this scheduler should take."""
-        live = sorted([self._name, *(name for name, peer in self._peers.items() if not peer.expired)])
+        return self._find_claimable(assignments, [name for name, peer in self._peers.items() if not peer.expired])
+
+    def predict_claims(self, assignments: Assignments) -> list[Claim]:
+        """Return the claims that this scheduler will win if the peers that are silent now stay so."""
+        trusted = [name for name, peer in self._peers.items() if not peer.is_suspected()]
+        claims = self._find_claimable(assignments, trusted) if len(trusted) < len(self._peers) else ()
+        return [
+            Claim(each.job, each.partition, Ownership(self._name, self.incarnation, each.ownership.epoch + 1))
+            for each in claims
+            if each.ownership.scheduler not in (None, self._name)
+        ]
+
+    def _find_claimable(self, assignments: Assignments, live_peers: list[str]) -> Iterator[Claim]:
+        live = sorted([self._name, *live_peers])
         # Two owners of one job that cannot exchange outputs stall it. The lower name takes the other's partitions.
         unreachable = {
             name

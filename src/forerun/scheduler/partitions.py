@@ -81,7 +81,7 @@ class OwnedPartitions:
 
     def add_partition(self, partition: Partition) -> None:
         claim = partition.reactor.claim
-        if self.claims.get(claim.key) is not claim:
+        if self.claims.get(claim.key) != claim:
             return
         logger.info("owns partition %d of job %s in epoch %d", claim.partition, claim.job.id, claim.ownership.epoch)
         self.load_errors.pop(claim.key, None)

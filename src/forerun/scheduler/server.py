@@ -31,6 +31,7 @@ from forerun.net.status import ExplainTasks, GetCommittedTasks, GetStatus
 from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.scheduler.fingerprints import FingerprintQueries
@@ -38,6 +39,7 @@ from forerun.scheduler.introspection import build_status, encode_committed_tasks
 from forerun.scheduler.loading import read_partition
 from forerun.scheduler.metrics import collect_samples
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
+from forerun.scheduler.preloading import Preloader
 from forerun.scheduler.stored_outputs import store_outputs
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S
@@ -84,6 +86,7 @@ class SchedulerServer:
             allowed_names={each.name for each in config.schedulers} - {node.name},
         )
         self._fingerprints = FingerprintQueries(core.tables.registry, self.send_to_worker)
+        self._preloader = Preloader(sink, self._build_partition)
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
         self._is_step_scheduled = False
@@ -163,6 +166,7 @@ class SchedulerServer:
             with suppress(ForerunError):  # _watch_assignments logs an outage.
                 heartbeats = await self._sink.exchange_heartbeat(self._node.name, self._core.build_heartbeat())
                 self._deliver_event(self._core.apply_heartbeats, heartbeats)
+                self._preloader.set_expected_claims(self._core.predict_claims())
             await self._sleep_interval(HEARTBEAT_INTERVAL_S)
 
     async def _report_status(self) -> None:
@@ -245,15 +249,18 @@ class SchedulerServer:
     async def _load_partition(self, claim: Claim) -> None:
         while True:
             try:
-                stored = await read_partition(self._sink, claim, _LOADER)
+                partition = await self._preloader.load_partition(claim)
                 break
             except ForerunError as error:
                 self._core.partitions.record_load_error(claim, str(error))
                 if isinstance(error, InvalidInputError):
                     return  # Reading the same bytes again cannot help.
                 await asyncio.sleep(RETRY_INTERVAL_S)
-        partition = await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
         self._deliver_event(self._core.add_partition, partition)
+
+    async def _build_partition(self, claim: Claim) -> Partition:
+        stored = await read_partition(self._sink, claim, _LOADER)
+        return await self._loop.run_in_executor(_LOADER, self._core.partitions.build_partition, claim, stored)
 
     async def _append_batch(self, claim: Claim, append: Append) -> None:
         try:

@@ -78,3 +78,14 @@ def test_lower_name_takes_the_partitions_of_an_unreachable_owner_of_its_job(name
     assert list_claimable(tracker, owners[1:]) == []
     tracker.record_contact("b", connected=True)
     assert list_claimable(tracker, owners) == []
+
+
+def test_claim_is_predicted_before_the_timeout_and_until_the_owner_is_heard(tracker):
+    assignments = Assignments(1, [Assignment(SimpleNamespace(key=0), [Ownership("b", 2, 4), Ownership()])])
+    tracker.record_contact("b", connected=True)
+    for _ in range(DISCONNECTED_TIMEOUT_BEATS):
+        assert not tracker.predict_claims(assignments)
+        assert not exchange_heartbeat(tracker, HEARTBEAT)
+    assert [claim.ownership for claim in tracker.predict_claims(assignments)] == [Ownership("a", 1, 5)]
+    tracker.record_contact("b", connected=True)
+    assert not tracker.predict_claims(assignments)
