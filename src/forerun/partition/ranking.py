@@ -33,9 +33,11 @@ class Ranking:
             self._path_lengths, self._waves = graph.heights.copy(), np.zeros(graph.task_count, np.uint8)
             return
 
-        # Nothing is known about a remote consumer, so it is assumed to be a wide join of the first wave.
+        # Nothing is known about a remote consumer, so it is assumed to be a wide join of the first wave. Those of a
+        # task with many local consumers are assumed to resemble them.
         is_exported = np.diff(graph.export_offsets) > 0
-        path_lengths = graph.heights + is_exported * np.int32(JOIN_DELAY_LEVELS)
+        has_few_consumers = np.diff(graph.consumer_offsets)[: graph.task_count] < WIDE_JOIN_INPUT_COUNT
+        path_lengths = graph.heights + (is_exported & has_few_consumers) * np.int32(JOIN_DELAY_LEVELS)
         waves = ~is_exported * np.uint8(MAX_WAVE_COUNT - 1)
         sinks = np.flatnonzero(graph.heights == 0)
         deepest_first = sinks[(-graph.levels[sinks]).argsort(kind="stable")]
