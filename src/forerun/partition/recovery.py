@@ -129,7 +129,7 @@ class Recovery:
 
     def abandon_output(self, vertex: int, reason: str) -> list[Attempt]:
         """Abandon a lost output and the recomputations that need it. Returns the attempts that can never run."""
-        stranded = []
+        blocked = []
         abandoned = [vertex]
         for current in abandoned:
             if self._is_recomputing(current):
@@ -139,8 +139,8 @@ class Recovery:
                 if role == RECOMPUTE and attempt.awaits_result(role):
                     abandoned.append(attempt.vertex)
                 elif attempt.awaits_result(role):
-                    stranded.append(attempt)
-        return stranded
+                    blocked.append(attempt)
+        return blocked
 
     def _end_recomputation(self, vertex: int) -> None:
         self._instructions.withdraw_executions([self._attempts.close_auxiliary(vertex)], None)

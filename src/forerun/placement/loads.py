@@ -9,7 +9,7 @@ from forerun.placement.registry import Worker
 PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and lets reports and dispatches batch.
 MAX_PREFETCH_S = 0.4  # It grows to this while at least as much work remains to be launched.
 # While inputs are transferred, at least this much is queued, so that the transfers overlap the running execution.
-TRANSFER_PREFETCH_COUNT = 2
+TRANSFER_PREFETCH_COUNT = 4
 MAX_TRANSFER_PREFETCH_S = 10.0
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.

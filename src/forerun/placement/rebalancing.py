@@ -10,12 +10,21 @@ from forerun.placement.tables import Partition, PlacementTables
 
 IDLE_RECALL_DELAY_S = 0.15  # Longer than a worker delays a report.
 BUSY_RECALL_DELAY_S = 0.5
+WIDE_RECALL_DELAY_S = 3.0  # In addition, for a wide join, which would fetch all of its inputs again.
 STRAGGLER_FACTOR = 4
 MIN_STRAGGLER_S = 0.5
 MIN_UNPAIRED_STRAGGLER_S = 10.0
 # Both executions may hang. The primary is duplicated once, if a slot is idle, when it far outlasts every other task.
 OUTLIER_FACTOR = 16
 MIN_OUTLIER_S = 120.0
+
+
+def _is_fetching(execution: Execution, deadline: float) -> bool:
+    """Return whether an execution that others wait for is so recent that it probably waits only for its own inputs."""
+    requirements = execution.attempt.requirements
+    if requirements.is_wide:
+        return execution.changed_at > deadline - WIDE_RECALL_DELAY_S
+    return requirements.urgent and execution.changed_at > deadline - BUSY_RECALL_DELAY_S
 
 
 class Rebalancer:
@@ -42,6 +51,8 @@ class Rebalancer:
                 # After this long, the durations that justified prefetching no longer hold.
                 stops_prefetch = now - load.progress_at >= busy_delay_s and load.window > load.share
                 running = self._executions.list_running(load.worker.name)
+                if loads.has_transfers:
+                    running = [each for each in running if not _is_fetching(each, deadline)]
                 if recalled := [each.id for each in running if stops_prefetch or self._can_move(load, each)]:
                     loads.record_recall(load, stops_prefetch, now)
                     self._tables.outbox.queue_message(load.worker.name, Recall(recalled))

@@ -80,7 +80,7 @@ class Replicator:
             requests: dict[str, Replicate] = {}
             request_bytes: Counter[str] = Counter()
             for task, digest in pins if targets else ():
-                found = self._find_endangered(partition, task, digest, departing)
+                found = self._find_underreplicated(partition, task, digest, departing)
                 if found is None or set(found[1]).issuperset(targets):
                     continue
                 is_incomplete = True
@@ -106,7 +106,7 @@ class Replicator:
                 self._tables.outbox.queue_message(target, request)
         return is_incomplete
 
-    def _find_endangered(
+    def _find_underreplicated(
         self, partition: Partition, task: int, digest: bytes, departing: Worker
     ) -> tuple[FileSet, list[str]] | None:
         """Return the output with its sources, and its holders, if it should be copied."""
@@ -114,11 +114,11 @@ class Replicator:
         if blob is None or blob.digest != digest:
             return None
         holders = partition.replicas.list_holders(task, digest, limit=None)
-        staying_count = sum(not self._registry.workers[name].is_draining for name in holders)
+        remaining_count = sum(not self._registry.workers[name].is_draining for name in holders)
         if departing.is_responsive:
-            is_endangered = departing.name in holders and not staying_count
+            needs_copy = departing.name in holders and not remaining_count
         else:
             duration_s = self._tables.loads.by_name[departing.name].mean_duration_s
-            is_endangered = staying_count == 1 and blob.size / TRANSFER_BYTES_PER_S < duration_s
+            needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < duration_s
         sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
-        return (replace(blob.decode_files(), sources=sources), holders) if is_endangered else None
+        return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None

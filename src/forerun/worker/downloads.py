@@ -5,11 +5,12 @@ from collections.abc import Callable, Sequence
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.pieces import PartialBlob, PieceServer
+from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blocking import run_blocking
 from forerun.worker.cache import BlobCache
 from forerun.worker.swarm import Holder, SwarmDownload
 
-MIN_SWARM_BYTES = 4 << 20
+MIN_SWARM_BYTES = CHUNK_BYTES + 1
 # A recalled execution is often followed by another with the same reference, and peers rely on the pieces.
 ABANDON_DELAY_S = 2.0
 

@@ -2,11 +2,13 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable, Iterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
+from itertools import chain
+from typing import TypeVar
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DiskFullError
@@ -29,8 +31,8 @@ _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
 _MAX_IDLE_PEERS = 160  # A scheduler's share of a large cluster. A TLS handshake costs as much as ten small fetches.
 
-# The sources that some inputs have in common, and the blob digests of each of those inputs by input index.
-_SourceGroup = tuple[tuple[str, ...], dict[int, list[bytes]]]
+K = TypeVar("K")
+V = TypeVar("V")
 # By input index, why its sources and then the stores did not supply it.
 _Failures = dict[int, tuple[BlobUnavailableError, ...]]
 
@@ -154,23 +156,28 @@ class InputFetcher:
     async def _fetch_groups(self, plan: InputPlan) -> _Failures:
         """Fetch every group, even after a failure, so that the scheduler can recompute all lost inputs at once."""
         failures = dict(plan.inline_failures)
-        remaining_groups = iter(plan.groups.items())
-        try:
-            async with asyncio.TaskGroup() as task_group:
-                for _ in range(min(len(plan.groups), _MAX_CONCURRENT_FETCHES)):
-                    task_group.create_task(self._fetch_remaining_groups(plan, remaining_groups, failures))
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+
+        async def fetch_batch(peer: str, digests: list[bytes]) -> None:
+            with suppress(BlobUnavailableError):
+                await self._cache.fetch_blobs(digests, partial(self._copy_blobs, plan, [peer], self._worker_client))
+
+        async def fetch_group(sources: tuple[str, ...], group: dict[int, list[bytes]]) -> None:
+            if errors := await self._fetch_outputs(plan, list(chain.from_iterable(group.values())), sources):
+                failures.update((index, errors) for index in group if not self._cache.contains_blobs(group[index]))
+
+        if len(plan.groups) > _MAX_CONCURRENT_FETCHES:
+            await _call_concurrently(fetch_batch, self._batch_by_peer(plan))
+        await _call_concurrently(fetch_group, plan.groups)
         return failures
 
-    async def _fetch_remaining_groups(
-        self, plan: InputPlan, groups: Iterator[_SourceGroup], failures: _Failures
-    ) -> None:
-        for sources, group in groups:
-            if errors := await self._fetch_outputs(
-                plan, [digest for each in group.values() for digest in each], sources
-            ):
-                failures.update((index, errors) for index in group if not self._cache.contains_blobs(group[index]))
+    def _batch_by_peer(self, plan: InputPlan) -> dict[str, list[bytes]]:
+        """Assign the small blobs to few of their sources. The inputs of a wide join rarely have equal source lists."""
+        batches: dict[str, list[bytes]] = {}
+        for sources, group in plan.groups.items():
+            if peer := self.select_peer(sorted(sources, key=lambda address: address not in batches)):
+                digests = chain.from_iterable(group.values())
+                batches.setdefault(peer, []).extend(each for each in digests if plan.files[each].size < MIN_SWARM_BYTES)
+        return batches
 
     async def _fetch_outputs(
         self, plan: InputPlan, digests: list[bytes], sources: Sequence[str]
@@ -205,6 +212,21 @@ class InputFetcher:
                 await client.copy_blobs(digests, sources, target)
             finally:
                 count_bytes(sum(map(self._cache.blobs.get_size, digests)))
+
+
+async def _call_concurrently(function: Callable[[K, V], Awaitable[None]], arguments: dict[K, V]) -> None:
+    remaining = iter(arguments.items())
+
+    async def call_remaining() -> None:
+        for key, value in remaining:
+            await function(key, value)
+
+    try:
+        async with asyncio.TaskGroup() as task_group:
+            for _ in range(min(len(arguments), _MAX_CONCURRENT_FETCHES)):
+                task_group.create_task(call_remaining())
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None
 
 
 def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:

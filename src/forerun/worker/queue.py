@@ -5,7 +5,7 @@ from collections import deque
 from forerun.worker.execution import AcceptedExecution, Selector
 
 # A prepared execution holds files and a sandbox. These limits are in addition to one execution for each slot.
-EXTRA_PREPARED_COUNT = 1
+EXTRA_PREPARED_COUNT = 3
 EXTRA_PREPARING_COUNT = 7
 SMALL_EXECUTIONS_PER_UNIT = 32  # This many small executions count as one, so that their inputs travel in batches.
 

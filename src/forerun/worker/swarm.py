@@ -34,6 +34,7 @@ from forerun.net.rpc import InternalError
 logger = logging.getLogger(__name__)
 
 MAX_PEER_COUNT = 8
+MIN_SHARED_PIECES = 12  # A smaller blob is fetched from peers only if its source is busy.
 MAX_REQUEST_COUNT = 4  # Piece requests in flight.
 PEER_TIMEOUT_S = 2.0  # After this long without a piece from a peer, busy sources are used too.
 # For each earlier downloader. If all turned to the source at once, they would starve those that feed them.
@@ -184,7 +185,8 @@ class SwarmDownload:
         while not self._is_complete:
             if bits := self._get_requestable_bits(holder):
                 await self._fetch_piece(holder, bits)
-                self._add_peers(self._server.list_peers(self._digest))
+                if self._piece_count >= MIN_SHARED_PIECES:
+                    self._add_peers(self._server.list_peers(self._digest))
             elif self._get_missing_bits() & holder.bits:
                 await self._blob.wait_until(
                     lambda: self._get_requestable_bits(holder) or not self._get_missing_bits() & holder.bits,
@@ -203,7 +205,8 @@ class SwarmDownload:
             raise BlobUnavailableError(f"expected size {self._blob.size}, got {status.size}")
         holder.set_bitmap(status.bitmap)
         holder.busy_rank = status.busy_rank if holder.is_source else 0
-        if holder.is_source and all(each.is_source for each in self._tasks.values()):
+        needs_peers = holder.busy_rank or (holder.is_source and self._piece_count >= MIN_SHARED_PIECES)
+        if needs_peers and all(each.is_source for each in self._tasks.values()):
             self._add_peers(status.peers)
 
     async def _fetch_piece(self, holder: Holder, bits: int) -> None:

@@ -78,6 +78,7 @@ def test_unconfined_command_cannot_alter_a_cached_input(worker):
 
 @pytest.mark.parametrize("cancel_first", [False, True])
 def test_concurrent_consumers_share_one_transfer(harness, worker, peer, monkeypatch, cancel_first):
+    monkeypatch.setattr("forerun.worker.inputs.MIN_SWARM_BYTES", 1 << 30)  # A swarm download survives a cancellation.
     request = create_command(f"{CONSUMER} > out", inputs=[peer.run_command(PRODUCER)])
     install_file = BlobDirectory.install_file
     transfers = []
