@@ -176,7 +176,7 @@ class ShareAllocator:
         if delay_s := self._loads.get_surplus_delay(now):
             saturated = {name: replace(each, slot_count=self.slot_count) for name, each in self.demands.items()}
             guaranteed = divide_slots(saturated, self.slot_count, self.job_weights)
-            if shares[self._name] > guaranteed[self._name]:
+            if self.demands[self._name].slot_count + 1 > shares[self._name] > guaranteed[self._name]:
                 self._surplus_since = min(surplus_since, now)
                 shares = guaranteed if now < self._surplus_since + delay_s else shares
         return [round_shares(shares, count) for count in ((self.slot_count + 1) // 2, self.slot_count // 2)]

@@ -18,7 +18,7 @@ class Preloader:
         self._loads: dict[PartitionKey, tuple[Claim, asyncio.Task[tuple[Partition, int]]]] = {}
 
     def set_expected_claims(self, claims: Iterable[Claim]) -> None:
-        """Drop every other load. A retried job is not preloaded, because its state depends on other partitions' logs."""
+        """Drop every other load. A retried job is not preloaded, because it depends on other partitions' logs."""
         expected = {claim.key: claim for claim in claims if claim.job.run == 1}
         for key in [key for key, (claim, _) in self._loads.items() if expected.get(key) != claim]:
             self._loads.pop(key)[1].cancel()
