@@ -52,7 +52,7 @@ class InProcessCluster:
                 get_time=time.monotonic,
                 send_to_scheduler=partial(self._send_to_scheduler, name),
                 list_replicas=lambda _: [],
-                abort_execution=lambda _: None,
+                abort_execution=lambda _: True,
                 take_transferred_bytes=lambda _: 0,
                 get_disk_usage=lambda: 0.0,
             )

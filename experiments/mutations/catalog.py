@@ -24,9 +24,12 @@ MUTATIONS = {
         "lineage/tasks", "and state == AUDITED:", "and state in (PRODUCED, AUDITED):"
     ),
     "record-only-direct-inputs": edit_source("lineage/tasks", "if input_vertex < self.task_count:", "if False:"),
-    "tag-only-last-input": edit_source("lineage/tasks", "rebuild_list(hubs + input_hubs)", "rebuild_list(input_hubs)"),
-    "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self._hub_table.mark_verified(hubs)", "pass"),
-    "unbounded-tag": edit_source("lineage/tags", "unverified[:MAX_HUBS]", "unverified"),
+    "tag-only-last-input": edit_source(
+        "lineage/tasks", "get_inputs(vertex), repeat", "get_inputs(vertex)[-1:], repeat"
+    ),
+    "tag-keeps-verified-hubs": edit_source("lineage/tasks", "self.hub_table.mark_verified(hubs)", "pass"),
+    "unbounded-tag": edit_source("lineage/tags", "if len(unverified) > MAX_HUBS:", "if False:"),
+    "alias-omits-a-hub": edit_source("lineage/tags", "sorted(unverified[MAX_HUBS - 1 :])", "unverified[MAX_HUBS:]"),
     "pass-every-audit": edit_source("partition/reactor", "attempt.digest == attempt.audit_digest and ", ""),
     "audit-ignores-sizes": edit_source("partition/reactor", " and value.files == audit_files.files", ""),
     "trust-reported-task-id": edit_source(

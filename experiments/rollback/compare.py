@@ -9,7 +9,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from experiments.rollback.variants import TAINT_PROBE, VARIANTS, create_delay_edits
+from experiments.rollback.variants import VARIANTS, create_delay_edits
 from experiments.tradeoffs.harness import Harness, compile_workload, create_parser, print_row, start_harness
 from forerun import Client
 from forerun.client.api import PreparedJob
@@ -40,7 +40,7 @@ class NestedWorkload(Workload):
 
 @dataclass(frozen=True)
 class FullTagWorkload(Workload):
-    """MAX_HUBS unverified hubs precede the failing root, so no tag has room for it."""
+    """MAX_HUBS unverified hubs precede the failing root, so tags name it only through an alias."""
 
     def generate_tasks(self) -> Iterator[Task]:
         inputs = []
@@ -114,6 +114,7 @@ def measure_rollback(harness: Harness, scenario: str, scheduler_count: int) -> d
         "rollbacks": len(rollbacks),
         "invalidated": sum(each.invalidated_count for each in rollbacks),
         "containment_ms": round(max(each.containment_ms for each in rollbacks)),
+        "unacknowledged": sum(each.unacknowledged_count for each in rollbacks),
         "tainted_starts": sum(each.tainted_start_count for each in rollbacks),
         "messages": sum(each.message_count for each in rollbacks),
         "bytes": sum(each.byte_count for each in rollbacks),
@@ -127,7 +128,7 @@ def main() -> None:
     parser.add_argument("--delay-ms", type=float, default=0, help="one-way delay of scheduler and worker messages")
     arguments = parser.parse_args()
     delay_edits = create_delay_edits(arguments.delay_ms / 1000) if arguments.delay_ms else []
-    with start_harness(arguments, TAINT_PROBE + delay_edits) as harness:
+    with start_harness(arguments, delay_edits) as harness:
         for variant in arguments.variants:
             harness.restart_schedulers(VARIANTS[variant])
             for scenario in arguments.scenarios:

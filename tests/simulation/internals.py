@@ -31,6 +31,8 @@ STATE_MACHINE_PACKAGES = (
 # Limits that only large jobs reach, and values that make small jobs reach them.
 SMALL_LIMITS = {
     "MAX_BATCH_TASKS": 2,
+    "MAX_HUBS": 2,
+    "MAX_REVOKED_ALIASES": 1,
     "MIN_VECTORIZED_COUNT": 2,
     "MAX_UNCOMMITTED_TASKS": 4,
     "MIN_SHARED_BYTES": 16,
@@ -92,6 +94,10 @@ class PartitionProbe:
     def log_length(self):
         """The entries that the owner has read or had confirmed. A replaced owner may have read later ones."""
         return self._parts.commits._log_length
+
+    @property
+    def hub_aliases(self):
+        return self._table.hub_table._aliases
 
     def get_producer_epoch(self, partition):
         """Return the epoch of partition from which this one accepts messages."""

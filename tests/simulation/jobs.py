@@ -157,6 +157,7 @@ class Job:
             )
         self.tasks = [self.tasks_by_id[task_id] for task_id in ids]
         self.attempts = {}  # Every observed attempt, by attempt id.
+        self.hub_aliases = {}
         self.correct_digests = set()  # The expected digest of each of those.
         # What the sink holds.
         self.record = None

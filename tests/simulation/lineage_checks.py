@@ -16,7 +16,6 @@ from tests.simulation.jobs import list_blobs
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
-TAG_HUB_COUNT = 6
 # A task may fail only after this many errors or mismatches on verified inputs.
 MIN_ERROR_COUNT = 3
 MIN_COMMAND_MISMATCH_COUNT = 12
@@ -85,7 +84,6 @@ class ObservedAttempt:
         self.allowed_hubs = self.required_hubs | {
             hub.id for hub in hubs if hub.task.partition != task.partition or epoch not in hub.verified_epochs
         }
-        self.may_omit_hubs = len(self.allowed_hubs) > TAG_HUB_COUNT or any(each.may_omit_hubs for each in parents)
         self.tag_hubs = set()
         self.executions = {}  # The latest dispatched ObservedExecution of each role.
         self.progress = defaultdict(Progress, {epoch: Progress()})  # By epoch.
@@ -111,13 +109,17 @@ class ObservedAttempt:
         """The outputs that its owners have accepted. They differ only if a duplicate of the primary was corrupt."""
         return {each.digests[PRIMARY] for each in self.progress.values() if PRIMARY in each.digests}
 
-    def check_tag(self, hubs):
+    def check_tag(self, hubs, aliases):
         size = len(msgpack.encode(self.id) + msgpack.encode(hubs))
         require(size <= MAX_TAG_BYTES, "tag size", "the tag of {} has {} bytes", self, size)
-        named = self.tag_hubs = {int.from_bytes(hub, "big") for hub in split_hubs(hubs)}
+        entries = list(split_hubs(hubs))
+        named = self.tag_hubs = {int.from_bytes(each, "big") for each in entries if each not in aliases}
         require(named <= self.allowed_hubs, "tag", "{} names {}; it may name {}", self, named, self.allowed_hubs)
-        is_complete = self.may_omit_hubs or named >= self.required_hubs
-        require(is_complete, "tag", "{} names {}; it must name {}", self, named, self.required_hubs)
+        for entry in entries:
+            entries += [each for each in split_hubs(aliases.get(entry, b"")) if each not in entries]
+        named = {int.from_bytes(each, "big") for each in entries if each not in aliases}
+        require(named <= {self.id, *self.ancestors}, "tag", "{} names {}, which are not all ancestors", self, named)
+        require(named >= self.required_hubs, "tag", "{} names {}; it must name {}", self, named, self.required_hubs)
 
 
 class LineageChecker:
@@ -167,6 +169,7 @@ class LineageChecker:
         changes, is_takeover, self.is_active = self._probe.read_changes(), not self.is_active, True
         if not (changes or self._reported):
             return
+        self.job.hub_aliases |= self._probe.hub_aliases
         if self.job.reuse_plans:
             self._observe_reused(changes)
         removed, launched, produced, verified, failed, adopted = [], [], [], [], [], []

@@ -100,7 +100,7 @@ class SchedulerChecker:
         elif dispatch.role in (PRIMARY, AUDIT):
             is_due = lineage.is_live(attempt) and dispatch.role not in lineage.get_progress(attempt).digests
             require(is_due, "dispatch", "role {} of {} is superseded or complete", dispatch.role, attempt)
-            attempt.check_tag(message.hubs)
+            attempt.check_tag(message.hubs, lineage.job.hub_aliases)
             attempt.executions[dispatch.role] = execution
             for parent, value in zip(attempt.parents, message.inputs, strict=True):
                 is_parent_output = isinstance(value, int) or compute_output_digest(value) in parent.primary_digests

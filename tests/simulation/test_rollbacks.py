@@ -2,6 +2,7 @@
 
 import pytest
 
+from forerun.client.report import merge_rollbacks
 from forerun.lineage.tags import MAX_HUBS
 from tests.simulation.jobs import Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
@@ -62,12 +63,14 @@ def test_rollback_stops_executions_whether_or_not_the_hub_fits_in_their_tag(fail
     leaves = make_tasks("leaf", 2, [hubs[-1]["id"]], sleep_ms=5000)
     job = cluster.submit_job(hubs + leaves, partitions=[0] * len(hubs) + [1] * len(leaves), hub_reach=2)
     wait_for_dispatch(cluster, job["leaf-1"])
-    assert len(job["leaf-1"].attempts[0].tag_hubs) == MAX_HUBS
+    assert len(job["leaf-1"].attempts[0].tag_hubs) < MAX_HUBS
 
     cluster.run_until(lambda: job[f"hub-{failing_index}"].attempts[0].is_superseded)
     assert count_running_executions(cluster) == 2 * len(leaves)
+    cluster.nodes[job.owners[1].scheduler].pause()  # So only the revocation can stop the leaves.
     cluster.run_for(0.01)
     assert count_running_executions(cluster) == 2  # The hub's retry and its audit.
+    cluster.nodes[job.owners[1].scheduler].resume()
 
     finish_job(cluster, job)
     expected_counts = [1] * failing_index + [2] * (len(job.tasks) - failing_index)
@@ -140,3 +143,41 @@ def test_audit_preempts_tasks_that_hang_on_its_corrupted_output(scheduler_count)
     finish_job(cluster, job)
 
     assert cluster.counts["preemptions"] == 1
+
+
+def start_failing_root(cluster, hub_reach):
+    lines = [
+        make_synthetic("root", corrupt_attempts=1, audit_delay_ms=500),
+        *make_tasks("leaf", 2, ["root"], sleep_ms=2000),
+    ]
+    job = cluster.submit_job(lines, partitions=[0, 1, 1], hub_reach=hub_reach)
+    wait_for_dispatch(cluster, job["leaf-1"])
+    assert job.owners[0].scheduler != job.owners[1].scheduler
+    return job
+
+
+def get_root_rollback(job):
+    return merge_rollbacks([summary.counters for summary in job.summaries])[job["root"].attempts[0].id]
+
+
+def test_containment_includes_the_delay_of_a_scheduler_with_another_clock():
+    cluster = start_cluster(scheduler_count=2)
+    job = start_failing_root(cluster, hub_reach=1000)
+    cluster.run_until(lambda: job["root"].attempts[0].is_superseded)
+    cluster.nodes[job.owners[1].scheduler].pause()
+    cluster.run_for(0.3)
+    cluster.nodes[job.owners[1].scheduler].resume()
+    finish_job(cluster, job)
+
+    rollback = get_root_rollback(job)
+    assert (rollback.containment_ms, rollback.unacknowledged_count) == (pytest.approx(300, abs=10), 0)
+
+
+def test_revocation_that_a_worker_never_acknowledges_is_reported():
+    cluster = start_cluster(make_workers(4, slots=2), scheduler_count=2)
+    job = start_failing_root(cluster, hub_reach=2)
+    cluster.run_until(lambda: job["root"].attempts[0].is_superseded)
+    cluster.kill_node("worker-0")
+    finish_job(cluster, job)
+
+    assert get_root_rollback(job).unacknowledged_count == 1

@@ -181,6 +181,7 @@ class WorkerProcess(Process):
         if routine := self._routines.pop(execution, None):
             routine.close()
         self._release_inputs(execution)
+        return True
 
     def pin_output(self, key, task, output):
         self.executor.pin_output(*key, task, output)

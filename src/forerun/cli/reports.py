@@ -22,10 +22,11 @@ def write_report(report: Report, path: Path) -> None:
 
 
 def format_rollback(rollback: Rollback) -> str:
-    return (
-        f"{rollback.invalidated_count:,} attempts invalidated, contained in {rollback.containment_ms:,.0f} ms "
-        f"with {rollback.message_count:,} messages"
-    )
+    if rollback.unacknowledged_count:
+        outcome = f"{rollback.unacknowledged_count:,} of {rollback.message_count:,} messages not acknowledged"
+    else:
+        outcome = f"contained in {rollback.containment_ms:,.0f} ms with {rollback.message_count:,} messages"
+    return f"{rollback.invalidated_count:,} attempts invalidated, {outcome}"
 
 
 def format_report(report: Report, show_all: bool = False) -> Iterator[str]:

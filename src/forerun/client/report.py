@@ -24,7 +24,8 @@ class Rollback(Struct, frozen=True):
     message_count: int
     byte_count: int
     tainted_start_count: int
-    containment_ms: float
+    containment_ms: float  # Only a lower bound unless unacknowledged_count is 0.
+    unacknowledged_count: int = 0
 
 
 class Failure(Struct, frozen=True):
@@ -188,6 +189,7 @@ def merge_rollbacks(counters: Sequence[Counters]) -> dict[int, Rollback]:
             byte_count=sum(share.byte_count for share in shares),
             tainted_start_count=sum(share.tainted_start_count for share in shares),
             containment_ms=max(share.containment_ms for share in shares),
+            unacknowledged_count=sum(share.unacknowledged_count for share in shares),
         )
         for root, shares in shares_by_root.items()
     }

@@ -36,7 +36,7 @@ from numpy.typing import NDArray
 from forerun.job.arrays import RaggedArray
 from forerun.job.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.edges import remove_entries
-from forerun.lineage.tags import HUB_BYTES, MAX_HUBS, TASK_BITS, HubTable, encode_hub, make_attempt_id
+from forerun.lineage.tags import TASK_BITS, HubTable, encode_hub, make_attempt_id
 
 # Plain integers, because an enum lookup costs more than the rest of a transition.
 WAITING = 0
@@ -88,7 +88,7 @@ class TaskTable:
         self.hubs: dict[int, bytes] = {}  # By vertex, for the live attempts whose tag has any.
         self.running_count = 0  # This and live_count count own tasks only.
         self.live_count = 0
-        self._hub_table = HubTable()
+        self.hub_table = HubTable()
 
         uncommitted_edges = np.concatenate(([0], np.cumsum(~committed[graph.inputs])))
         counts = np.diff(uncommitted_edges[graph.input_offsets]).astype(np.int32)
@@ -155,13 +155,10 @@ class TaskTable:
         self.live_count += len(vertices)
 
     def _collect_hubs(self, vertex: int) -> bytes:
-        hubs = b""
-        for input_hubs in map(self.hubs.get, self.get_inputs(vertex)):
-            if input_hubs and input_hubs != hubs:
-                hubs = self._hub_table.rebuild_list(hubs + input_hubs)
-        if self.flags[vertex] & HUB_FLAG and len(hubs) < MAX_HUBS * HUB_BYTES:
+        hubs = b"".join(dict.fromkeys(map(self.hubs.get, self.get_inputs(vertex), repeat(b""))))
+        if self.flags[vertex] & HUB_FLAG:
             hubs += encode_hub(self.get_attempt_id(vertex))
-        return hubs
+        return self.hub_table.rebuild_list(hubs)
 
     def _set_hubs(self, vertex: int, hubs: bytes) -> None:
         if hubs:
@@ -213,7 +210,7 @@ class TaskTable:
         """Returns the AUDITED consumers whose record becomes empty."""
         states, unverified_counts, missing_counts = self.states, self.unverified_counts, self.missing_counts
         for hubs in set(map(self.hubs.pop, vertices, repeat(b""))) if self.hubs else ():
-            self._hub_table.mark_verified(hubs)
+            self.hub_table.mark_verified(hubs)
         frontier = []
         for vertex in vertices:
             states[vertex] = new_state

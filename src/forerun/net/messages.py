@@ -98,14 +98,14 @@ class Cause(Struct, array_like=True, frozen=True, gc=False):
     """The origin of a rollback."""
 
     root: int  # Attempt id.
-    verdict_at: float  # On the receiver's clock.
-    broadcast: bool  # Every worker was sent a Revoke for root.
+    verdict_at: float  # On the monotonic clock of the worker that receives it, or else of the sender.
+    revoked_hubs: bytes = b""  # Set if every worker was sent a Revoke: root and the aliases that contain it.
 
 
 class Revoke(Message):
-    """Drops every present and future execution of the job whose tag names cause.root. Answered by Contained.
+    """Drops every present and future execution of the job whose tag names one of cause.revoked_hubs.
 
-    The partition's next epoch lifts it, because its owner may adopt the root.
+    Answered by Contained. The partition's next epoch lifts it, because its owner may adopt the root.
     """
 
     partition_key: PartitionKey

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Raw, Struct, msgpack
 
-from forerun.net.messages import Cause, Message, PartitionKey
+from forerun.net.messages import Cause, Message, PartitionKey, Ping
 from forerun.outputs import Output
 
 MAX_MESSAGE_BYTES = 4 << 20  # A message or a frame ends with the item that takes it above this.
@@ -118,13 +118,27 @@ class Leaving(Message):
     incarnation: int  # The heartbeat of its next process can arrive first.
 
 
+class HubAliases(Message):
+    """What the sender's new aliases in tags stand for. Losing it only slows a rollback."""
+
+    job_key: int
+    aliases: dict[bytes, bytes]
+
+
+class PeerPong(Message):
+    """Answers a Ping."""
+
+    sent_at: float
+    peer_time: float
+
+
 class Preempt(Message):
     """Asks for one slot of the worker that a speculative execution occupies, because an audit is starved there."""
 
     worker: str
 
 
-PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | Preempt
+PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | HubAliases | Ping | PeerPong | Preempt
 
 
 def split_frames(messages: Iterable[PeerMessage]) -> Iterator[list[Raw]]:

@@ -53,6 +53,9 @@ class Instructions(Protocol):
     def revoke_hub(self, cause: Cause) -> list[int]:
         """Send every worker a Revoke at once. Returns the size of each frame."""
 
+    def announce_aliases(self, aliases: dict[bytes, bytes]) -> None:
+        """Tell the job's other partitions; then their PartitionReactor.add_aliases."""
+
     def discard_results(self, attempts: list[Attempt]) -> None:
         """Let the workers forget the accepted results of attempts."""
 

@@ -206,8 +206,8 @@ class PartitionReactor:
     def count_executions(self, started_count: int, stale_count: int) -> None:
         self.parts.statistics.add_counts(execution_count=started_count, stale_result_count=stale_count)
 
-    def record_containment(self, contained: Contained) -> None:
-        self.parts.statistics.record_containment(contained)
+    def record_containment(self, contained: Contained, now: float) -> None:
+        self.parts.statistics.record_containment(contained, now)
 
     def record_slow_execution(self, attempt: Attempt, site: Site, elapsed_s: float) -> None:
         history = self.parts.attempts.get_history(attempt.vertex)
@@ -271,6 +271,9 @@ class PartitionReactor:
         self.parts.imports.update_owners(assignment.owners)
         self.parts.imports.send_subscriptions(reachable_schedulers)
 
+    def add_aliases(self, aliases: dict[bytes, bytes]) -> None:
+        self.parts.tasks.hub_table.add_aliases(aliases)
+
     def remove_peer(self, scheduler: str) -> None:
         self.parts.exports.remove_subscribers(scheduler)
         self.parts.imports.reset_subscriptions(scheduler)
@@ -306,6 +309,8 @@ class PartitionReactor:
         parts = self.parts
         parts.imports.send_subscriptions(reachable_schedulers)
         parts.imports.send_consumed()
+        if aliases := parts.tasks.hub_table.take_unannounced_aliases():
+            self._instructions.announce_aliases(aliases)
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
         parts.publisher.retry_stalled()

@@ -1,12 +1,10 @@
 """A partition's counters, and the measurements of its rollbacks."""
 
-from collections.abc import Iterable
-
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.lineage.tags import BASE_TAG_BYTES, MAX_TAG_BYTES
-from forerun.net.messages import Contained, Message
+from forerun.net.messages import Cancel, Cause, Contained, Message
 from forerun.partition.attempts import Attempt
 from forerun.sink.records import Counters, RollbackStats
 
@@ -17,7 +15,7 @@ class Statistics:
     def __init__(self, counters: Counters) -> None:
         self._counters = counters
         self._tag_size_counts = [counters.tag_size_counts.get(size, 0) for size in range(MAX_TAG_BYTES + 1)]
-        self._broadcast_roots: set[int] = set()
+        self._causes: dict[int, Cause] = {}  # By root, for the retained rollbacks of this epoch.
 
     @property
     def execution_count(self) -> int:
@@ -44,27 +42,32 @@ class Statistics:
             counts[BASE_TAG_BYTES[attempt.id.bit_length()] + len(attempt.hubs)] += 1
 
     def record_rollback(
-        self, root: int, invalidated_count: int, broadcast_sizes: list[int], messages: Iterable[Message]
+        self, cause: Cause, invalidated_count: int, broadcast_sizes: list[int], messages: list[Message], now: float
     ) -> None:
-        stats = self._find_stats(root)
+        stats, causes = self._find_stats(cause.root), self._causes | {cause.root: cause}
         _count_messages(stats, [*broadcast_sizes, *(len(msgpack.encode(message)) for message in messages)])
+        stats.unacknowledged_count += len(broadcast_sizes) + sum(isinstance(each, Cancel) for each in messages)
+        if not cause.revoked_hubs:  # Until now, this partition could launch descendants that a worker would start.
+            stats.containment_ms = max(stats.containment_ms, 1000 * (now - cause.verdict_at))
         stats.invalidated_count += invalidated_count
         self._counters.invalidated_count += invalidated_count
-        if broadcast_sizes:
-            self._broadcast_roots.add(root)
-        others = [each for each in self._counters.rollbacks if each is not stats]
-        # Broadcasts rank first, because most of a hub's descendants may be in other partitions.
-        ranked = sorted(
-            [*others, stats], key=lambda each: (each.root not in self._broadcast_roots, -each.invalidated_count)
-        )
-        self._counters.rollbacks = ranked[:RETAINED_ROLLBACK_COUNT]
-        self._broadcast_roots.intersection_update(each.root for each in self._counters.rollbacks)
 
-    def record_containment(self, contained: Contained) -> None:
-        stats = self._find_stats(contained.root)
-        stats.tainted_start_count += contained.tainted_start_count
-        stats.containment_ms = max(stats.containment_ms, 1000 * contained.delay_s)
-        _count_messages(stats, [len(msgpack.encode(contained))])
+        def compute_rank(each: RollbackStats) -> tuple[bool, int]:
+            """Broadcasts rank first, because most of a hub's descendants may be in other partitions."""
+            return not (each.root in causes and causes[each.root].revoked_hubs), -each.invalidated_count
+
+        others = [each for each in self._counters.rollbacks if each is not stats]
+        self._counters.rollbacks = sorted([*others, stats], key=compute_rank)[:RETAINED_ROLLBACK_COUNT]
+        self._causes = {each.root: causes[each.root] for each in self._counters.rollbacks if each.root in causes}
+
+    def record_containment(self, contained: Contained, now: float) -> None:
+        if cause := self._causes.get(contained.root):
+            stats = self._find_stats(contained.root)
+            stats.unacknowledged_count = max(stats.unacknowledged_count - 1, 0)
+            stats.tainted_start_count += contained.tainted_start_count
+            # The arrival of the answer is an upper bound that needs no estimate of the worker's clock.
+            stats.containment_ms = max(stats.containment_ms, 1000 * min(now - cause.verdict_at, contained.delay_s))
+            _count_messages(stats, [len(msgpack.encode(contained))])
 
     def copy_counters(self) -> Counters:
         self._counters.tag_size_counts = {size: count for size, count in enumerate(self._tag_size_counts) if count}

@@ -8,6 +8,7 @@ from math import inf
 from typing import Any, NamedTuple
 
 from forerun.job.spec import JobSettings
+from forerun.net.clocks import RemoteClock
 from forerun.net.messages import GetMounts, Hello, Mounts, Ping, Pong
 from forerun.partition.attribution import CapableWorker
 from forerun.partition.retries import Site
@@ -60,8 +61,7 @@ class Worker:
         self.fault = ""  # Why it gets no executions until backoff_until.
         self.backoff_s = 0.0
         self.backoff_until = -inf
-        self.clock_offset_s = 0.0  # The worker's clock minus this scheduler's wall clock.
-        self.round_trip_s = inf
+        self.clock = RemoteClock()
 
 
 class WorkerRegistry:
@@ -128,7 +128,7 @@ class WorkerRegistry:
         worker = self.workers.setdefault(hello.name, Worker(hello, domain))
         self._forget_address(worker)
         worker.hello, worker.site, worker.size = hello, Site(hello.name, domain), Size(hello.slots, hello.memory_mb)
-        worker.is_connected, worker.is_draining, worker.round_trip_s = True, False, inf
+        worker.is_connected, worker.is_draining, worker.clock = True, False, RemoteClock()
         self.by_blob_address[hello.blob_address] = worker
         self._mark_present(worker)
         self._outbox.open_connection(worker.name)
@@ -199,12 +199,7 @@ class WorkerRegistry:
         return True
 
     def record_pong(self, worker: Worker, pong: Pong) -> None:
-        """Estimate the worker's clock from the quickest recent round trip. Only measurements use the estimate."""
-        round_trip_s = self._get_time() - pong.sent_at
-        worker.round_trip_s *= 1.1
-        if 0 <= round_trip_s <= worker.round_trip_s:
-            worker.round_trip_s = round_trip_s
-            worker.clock_offset_s = pong.worker_time - self._get_wall_time() + round_trip_s / 2
+        worker.clock.record_round_trip(pong.sent_at, pong.worker_time, self._get_time())
         worker.timeout_checks = max(worker.timeout_checks - 1, TIMEOUT_CHECKS)
 
     def check_liveness(self, is_busy: Callable[[str], bool]) -> None:

@@ -8,6 +8,9 @@ from collections import Counter
 from collections.abc import Sequence
 from math import inf
 
+from msgspec.structs import replace
+
+from forerun.net.clocks import RemoteClock
 from forerun.net.early_start import StartSources
 from forerun.net.messages import (
     Cancel,
@@ -21,6 +24,7 @@ from forerun.net.messages import (
     Mounts,
     Occupancy,
     PartitionKey,
+    Ping,
     Pong,
     Release,
     Replicated,
@@ -28,7 +32,19 @@ from forerun.net.messages import (
     RetainedJobs,
     list_replicas,
 )
-from forerun.net.peer_messages import Demand, Envelope, Leaving, NotLoaded, Offer, PeerMessage, Preempt, Subscribe
+from forerun.net.peer_messages import (
+    Demand,
+    Envelope,
+    HubAliases,
+    Leaving,
+    NotLoaded,
+    Offer,
+    PeerMessage,
+    PeerPong,
+    Preempt,
+    Subscribe,
+    Superseded,
+)
 from forerun.partition.interfaces import Claim
 from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
@@ -48,6 +64,7 @@ from forerun.scheduler.routing import PeerOutbox
 from forerun.sink.records import Assignments, Heartbeat
 
 TICK_INTERVAL_S = 0.02
+PEER_PING_INTERVAL_S = 2.0
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
 MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overloading the stores.
 
@@ -72,8 +89,10 @@ class Scheduler:
         self._preemptor = Preemptor(tables, self._dispatcher, active)
         self._early_starter = EarlyStarter(tables)
         self._handover = HandoverPlanner(name)
+        self._peer_clocks: dict[str, RemoteClock] = {}
         self._pending_claims: set[PartitionKey] = set()
         self._next_check_at = 0.0
+        self._next_ping_at = 0.0
         self._heartbeat_at = -inf
         self._has_ticked = False
 
@@ -118,7 +137,7 @@ class Scheduler:
                 case Inventory():
                     self._accept_inventory(worker, message, now)
                 case Contained() if message.partition_key in self._active:
-                    self._active[message.partition_key].reactor.record_containment(message)
+                    self._active[message.partition_key].reactor.record_containment(message, now)
                 case Replicated():
                     self._replicator.end_request(name, message)
                 case Mounts():
@@ -180,6 +199,8 @@ class Scheduler:
 
     def add_peer(self, scheduler: str) -> None:
         self._peers.add_peer(scheduler)
+        self._peer_clocks[scheduler] = RemoteClock()
+        self._peers.queue_message(scheduler, Ping(self.effects.get_time()))
         self._ownership.record_contact(scheduler, connected=True)
 
     def remove_peer(self, scheduler: str) -> None:
@@ -198,6 +219,14 @@ class Scheduler:
                     self._deliver_envelope(scheduler, message)
                 case Demand():
                     self._shares.set_demand(scheduler, message)
+                case HubAliases(job_key, aliases):
+                    for key, (reactor, _) in self._active.items():
+                        if key.job_key == job_key:
+                            reactor.add_aliases(aliases)
+                case Ping(sent_at):
+                    self._peers.queue_message(scheduler, PeerPong(sent_at, self.effects.get_time()))
+                case PeerPong(sent_at, peer_time):
+                    self._peer_clocks[scheduler].record_round_trip(sent_at, peer_time, self.effects.get_time())
                 case Preempt(worker):
                     self._preemptor.preempt_execution(worker)
                 case Offer():
@@ -213,6 +242,10 @@ class Scheduler:
         self._peers.flush_messages()
 
     def _deliver_envelope(self, scheduler: str, envelope: Envelope) -> None:
+        if isinstance(body := envelope.body, Superseded) and scheduler != self.name:
+            verdict_at = self._peer_clocks[scheduler].convert_to_local(body.cause.verdict_at)
+            cause = replace(body.cause, verdict_at=min(verdict_at, self.effects.get_time()))
+            envelope = replace(envelope, body=replace(body, cause=cause))
         partition = self._active.get(PartitionKey(envelope.job_key, envelope.receiver))
         if partition is not None and partition.reactor.claim.ownership.epoch == envelope.receiver_epoch:
             self.stale_result_count += not partition.reactor.apply_envelope(scheduler, envelope)
@@ -270,6 +303,7 @@ class Scheduler:
         self.partitions.add_partition(partition)
         if self._active.get(partition.reactor.key) is partition:
             self._early_starter.claim_executions(partition.reactor, self.effects.get_time())
+            self.tables.outbox.flush_messages()
         self._update_demand(force=False)
 
     def confirm_commit(self, claim: Claim) -> None:
@@ -322,6 +356,9 @@ class Scheduler:
             self._next_check_at = now + LIVENESS_INTERVAL_S
             self._check_workers(now)
             self._offer_partition(now)
+        if now >= self._next_ping_at:
+            self._next_ping_at = now + PEER_PING_INTERVAL_S
+            self._peers.broadcast_message(Ping(now))
         for reactor, _ in self._active.values():
             reactor.run_tick(now, self._peers.reachable)
             if fingerprints := self.tables.registry.take_mount_proposal(reactor.key.job_key):

@@ -15,7 +15,7 @@ class SchedulerEffects(Protocol):
         """Return monotonic seconds."""
 
     def get_wall_time(self) -> float:
-        """Return Unix time. It is used for records, measurements and the length of quarantines only."""
+        """Return Unix time. It is used for records and the length of quarantines only."""
 
     def get_busy_time(self) -> float:
         """Return the seconds that the process has spent on events, or waiting for a CPU to handle them."""

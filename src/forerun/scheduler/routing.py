@@ -1,8 +1,8 @@
 """Carries a partition's instructions to placement, to the other schedulers and to the sink."""
 
-from forerun.lineage.tags import contains_hub, encode_hub
+from forerun.lineage.tags import create_hub_matcher
 from forerun.net.messages import Cancel, Cause, Message, Recheck, Revoke
-from forerun.net.peer_messages import EdgeMessage, Envelope, PeerMessage
+from forerun.net.peer_messages import EdgeMessage, Envelope, HubAliases, PeerMessage
 from forerun.partition.attempts import Attempt, Requirements
 from forerun.partition.attribution import CapableWorker
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
@@ -68,10 +68,10 @@ class PartitionRouter:
         self._tables.executions.request_executions(attempts, role)
 
     def withdraw_executions(self, attempts: list[Attempt], cause: Cause | None) -> list[Message]:
-        hub = encode_hub(cause.root) if cause and cause.broadcast else None
+        is_revoked = create_hub_matcher(cause.revoked_hubs) if cause and cause.revoked_hubs else None
         messages: list[Message] = []
         for name, running in self._tables.executions.withdraw_executions(attempts).items():
-            if uncovered := [each.id for each in running if not (hub and contains_hub(each.attempt.hubs, hub))]:
+            if uncovered := [each.id for each in running if not (is_revoked and is_revoked(each.attempt.hubs))]:
                 worker = self._tables.registry.workers[name]
                 cancel = Cancel(uncovered, self._key, cause and _convert_to_worker_clock(cause, worker))
                 self._tables.outbox.queue_message(name, cancel)
@@ -84,6 +84,10 @@ class PartitionRouter:
             outbox.send_at_once(worker.name, Revoke(self._key, epoch, _convert_to_worker_clock(cause, worker)))
             for worker in self._tables.registry.list_connected()
         ]
+
+    def announce_aliases(self, aliases: dict[bytes, bytes]) -> None:
+        for scheduler in self._peers.reachable:
+            self._peers.queue_message(scheduler, HubAliases(self._key.job_key, aliases))
 
     def discard_results(self, attempts: list[Attempt]) -> None:
         self._tables.outbox.discard_results(attempts)
@@ -119,4 +123,4 @@ class PartitionRouter:
 
 
 def _convert_to_worker_clock(cause: Cause, worker: Worker) -> Cause:
-    return Cause(cause.root, cause.verdict_at + worker.clock_offset_s, cause.broadcast)
+    return Cause(cause.root, worker.clock.convert_to_remote(cause.verdict_at), cause.revoked_hubs)

@@ -18,6 +18,7 @@ class RollbackStats(Struct):
     byte_count: int = 0
     tainted_start_count: int = 0
     containment_ms: float = 0
+    unacknowledged_count: int = 0  # Revocations and cancellations without an answer. containment_ms omits them.
 
 
 class Counters(Struct):

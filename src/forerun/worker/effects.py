@@ -25,8 +25,8 @@ class WorkerEffects(Protocol):
     def run_prepared(self, execution: AcceptedExecution) -> ExecutionResult | None:
         """Return the task's result, or else optionally release_slot, and complete_execution or fail_execution."""
 
-    def abort_execution(self, execution: AcceptedExecution) -> None:
-        """Stop whatever is in progress for execution, and discard what was prepared."""
+    def abort_execution(self, execution: AcceptedExecution) -> bool:
+        """Stop execution and discard what was prepared. Returns whether that is done; if not, end_abort follows."""
 
     def pin_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
         """Add a pin to an output that is pinned under another key."""

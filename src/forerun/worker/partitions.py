@@ -1,12 +1,13 @@
 """The partitions that a worker knows, their owners, and the hubs that those have revoked."""
 
+from collections.abc import Callable
 from random import Random
 from typing import NamedTuple
 
 from msgspec import msgpack
 
 from forerun.job.spec import JobSettings
-from forerun.lineage.tags import encode_hub, split_hubs
+from forerun.lineage.tags import create_hub_matcher, encode_hub
 from forerun.net.messages import DefinePartition, PartitionKey, Revoke
 from forerun.worker.synthetic import FaultInjector
 
@@ -25,6 +26,7 @@ class WorkerPartition:
 
 class _Revocation(NamedTuple):
     message: Revoke
+    matches: Callable[[bytes], bool]
     dropped: list[tuple[WorkerPartition, int]]  # With the execution id. Their owners have not been told.
 
 
@@ -57,7 +59,7 @@ class PartitionTable:
         partition = self.by_key[key]
         is_first = partition.owner != scheduler or partition.definition.epoch != definition.epoch
         partition.owner, partition.definition = scheduler, definition
-        for hub_key, (revoke, _) in list(self._revocations.items()) if is_first else ():
+        for hub_key, (revoke, _, _) in list(self._revocations.items()) if is_first else ():
             if revoke.partition_key == key and revoke.epoch < definition.epoch:
                 self._returned += self._revocations.pop(hub_key).dropped
         return is_first
@@ -75,12 +77,14 @@ class PartitionTable:
     def add_revocation(self, revoke: Revoke) -> None:
         hub_key = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
         previous = self._revocations.pop(hub_key, None)
-        self._revocations[hub_key] = _Revocation(revoke, previous.dropped if previous else [])
+        matches = create_hub_matcher(revoke.cause.revoked_hubs)
+        self._revocations[hub_key] = _Revocation(revoke, matches, previous.dropped if previous else [])
         if len(self._revocations) > RETAINED_REVOCATION_COUNT:
             self._returned += self._revocations.pop(next(iter(self._revocations))).dropped
 
     def find_revoked_hub(self, job_key: int, hubs: bytes) -> bytes | None:
-        return next((hub for hub in split_hubs(hubs) if (job_key, hub) in self._revocations), None)
+        revocations = self._revocations.items() if hubs else ()
+        return next((hub for (key, hub), each in revocations if key == job_key and each.matches(hubs)), None)
 
     def record_revoked_execution(self, partition: WorkerPartition, execution: int, hub: bytes) -> None:
         self._revocations[partition.key.job_key, hub].dropped.append((partition, execution))

@@ -144,9 +144,17 @@ class WorkerServer:
             self._slots.complete_execution(execution, result.output, result.input_digest, result.command)
         self._run_step()
 
-    def abort_execution(self, execution: AcceptedExecution) -> None:
-        if execution in self._requests:
-            self._requests[execution][0].cancel()
+    def abort_execution(self, execution: AcceptedExecution) -> bool:
+        if execution not in self._requests:
+            return True
+        task, _ = self._requests[execution]
+        task.cancel()
+        task.add_done_callback(lambda _: self._end_abort(execution))
+        return False
+
+    def _end_abort(self, execution: AcceptedExecution) -> None:
+        self._slots.end_abort(execution)
+        self._run_step()
 
     def pin_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
         self._executor.pin_file_set(*key, task, output)

@@ -13,7 +13,7 @@ from typing import Any
 from msgspec import msgpack
 
 from forerun.job.spec import SyntheticSpec, TaskSpec
-from forerun.lineage.tags import contains_hub, encode_hub
+from forerun.lineage.tags import create_hub_matcher, encode_hub
 from forerun.net.messages import (
     COMPARE,
     Cancel,
@@ -85,6 +85,8 @@ class WorkerSlots:
         self._queue = ExecutionQueue(slots)
         self._running: dict[AcceptedExecution, None] = {}  # In order of start.
         self._finishing: dict[AcceptedExecution, None] = {}
+        self._aborting: set[AcceptedExecution] = set()  # Dropped after their start, and perhaps not yet dead.
+        self._unconfirmed: list[tuple[str, Revoke | Cancel, Selector]] = []  # Each waits for one of those.
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
         self._results = ResultTable(effects)
         self._early = EarlyExecutions(effects, self._results)
@@ -243,9 +245,10 @@ class WorkerSlots:
 
     def _revoke_hub(self, scheduler: str, revoke: Revoke) -> None:
         job_key, hub = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
+        is_revoked = create_hub_matcher(revoke.cause.revoked_hubs)
 
         def is_selected(partition: WorkerPartition, _id: int, hubs: bytes) -> bool:
-            return partition.key.job_key == job_key and contains_hub(hubs, hub)
+            return partition.key.job_key == job_key and is_revoked(hubs)
 
         self._partitions.add_revocation(revoke)
         dropped = [(each.partition, each.id) for each in self._drop_executions(is_selected)]
@@ -267,17 +270,20 @@ class WorkerSlots:
         self._confirm_containment(scheduler, cancel, is_selected)
 
     def _confirm_containment(self, scheduler: str, message: Revoke | Cancel, is_selected: Selector) -> None:
-        if (cause := message.cause) and message.partition_key:
+        if any(execution.matches(is_selected) for execution in self._aborting):
+            self._unconfirmed.append((scheduler, message, is_selected))
+        elif (cause := message.cause) and message.partition_key:
             delay_s = self._effects.get_time() - cause.verdict_at
             start_count = self._results.count_starts(is_selected, cause.verdict_at)
-            self._results.add_message(scheduler, Contained(message.partition_key, cause.root, delay_s, start_count))
+            self.send_message(scheduler, Contained(message.partition_key, cause.root, delay_s, start_count))
 
     def _drop_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
         started = [execution for execution in chain(self._finishing, self._running) if execution.matches(is_selected)]
         for execution in started:
             execution.is_dropped = True
             self._end_execution(execution, self._effects.get_time())
-            self._effects.abort_execution(execution)
+            if not self._effects.abort_execution(execution):
+                self._aborting.add(execution)
         return started + self._dequeue_executions(is_selected)
 
     def _dequeue_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
@@ -371,6 +377,12 @@ class WorkerSlots:
 
     def end_preparation(self, execution: AcceptedExecution) -> None:
         self._queue.mark_prepared(execution)
+
+    def end_abort(self, execution: AcceptedExecution) -> None:
+        self._aborting.discard(execution)
+        unconfirmed, self._unconfirmed = self._unconfirmed, []
+        for arguments in unconfirmed:
+            self._confirm_containment(*arguments)
 
     def end_burn(self, execution: AcceptedExecution) -> None:
         execution.cpu_s = 0

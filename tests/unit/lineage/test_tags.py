@@ -10,7 +10,7 @@ from forerun.lineage.tags import (
     TASK_BITS,
     TASK_MASK,
     HubTable,
-    contains_hub,
+    create_hub_matcher,
     encode_hub,
     make_attempt_id,
 )
@@ -32,12 +32,20 @@ def test_tag_holds_its_attempt_and_has_the_reported_size(task, number, hub_count
 def test_bytes_that_straddle_two_hubs_are_no_match():
     hubs = encode_hubs(1, 2)
     straddling = hubs[1 : 1 + HUB_BYTES]
-    assert not contains_hub(hubs, straddling)
-    assert contains_hub(hubs + straddling, straddling)
+    assert not create_hub_matcher(straddling)(hubs)
+    assert create_hub_matcher(straddling)(hubs + straddling)
 
 
-def test_list_keeps_the_first_distinct_hubs():
-    assert HubTable().rebuild_list(encode_hubs(1, 1, *range(1, 20))) == encode_hubs(*range(1, 1 + MAX_HUBS))
+def test_another_partition_can_revoke_exactly_the_hubs_of_a_list_that_overflowed():
+    table, other_table, hubs = HubTable(), HubTable(), encode_hubs(1, *range(1, 10))
+    for attempt_id in range(10, 20):
+        hubs = table.rebuild_list(hubs + encode_hub(attempt_id))
+    other_table.add_aliases(table.take_unannounced_aliases())
+
+    assert len(hubs) == MAX_HUBS * HUB_BYTES
+    for attempt_id in range(1, 25):
+        hub = encode_hub(attempt_id)
+        assert create_hub_matcher(hub + other_table.list_aliases(hub))(hubs) == (attempt_id < 20)
 
 
 def test_verified_hub_leaves_a_list_that_was_built_before():

@@ -34,7 +34,7 @@ from forerun.worker.synthetic import compute_output
 
 PARTITION_KEY = PartitionKey(1, 0)
 HUB_ID = make_attempt_id(7, 1)
-REVOKE = Revoke(PARTITION_KEY, 1, Cause(HUB_ID, verdict_at=0, broadcast=True))
+REVOKE = Revoke(PARTITION_KEY, 1, Cause(HUB_ID, verdict_at=0, revoked_hubs=encode_hub(HUB_ID)))
 
 
 class WorkerHarness:
@@ -157,6 +157,21 @@ def test_revocation_drops_delayed_running_queued_and_future_executions_of_every_
     worker.dispatch_execution(6, "b", hubs=hubs)
     assert worker.run_until(2.1) == worker.run_until(10) == [4, 5]
     assert Contained(PARTITION_KEY, HUB_ID, delay_s=0, tainted_start_count=2) in worker.sent
+
+
+def test_containment_is_confirmed_only_when_the_aborted_command_has_exited():
+    worker = WorkerHarness()
+    worker.effects.abort_execution.return_value = False
+    (execution,) = worker.dispatch_commands(1, hubs=encode_hub(HUB_ID))
+    worker.slots.end_preparation(execution)
+    worker.slots.run_step()
+    worker.send_message(REVOKE)
+    worker.run_until(3)
+    assert Contained not in map(type, worker.sent)
+
+    worker.slots.end_abort(execution)
+    worker.slots.run_step()
+    assert Contained(PARTITION_KEY, HUB_ID, delay_s=3, tainted_start_count=1) in worker.sent
 
 
 def test_cancellation_applies_only_to_the_senders_executions():

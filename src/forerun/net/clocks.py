@@ -1,0 +1,26 @@
+"""Converts times between the monotonic clocks of two nodes. Only measurements depend on it."""
+
+from math import inf
+
+ROUND_TRIP_AGING_FACTOR = 1.1  # Lets a slower sample replace an old one, because the clocks drift.
+
+
+class RemoteClock:
+    """Estimates from the quickest recent round trip. The error is at most half of that."""
+
+    def __init__(self) -> None:
+        self._round_trip_s = inf
+        self._offset_s = 0.0  # The remote clock minus the local one.
+
+    def record_round_trip(self, sent_at: float, remote_time: float, now: float) -> None:
+        self._round_trip_s *= ROUND_TRIP_AGING_FACTOR
+        if 0 <= now - sent_at <= self._round_trip_s:
+            self._round_trip_s, self._offset_s = now - sent_at, remote_time - (sent_at + now) / 2
+
+    def convert_to_remote(self, local_time: float) -> float:
+        """Returns -inf before the first round trip."""
+        return local_time + self._offset_s if self._round_trip_s < inf else -inf
+
+    def convert_to_local(self, remote_time: float) -> float:
+        """Returns inf before the first round trip."""
+        return remote_time - self._offset_s if self._round_trip_s < inf else inf
