@@ -59,7 +59,7 @@ MUTATIONS = {
         "partition/failures", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
     ),
     "one-domain-fails-a-task": edit_source("partition/retries", "if len(kinds) > 1 else None", "if kinds else None"),
-    "omit-published-output": edit_source("partition/commits", " or flags[vertices[row]] & PUBLISH_FLAG)", ")"),
+    "omit-published-output": edit_source("partition/commits", "(is_published | (outputs", "((outputs"),
     "trust-recomputed-output": edit_source(
         "partition/reactor", "digest == parts.outputs.get_digest(attempt.vertex)", "True"
     ),

@@ -7,6 +7,8 @@
 3. Units that span the same levels form a *stratum*. Each stratum is cut, in that order, into one range of equal weight
    per partition, so every partition has work at every level. Strata with too few units to divide are pooled and cut
    together, which splits a long chain into a few ranges instead of alternating its tasks.
+4. Each partition lists its tasks by descending height. That is roughly the order of their launches, so its scheduler
+   reads its arrays sequentially.
 """
 
 from collections.abc import Iterator
@@ -107,7 +109,8 @@ def partition_tasks(
         if cost <= ACCEPTABLE_CUT_COST:
             break
     _, order, partitions = min(results, key=lambda result: result[0])
-    return create_layout(order, partitions)
+    heights = backward.result().depths
+    return create_layout(order.take(sort_indices(heights.max() - heights.take(order))), partitions)
 
 
 def _generate_initial_labels(groups: Array, forward: Future[Traversal], backward: Future[Traversal]) -> Iterator[Array]:

@@ -49,8 +49,6 @@ SUPERSEDED = 6
 FAILED = 7
 BLOCKED = 8
 
-MIN_VECTORIZED_COUNT = 48  # Fewer vertices do not repay the fixed cost of numpy's calls.
-
 
 def copy_to_array(values: NDArray[Any]) -> "array[int]":
     """Copy values into an array.array, whose scalar reads and slices are several times faster than numpy's."""
@@ -105,13 +103,16 @@ class TaskTable:
     def get_consumers(self, vertex: int) -> "array[int]":
         return self.consumers[self.consumer_offsets[vertex] : self.consumer_offsets[vertex + 1]]
 
-    def _list_consumers(self, vertices: list[int]) -> list[int]:
-        """Return the consumer of each edge that leaves one of vertices."""
-        offsets, consumers = self.consumer_offsets, self.consumers
-        if len(vertices) < MIN_VECTORIZED_COUNT:
-            return [each for vertex in vertices for each in consumers[offsets[vertex] : offsets[vertex + 1]]]
-        listed: list[int] = _gather_rows(offsets, consumers, np.fromiter(vertices, np.int32)).values.tolist()
-        return listed
+    def _list_consumers(self, vertices: list[int]) -> "array[int]":
+        """Return the consumer of each edge that leaves one of vertices. Consecutive vertices take one slice."""
+        offsets, consumers, listed = self.consumer_offsets, self.consumers, self.consumers[:0]
+        start = stop = 0
+        for vertex in vertices:
+            if vertex != stop:
+                listed += consumers[offsets[start] : offsets[stop]]
+                start = vertex
+            stop = vertex + 1
+        return listed + consumers[offsets[start] : offsets[stop]]
 
     def count_consumers(self, vertex: int) -> int:
         return self.consumer_offsets[vertex + 1] - self.consumer_offsets[vertex]
@@ -235,9 +236,8 @@ class TaskTable:
         np.frombuffer(self.unverified_counts, np.int32)[consumers] -= counts
         self._runnable += consumers[missing_counts[consumers] == 0].tolist()
 
-    def mark_committed(self, vertices: list[int]) -> None:
-        for vertex in vertices:
-            self.states[vertex] = COMMITTED
+    def mark_committed(self, vertices: NDArray[np.int32]) -> None:
+        np.frombuffer(self.states, np.uint8)[vertices] = COMMITTED
 
     def roll_back(self, roots: list[int]) -> list[int]:
         """Supersede the live attempts of roots and every attempt whose record names one. Returns them, roots first.

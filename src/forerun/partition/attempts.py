@@ -66,6 +66,7 @@ class Attempt(Struct, gc=False, eq=False):
     reported_at: float = 0
     digest: bytes = b""
     audit_digest: bytes = b""
+    unhashed_audit: bytes | None = None  # An audit's output until the primary's arrives, which is probably equal.
     input_digest: bytes = b""  # Empty if the two executions read different inputs.
     audit_files: FileSet | None = None  # Until the audit has passed.
     file_count: int = 0  # From then on.
@@ -185,8 +186,10 @@ class AttemptTable:
                 attempt.phase -= AWAITS_AUDIT
                 attempt.auditor, attempt.audit_execution = site, result.execution
                 # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
-                if type(output) is FileSet:
+                if not isinstance(output, bytes):
                     attempt.audit_digest, attempt.audit_files = compute_output_digest(output), output
+                elif partner is None:
+                    attempt.unhashed_audit = output
                 elif output == primary_outputs[attempt.vertex]:
                     attempt.audit_digest = attempt.digest
                 else:
@@ -195,6 +198,9 @@ class AttemptTable:
                 attempt.phase -= AWAITS_PRIMARY
                 attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
                 attempt.digest = compute_output_digest(output)
+                if (audit := attempt.unhashed_audit) is not None:
+                    attempt.audit_digest = attempt.digest if audit == output else compute_output_digest(audit)
+                    attempt.unhashed_audit = None
                 produced.append(attempt)
                 outputs.append(output)
         return recorded

@@ -3,10 +3,11 @@
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from forerun.job.graph import PUBLISH_FLAG
-from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
 from forerun.outputs import Output
 from forerun.partition.attempts import Attempt
@@ -146,7 +147,7 @@ class CommitPipeline:
         self.appended_at = now
         attempts, domains = _select_batch(self._list_next_attempts())
         del self._verified[: len(attempts)]
-        vertices = [attempt.vertex for attempt in attempts]
+        vertices = np.fromiter([attempt.vertex for attempt in attempts], np.int32)
         self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
         values, published = self._select_logged_values(attempts, vertices)
         if attempts or self._failures:
@@ -191,15 +192,23 @@ class CommitPipeline:
         return entries
 
     def _build_batch(
-        self, attempts: list[Any], vertices: list[int], values: list[Output | None], domains: dict[str, str]
+        self, attempts: list[Any], vertices: NDArray[np.int32], values: list[Output | None], domains: dict[str, str]
     ) -> CommitBatch:
         first_task, omissions, flags = self._tasks.first_task, self._omissions, self._tasks.flags
-        input_digests, omitted_inputs = [attempt.input_digest for attempt in attempts], {}
-        for row, vertex in enumerate(vertices if omissions.omitted else ()):
+        digests, input_digests, workers, auditors, reused, commands, omitted_inputs = [], [], [], [], [], {}, {}
+        for attempt in attempts:  # One pass, because the attempts of an entry do not fit the cache.
+            digests.append(attempt.digest)
+            input_digests.append(attempt.input_digest)
+            workers.append(attempt.worker.worker)
+            auditors.append(attempt.auditor.worker)
+            if attempt.command:
+                commands[first_task + attempt.vertex] = attempt.command
+            if attempt.reused_from:
+                reused.append(attempt)
+        for row, vertex in enumerate(vertices.tolist() if omissions.omitted else ()):
             if vertex in omissions.omitted:
                 omitted_inputs[first_task + vertex] = omissions.list_omitted_tasks(vertex)
                 input_digests[row] = omissions.compute_input_digest(vertex, self._outputs.get_digest)
-        reused = [attempt for attempt in attempts if attempt.reused_from]
         reused_from: dict[str, list[int]] = {}
         for attempt in reused:
             reused_from.setdefault(attempt.reused_from, []).append(first_task + attempt.vertex)
@@ -207,12 +216,12 @@ class CommitPipeline:
         return CommitBatch(
             run=self._claim.job.run,
             committed_at=self._committed_at,
-            tasks=[first_task + vertex for vertex in vertices],
-            attempts=[attempt.id >> TASK_BITS for attempt in attempts],
-            digests=b"".join([attempt.digest for attempt in attempts]),
+            tasks=(first_task + vertices).tolist(),
+            attempts=np.frombuffer(self._tasks.attempt_numbers, np.int64)[vertices].tolist(),
+            digests=b"".join(digests),
             input_digests=b"".join(input_digests),
-            workers=[attempt.worker.worker for attempt in attempts],
-            auditors=[attempt.auditor.worker for attempt in attempts],
+            workers=workers,
+            auditors=auditors,
             outputs=values,
             failures=self._failures,
             domains=domains,
@@ -220,7 +229,7 @@ class CommitPipeline:
             superseded=[attempt.id for attempt in self._superseded],
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
-            commands={first_task + attempt.vertex: attempt.command for attempt in attempts if attempt.command},
+            commands=commands,
             reused_from=reused_from,
             original_attempts={
                 first_task + each.vertex: self._original_attempts.pop(each.id)
@@ -233,18 +242,19 @@ class CommitPipeline:
         )
 
     def _select_logged_values(
-        self, attempts: list[Attempt], vertices: list[int]
+        self, attempts: list[Attempt], vertices: NDArray[np.int32]
     ) -> tuple[list[Output | None], PublishedBlobs]:
         """Return the values that the sink or a new owner needs, and the blobs of the published ones."""
-        outputs, flags = self._outputs, self._tasks.flags
-        values: list[Any] = [outputs.values[each] for each in vertices]
+        outputs = self._outputs
+        is_published = np.frombuffer(self._tasks.flags, np.uint8)[vertices] & PUBLISH_FLAG > 0
+        values: list[Any] = list(map(outputs.values.__getitem__, vertices.tolist()))
         published: PublishedBlobs = {}
-        for row, reference_count in enumerate(outputs.reference_counts[vertices].tolist()):
+        for row, is_needed in enumerate((is_published | (outputs.reference_counts[vertices] > 0)).tolist()):
             if type(values[row]) is not bytes:
-                values[row] = outputs.get_output(vertices[row])
-                if flags[vertices[row]] & PUBLISH_FLAG or outputs.is_published(vertices[row]):
-                    published |= outputs.locate_blobs(vertices[row])
-            elif not (reference_count or attempts[row].reused_from or flags[vertices[row]] & PUBLISH_FLAG):
+                values[row] = outputs.get_output(vertex := attempts[row].vertex)
+                if is_published[row] or outputs.is_published(vertex):
+                    published |= outputs.locate_blobs(vertex)
+            elif not (is_needed or attempts[row].reused_from):
                 values[row] = None
         return values, published
 
@@ -253,8 +263,8 @@ class CommitPipeline:
         assert self.in_flight is not None
         batch, self.in_flight = self.in_flight, None
         attempts, self._logged_attempts = self._logged_attempts, []
-        vertices = [attempt.vertex for attempt in attempts]
-        committed, superseded = vertices[: len(batch.tasks)], vertices[len(batch.tasks) :]
+        committed = np.fromiter(batch.tasks, np.int32) - np.int32(self._tasks.first_task)
+        superseded = [attempt.vertex for attempt in attempts[len(committed) :]]
         self._tasks.mark_committed(committed)
         self._outputs.mark_committed(committed)
         self._tasks.reopen_tasks(superseded, self._min_attempt_number)
@@ -262,8 +272,12 @@ class CommitPipeline:
         self._log_length += 1
         self.committed_count += len(committed)
         self.uncommitted_count -= len(committed)
-        self._instructions.discard_results([attempt for attempt in attempts if not attempt.reused_from])
-        self._exports.announce_outputs(committed)
+        self._instructions.discard_results(
+            [each for each in attempts if not each.reused_from] if batch.reused_from else attempts
+        )
+        self._exports.announce_outputs(
+            committed[np.frombuffer(self._exports.is_exported, np.bool_)[committed]].tolist()
+        )
         self._outputs.release_unreferenced(self._unreferenced_vertices)
         self._tasks.confirm_omissions([task - self._tasks.first_task for task, _ in batch.omissions])
         self._record_failures(batch.failures)

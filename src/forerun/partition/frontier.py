@@ -77,9 +77,9 @@ class Frontier:
                 continue
             released.append(vertex)
             released_digests.append(attempt.digest)
-            if vertex in histories:
-                self._failures.assign_blame(attempt)
         self._outputs.set_digests(released, released_digests)
+        for vertex in histories.keys() & released:
+            self._failures.assign_blame(live[vertex])
         return released
 
     def _ensure_published(self, attempt: Attempt) -> bool:

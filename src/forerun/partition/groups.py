@@ -25,7 +25,7 @@ class GroupCounter:
         self._uncommitted_counts = np.bincount(self._numbers).astype(np.int32)
         self.record_commits(np.flatnonzero(committed[: graph.task_count]))
 
-    def record_commits(self, vertices: list[int] | NDArray[np.intp]) -> None:
+    def record_commits(self, vertices: NDArray[np.integer]) -> None:
         if not len(self._numbers):
             return
         numbers, counts = np.unique(self._numbers[vertices], return_counts=True)

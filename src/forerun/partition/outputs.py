@@ -81,7 +81,7 @@ class OutputTable:
         for vertex, output in log.outputs.items():
             if output is not None:
                 self.store_output(vertex, output)
-        self.mark_committed(list(log.outputs))
+        self.mark_committed(np.fromiter(log.outputs, np.int32))
 
     def get_digest(self, vertex: int) -> bytes:
         return self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES]
@@ -141,9 +141,8 @@ class OutputTable:
             self.values[vertex] = BlobOutput.pack_output(self._tasks.get_task(vertex), sum(sizes), output)
             self.has_blobs = True
 
-    def mark_committed(self, vertices: list[int]) -> None:
-        own = np.array(vertices, np.int32)
-        self._published.update(own[self._is_published_input[own]].tolist())
+    def mark_committed(self, vertices: NDArray[np.int32]) -> None:
+        self._published.update(vertices[self._is_published_input[vertices]].tolist())
 
     def mark_published(self, vertex: int) -> None:
         self._published.add(vertex)
@@ -178,9 +177,8 @@ class OutputTable:
         self.reference_counts[vertices] += change
         self.release_unreferenced(vertices)
 
-    def drop_commit_references(self, vertices: list[int]) -> list[int]:
+    def drop_commit_references(self, own: NDArray[np.int32]) -> list[int]:
         """Remove the references that tasks hold until their commit. Returns the vertices left without any."""
-        own = np.array(vertices, np.int32)
         referenced = np.concatenate((own, self._tasks.gather_inputs(own).values))
         distinct, counts = np.unique(referenced, return_counts=True)
         self.reference_counts[distinct] -= counts

@@ -66,9 +66,10 @@ class PartitionReactor:
         vertices = parts.queue.launch_tasks(count, now)
         attempts = parts.attempts.open_attempts(vertices, now)
         parts.statistics.add_counts(attempt_count=len(attempts))
-        if parts.attempts.histories.keys().isdisjoint(vertices):
-            return attempts
-        return [attempt for attempt in attempts if not parts.failures.defer_if_stalled(attempt, PRIMARY)]
+        for vertex in parts.attempts.histories.keys() & vertices:
+            if parts.failures.defer_if_stalled(retry := parts.attempts.live[vertex], PRIMARY):
+                attempts.remove(retry)
+        return attempts
 
     def launch_sources(self, specs: Container[bytes], now: float) -> dict[bytes, Attempt]:
         """Open and return the first attempt of each task without inputs that has one of specs. Nothing has run yet."""

@@ -17,6 +17,7 @@ from forerun.partition.specs import locate_task_ids
 
 MIN_STEP_SIZE = 4  # A smaller set joins the tasks with which it shares a coarser key.
 MAX_STEPS_PER_KEY = 85  # With three keys, a step's index fits a byte.
+IDS_PER_CHUNK = 1024  # Hashing takes 25 bytes of temporary arrays for each byte of an id.
 
 _BYTE_WEIGHTS = np.frombuffer(shake_256().digest(4 * 256), np.uint32).copy()
 _BYTE_WEIGHTS[list(b"0123456789")] = 0
@@ -128,9 +129,14 @@ def _hash_columns(*columns: Array) -> Array:
 
 def _hash_task_ids(graph: PartitionGraph) -> Array:
     """Return a hash of each id that ignores its digits."""
-    starts, lengths = locate_task_ids(graph)
+    chunk_count = graph.task_count // IDS_PER_CHUNK + 1
+    starts, lengths = (np.array_split(each, chunk_count) for each in locate_task_ids(graph))
+    return np.concatenate([_hash_ranges(graph.specs, *chunk) for chunk in zip(starts, lengths, strict=True)])
+
+
+def _hash_ranges(data: bytes, starts: Array, lengths: Array) -> Array:
     offsets = compute_offsets(lengths)
     positions = (starts - offsets[:-1]).repeat(lengths) + np.arange(offsets[-1])
-    weights = _BYTE_WEIGHTS.take(np.frombuffer(graph.specs, np.uint8).take(positions))
+    weights = _BYTE_WEIGHTS.take(np.frombuffer(data, np.uint8).take(positions))
     hashes: Array = np.add.reduceat(weights, offsets[:-1], dtype=np.uint32)
     return hashes

@@ -1,9 +1,16 @@
 """The messages that wait for the next frame to each connected worker."""
 
 from collections.abc import Callable, Sequence
+from itertools import groupby
+from operator import attrgetter
 
 from forerun.net.messages import DefinePartition, Discard, ForgetPartition, PartitionKey, ToWorker
 from forerun.partition.attempts import Attempt
+
+_RESULT_FIELDS = (
+    (attrgetter("worker"), attrgetter("primary_execution")),
+    (attrgetter("auditor"), attrgetter("audit_execution")),
+)
 
 
 class WorkerOutbox:
@@ -57,12 +64,10 @@ class WorkerOutbox:
         self._discards[worker] += executions
 
     def discard_results(self, attempts: list[Attempt]) -> None:
-        discards = self._discards
-        for attempt in attempts:
-            if (site := attempt.worker) is not None and site.worker in discards:
-                discards[site.worker].append(attempt.primary_execution)
-            if (site := attempt.auditor) is not None and site.worker in discards:
-                discards[site.worker].append(attempt.audit_execution)
+        for get_site, get_execution in _RESULT_FIELDS:
+            for site, run in groupby(attempts, get_site):
+                if site is not None and site.worker in self._discards:
+                    self._discards[site.worker] += map(get_execution, run)
 
     def flush_messages(self) -> None:
         for worker, messages in self._messages.items():

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Collection
-from itertools import chain, groupby
+from itertools import chain, groupby, islice
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -80,13 +80,11 @@ class WaitingQueue:
         """Remove up to count attempts with the same requirements from the start of a group."""
         groups = self._groups[key.priority]
         group = groups.pop(key)
-        requirements, taken = group[0].requirements, []
-        for _ in range(min(count, len(group))):
-            if group[0].requirements is not requirements:
-                break
-            taken.append(group.popleft())
-        if group:  # It goes last, because a group that keeps growing would otherwise starve the later ones.
-            groups[key] = group
+        taken = list(next(groupby(islice(group, count), _get_requirements))[1])
+        if len(taken) < len(group):
+            for _ in taken:
+                group.popleft()
+            groups[key] = group  # Last, because a group that keeps growing would otherwise starve the later ones.
         self.execution_count -= len(taken)
         return taken
 

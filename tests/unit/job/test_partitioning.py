@@ -46,7 +46,7 @@ def list_hubs(tasks, **options):
 
 
 @pytest.mark.parametrize("grouping", GROUPINGS)
-def test_shuffled_samples_stay_local_and_contiguous(grouping):
+def test_shuffled_samples_stay_local_and_contiguous_at_each_height(grouping):
     rng = random.Random(1)
     lines = [task | {"group": GROUPINGS[grouping](task, rng)} for task in Workload("nightly", 160).generate_tasks()]
     tasks = compile_shuffled(lines)
@@ -56,7 +56,9 @@ def test_shuffled_samples_stay_local_and_contiguous(grouping):
         partitions[task_id.partition("/")[0]].add(task.partition)
     assert all(len(indices) == 1 for name, indices in partitions.items() if name.startswith("s"))
     assert_wide_levels_balanced(tasks)
-    samples = [int(task_id[1:6]) for task_id in tasks if task_id.startswith("s")]
+    positions = [(task.partition, -task.height) for task in tasks.values()]
+    assert positions == sorted(positions)
+    samples = [int(task_id[1:6]) for task_id in tasks if "/call" in task_id]
     assert len(list(groupby(samples))) == 160
     assert len(list(groupby(sample // 20 for sample in samples))) == 8  # 20 samples feed each join.
 

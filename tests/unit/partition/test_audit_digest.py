@@ -10,7 +10,9 @@ from forerun.partition.attempts import AttemptTable
 
 def test_audit_does_not_inherit_the_digest_of_a_misreported_primary():
     output = FileSet([OutputFile("output", sha256(b"1").digest(), 1, data=b"1")], "task")
-    attempt = SimpleNamespace(vertex=0, worker=None, auditor=None, phase=0, digest=b"", audit_digest=b"")
+    attempt = SimpleNamespace(
+        vertex=0, worker=None, auditor=None, phase=0, unhashed_audit=None, digest=b"", audit_digest=b""
+    )
     for role, reported in ((PRIMARY, replace(output, synthetic=True)), (AUDIT, output)):
         site = SimpleNamespace(worker=role, domain=role)
         execution, result = SimpleNamespace(attempt=attempt, role=role), Result(role, 0, b"", b"", reported)
