@@ -93,7 +93,7 @@ class InputFetcher:
         async with admission as end_fetch, cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
-            await cache.packs.discard_damaged(plan.files)
+            await cache.packs.check_blobs(plan.files)
             if plan.inline_failures or not cache.contains_blobs(plan.files):
                 await self._fetch_missing_blobs(plan)
             end_fetch()
@@ -104,6 +104,7 @@ class InputFetcher:
             try:
                 yield copies
             except (ExecutionError, OSError):
+                await cache.packs.discard_damaged(plan.files)
                 cache.suspect_blobs(copies)
                 await cache.hash_suspect_blobs(copies)
                 await self.check_inputs(plan, copies)

@@ -43,10 +43,8 @@ class SyntheticTaskRunner:
             raise
 
     def _produce_output(self, request: ExecutionRequest, spec: SyntheticSpec, path: Path) -> ProducedOutput:
-        input_files = chain.from_iterable(map(list_output_files, request.inputs))
-        chunks = generate_output(
-            spec, chain.from_iterable(map(self._cache.blobs.read_file, input_files)), request.corruption
-        )
+        input_files = list(chain.from_iterable(map(list_output_files, request.inputs)))
+        chunks = generate_output(spec, self._cache.blobs.read_files(input_files), request.corruption)
         if spec.output_bytes <= request.inline_bytes:
             return ProducedOutput(b"".join(chunks), {})
         file = write_output(chunks, path)

@@ -11,7 +11,7 @@ from forerun.blobs.reads import read_ranges
 from forerun.blocking import read_chunks
 from forerun.outputs import OutputFile
 from forerun.worker.blob_files import BlobFiles
-from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_range
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_cached_file
 
 
 class LocalBlobs:
@@ -32,8 +32,12 @@ class LocalBlobs:
 
     def read_file(self, file: OutputFile) -> Iterator[bytes]:
         """Yield the content of an inline or a cached file, within a run_blocking call."""
-        data = self._packs.read_blob(file.digest) if file.data is None else file.data
-        return read_chunks(self._files.get_path(file.digest)) if data is None else iter([data])
+        return self.read_files([file])
+
+    def read_files(self, files: list[OutputFile]) -> Iterator[bytes]:
+        for file, packed in zip(files, self._packs.read_blobs(file.digest for file in files), strict=True):
+            data = packed if file.data is None else file.data
+            yield from read_chunks(self._files.get_path(file.digest)) if data is None else [data]
 
     def read_without_blocking(self, file: OutputFile) -> bytes | None:
         """Return the checked content of a small file, if it is in memory or in the page cache."""
@@ -89,7 +93,7 @@ class LocalBlobs:
             return data
         if (copy := self._files.get_copies([digest]).get(digest)) is None or copy.size > CHUNK_BYTES:
             return None
-        data = read_range(self._files.get_path(digest), 0, copy.size, may_block=False)
+        data = read_cached_file(self._files.get_path(digest), copy.size)
         return data if data is not None and len(data) == copy.size else None
 
     def _read_entry(self, digest: bytes) -> BlobEntry:

@@ -10,8 +10,8 @@ import os
 import struct
 import time
 from collections import deque
-from collections.abc import Container, Iterable
-from contextlib import suppress
+from collections.abc import Container, Iterable, Iterator
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import starmap
@@ -31,6 +31,7 @@ WRITE_DELAY_S = 0.5
 _PACK_BYTES = 2 << 20
 _MAX_PACK_BLOBS = 1000  # Below IOV_MAX.
 _MAX_OPEN_PACKS = 256
+_CHECK_VALIDITY_S = 5.0
 _WRITEBACK_DELAY_S = 30.0  # Linux's default. A file that is deleted sooner may never reach the disk.
 _HIGH_RATE_BLOB_COUNT = 500  # Per _WRITEBACK_DELAY_S.
 _MAX_ALLOWED_DEAD_BYTES = 64 << 20
@@ -54,10 +55,11 @@ class _Extent(Struct, gc=False):
     pack: _Pack
     offset: int
     size: int
+    checked_until: float = 0
 
 
 class PackStore:
-    """Only the event loop changes the store. read_blob and locate_blob may also run in other threads."""
+    """Only the event loop changes the store. read_blob, read_blobs and locate_blob may also run in other threads."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
@@ -149,12 +151,31 @@ class PackStore:
 
     def read_blob(self, digest: bytes) -> bytes | None:
         """Return the blob, or None if it is missing or damaged. Blocks."""
-        for _ in range(2):  # A compaction may move it meanwhile.
-            location = self.locate_blob(digest)
-            data = read_range(*location, may_block=True) if isinstance(location, tuple) else location
-            if data is not None and sha256(data).digest() == digest:
-                return data
-        return None
+        (data,) = self.read_blobs([digest])
+        return data
+
+    def read_blobs(self, digests: Iterable[bytes]) -> Iterator[bytes | None]:
+        """Like read_blob for each of digests. A pack stays open while consecutive blobs are in it."""
+        open_path, descriptor = None, -1
+
+        def read_content(digest: bytes) -> bytes | None:
+            nonlocal open_path, descriptor
+            if not isinstance(location := self.locate_blob(digest), tuple):
+                return location
+            path, offset, size = location
+            with suppress(OSError):
+                if path is not open_path:
+                    open_path = None
+                    stack.close()
+                    descriptor, open_path = os.open(path, os.O_RDONLY | os.O_NONBLOCK), path
+                    stack.callback(os.close, descriptor)
+                return os.pread(descriptor, size, offset)
+            return None
+
+        with ExitStack() as stack:
+            for digest in digests:
+                contents = map(read_content, [digest, digest])  # A compaction may move it during the first read.
+                yield next((data for data in contents if data is not None and sha256(data).digest() == digest), None)
 
     def read_cached_blob(self, digest: bytes) -> bytes | None:
         """Return the blob's unchecked content if all of it is in memory or in the page cache."""
@@ -171,9 +192,23 @@ class PackStore:
             return None
         return data if len(data) == extent.size else None
 
+    async def check_blobs(self, digests: Iterable[bytes]) -> None:
+        """Like discard_damaged, but skips the recently checked ones. Their readers still check the digest."""
+        now = time.monotonic()
+        checked_until, unchecked = now + _CHECK_VALIDITY_S, []
+        for digest in digests:
+            if (extent := self._extents.get(digest)) is None or extent.checked_until <= now:
+                unchecked.append(digest)
+                if extent:
+                    extent.checked_until = checked_until
+        await self.discard_damaged(unchecked)
+
     async def discard_damaged(self, digests: Iterable[bytes]) -> None:
+        def list_damaged() -> list[bytes]:
+            return [digest for digest, data in zip(present, self.read_blobs(present), strict=True) if data is None]
+
         if present := [digest for digest in digests if digest in self]:
-            for digest in await run_blocking(lambda: [each for each in present if self.read_blob(each) is None]):
+            for digest in await run_blocking(list_damaged):
                 if digest in self and sha256(self.read_cached_blob(digest) or b"").digest() != digest:
                     logger.error("deleting corrupt or unreadable blob %s", digest.hex())
                     self.discard_blob(digest)
@@ -297,18 +332,18 @@ class PackStore:
             self._total_bytes -= pack.size
 
 
-def read_range(path: Path, offset: int, size: int, may_block: bool) -> bytes | None:
-    """Return up to size bytes, or None after an error. Without may_block, only the page cache is read."""
+def read_cached_file(path: Path, size: int) -> bytes | None:
+    """Return up to size bytes from the page cache, or None after an error."""
     with suppress(OSError):
         descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            return (os.pread if may_block else _read_without_blocking)(descriptor, size, offset)
+            return _read_without_blocking(descriptor, size, 0)
         finally:
             os.close(descriptor)
     return None
 
 
-def _read_without_blocking(descriptor: int, size: int, offset: int, /) -> bytes:
+def _read_without_blocking(descriptor: int, size: int, offset: int) -> bytes:
     try:
         return read_cached_range(descriptor, size, offset)
     except OSError as error:

@@ -3,15 +3,17 @@
 import errno
 import shutil
 from hashlib import sha256
+from math import inf
 
 import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import ReadBlobs
 from forerun.job.spec import SyntheticSpec
-from forerun.net.messages import PartitionKey
+from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.rpc import RpcClient
 from forerun.worker import cache, packs
+from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 
 SIZE = 16384
@@ -128,6 +130,20 @@ def test_damaged_pack_is_never_used(harness, worker, peer, damage):
     indirect_request = create_task(1, [replace(output, sources=[worker.address])])
     assert prepare_tasks(harness, harness.start_worker(), [indirect_request]) == [False]
     assert worker.run(request).output.files == peer.run(request).output.files
+
+
+def test_damage_soon_after_a_check_is_a_worker_fault_and_is_repaired(harness, worker, peer):
+    request = create_task(2, produce_outputs(harness, peer, 2), size=32)
+    prepare_tasks(harness, worker, [request])
+    (path,) = write_packs(harness, worker)
+    expected = worker.run(request)
+    path.write_bytes(path.read_bytes()[:-4] + bytes(4))
+    for extent in worker.executor._cache.packs._extents.values():
+        extent.checked_until = inf
+    with pytest.raises(ExecutionError) as caught:
+        worker.run(request)
+    assert caught.value.kind is ErrorKind.WORKER_FAULT
+    assert worker.run(request) == expected
 
 
 def test_full_disk_bounds_the_memory_and_loses_no_output(harness, worker, monkeypatch):

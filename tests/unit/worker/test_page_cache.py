@@ -6,17 +6,16 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.worker import page_cache
 from forerun.worker.blob_files import BlobFiles
 from forerun.worker.local_blobs import LocalBlobs
-from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_range
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_cached_file
 from tests.harness.coroutines import run_async
 
 
-@pytest.mark.parametrize(("offset", "size", "expected"), [(1, 2, b"bc"), (2, 10, b"cd"), (0, 0, b"")])
-def test_cached_range_is_read_only_if_libc_can_avoid_blocking(tmp_path, monkeypatch, offset, size, expected):
+@pytest.mark.parametrize(("size", "expected"), [(2, b"ab"), (10, b"abcd"), (0, b"")])
+def test_cached_file_is_read_only_if_libc_can_avoid_blocking(tmp_path, monkeypatch, size, expected):
     (path := tmp_path / "file").write_bytes(b"abcd")
-    assert read_range(path, offset, size, may_block=False) == expected
+    assert read_cached_file(path, size) == expected
     monkeypatch.setattr(page_cache, "_preadv2", None)
-    assert read_range(path, offset, size, may_block=False) is None
-    assert read_range(path, offset, size, may_block=True) == expected
+    assert read_cached_file(path, size) is None
 
 
 @run_async
