@@ -103,6 +103,7 @@ class Task:
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
         self.committed_epoch = None
+        self.termination_count = 0
         self.attempts = []
         self.committed_attempt = None
         self.recomputation_counts = Counter()  # By outcome: "dispatched" or "failed".

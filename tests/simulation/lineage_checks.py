@@ -18,6 +18,7 @@ from tests.simulation.violations import require
 MAX_TAG_BYTES = 64
 # A task may fail only after this many errors or mismatches on verified inputs.
 MIN_ERROR_COUNT = 3
+MIN_TERMINATION_COUNT = 16  # These retries can stay within one attempt.
 MIN_COMMAND_MISMATCH_COUNT = 12
 MIN_SYNTHETIC_MISMATCH_COUNT = 64
 MAX_RETRY_COUNT = 300
@@ -299,6 +300,7 @@ class LineageChecker:
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT
         is_justified = (
             self._error_counts[task.index] >= MIN_ERROR_COUNT
+            or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
             or any(each.recomputation_counts["failed"] >= MIN_ERROR_COUNT for each in ancestors)
         )

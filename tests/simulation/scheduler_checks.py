@@ -210,3 +210,4 @@ def _record_failure(execution, failure):
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:
         attempt.has_error = True
+        attempt.task.termination_count += failure.kind is ErrorKind.TERMINATED

@@ -47,7 +47,9 @@ class Instructions(Protocol):
     def request_executions(self, attempts: list[Attempt], role: int) -> None:
         """Run role for each of attempts, unless it is running already."""
 
-    def withdraw_executions(self, attempts: list[Attempt], cause: Cause | None) -> list[Message]:
+    def withdraw_executions(
+        self, attempts: list[Attempt], cause: Cause | None, has_blobs: bool = False
+    ) -> list[Message]:
         """Stop the executions of closed attempts, and refuse their results. Returns the messages that this takes."""
 
     def revoke_hub(self, cause: Cause) -> list[int]:

@@ -55,7 +55,8 @@ class Rollbacks:
         superseded = self._tasks.roll_back(roots)
         own_vertices = superseded if roots[0] < self._tasks.task_count else superseded[len(roots) :]
         own = self._attempts.close_attempts(own_vertices)
-        messages = self._instructions.withdraw_executions(own, cause) + self._exports.announce_superseded(own, cause)
+        messages = self._instructions.withdraw_executions(own, cause, self._outputs.has_blobs)
+        messages += self._exports.announce_superseded(own, cause)
         self._commits.add_superseded(own, is_urgent=bool(cause.revoked_hubs))
         self._holds.remove_holds(own_vertices)
         self._outputs.unmark_published(superseded)

@@ -67,7 +67,9 @@ class PartitionRouter:
     def request_executions(self, attempts: list[Attempt], role: int) -> None:
         self._tables.executions.request_executions(attempts, role)
 
-    def withdraw_executions(self, attempts: list[Attempt], cause: Cause | None) -> list[Message]:
+    def withdraw_executions(
+        self, attempts: list[Attempt], cause: Cause | None, has_blobs: bool = False
+    ) -> list[Message]:
         is_revoked = create_hub_matcher(cause.revoked_hubs) if cause and cause.revoked_hubs else None
         messages: list[Message] = []
         for name, running in self._tables.executions.withdraw_executions(attempts).items():
@@ -76,6 +78,9 @@ class PartitionRouter:
                 cancel = Cancel(uncovered, self._key, cause and _convert_to_worker_clock(cause, worker))
                 self._tables.outbox.queue_message(name, cancel)
                 messages.append(cancel)
+            if has_blobs and len(uncovered) < len(running):
+                # This scheduler's Release can overtake another's Revoke, and the execution would pin its inputs again.
+                self._tables.outbox.defer_message(name, Cancel([each.id for each in running]))
         return messages
 
     def revoke_hub(self, cause: Cause) -> list[int]:
