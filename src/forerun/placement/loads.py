@@ -13,7 +13,7 @@ TRANSFER_PREFETCH_COUNT = 4
 MAX_TRANSFER_PREFETCH_S = 10.0
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
-MAX_PREFETCH_COUNT = 512
+MAX_PREFETCH_COUNT = 1024
 MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
 # Slots that other schedulers leave idle are used only once they have been idle for this many times the duration of the
@@ -159,7 +159,8 @@ class LoadTable:
         if self.idle or self._prefetch_s == PREFETCH_S or not self._shared:
             return 0.0
         load = self._shared[0]
-        return min((load.window / load.share - 1) * self.mean_duration_s, self._prefetch_s)
+        queued_s = min((load.window / load.share - 1) * self.mean_duration_s, self._prefetch_s)
+        return queued_s if queued_s > PREFETCH_S / 2 else 0.0  # Instant tasks have large frames anyway.
 
     def record_transfer(self) -> None:
         self.has_transfers = True
