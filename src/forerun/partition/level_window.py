@@ -14,6 +14,7 @@ SAMPLE_COUNT = 32
 MAX_DEPTH = 32
 MAX_SAMPLED_WIDTH = 64
 EXPOSURE_PER_WIDTH = 1.7  # The unaudited ancestors of a task, relative to those in its farthest unverified level.
+MAX_EXTRA_ATTEMPTS_PER_LEVEL = 0.17  # Per task, for each level of the window's depth.
 
 
 class LevelWindow:
@@ -21,10 +22,12 @@ class LevelWindow:
         self._cumulative_counts = np.concatenate(([0], np.bincount(levels).cumsum()))
         self._ancestry_widths = ancestry_widths
 
-    def find_last_level(self, verified_count: int, exposure_limit: float) -> int:
-        """Return the highest level whose typical task is within exposure_limit."""
-        verified_levels = _find_position(self._cumulative_counts, verified_count)
-        return int(verified_levels + _find_position(self._ancestry_widths, exposure_limit / EXPOSURE_PER_WIDTH))
+    def find_last_level(self, verified_count: int, exposure_limit: float, extra_attempt_share: float = 0) -> int:
+        """Return the highest level whose typical task is within exposure_limit, or -1 while too much is redone."""
+        depth = _find_position(self._ancestry_widths, exposure_limit / EXPOSURE_PER_WIDTH)
+        if extra_attempt_share > MAX_EXTRA_ATTEMPTS_PER_LEVEL * depth:
+            return -1
+        return int(_find_position(self._cumulative_counts, verified_count) + depth)
 
 
 def _find_position(ascending: Sequence[float] | NDArray[np.int64], value: float) -> float:

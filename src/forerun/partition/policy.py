@@ -40,6 +40,7 @@ class ReadyQueue:
         self._window: LevelWindow | None = None
         self._window_levels = array("i")  # By vertex, with a wide join beyond every window. Empty without a window.
         self._last_level = -1  # Of the window.
+        self._initial_verified_count = tasks.states.count(COMMITTED, 0, tasks.task_count)
         if len(graph.remote_tasks) >= MIN_WINDOW_REMOTE_SHARE * graph.task_count:
             vertices, is_wide = range(graph.task_count), np.diff(graph.input_offsets) >= WIDE_JOIN_INPUT_COUNT
             self._window = LevelWindow(graph.levels, measure_ancestry_widths(vertices, vertices, tasks.get_inputs))
@@ -109,7 +110,10 @@ class ReadyQueue:
         tasks, previous_level = self._tasks, self._last_level
         states = np.frombuffer(tasks.states, np.uint8, tasks.task_count)
         verified_count = int(np.count_nonzero((states == VERIFIED) | (states == COMMITTED)))
-        self._last_level = window.find_last_level(verified_count, self.estimates.exposure_limit)
+        kept_count = verified_count - self._initial_verified_count + tasks.live_count
+        extra_attempt_share = self._launch_count / max(kept_count, 1) - 1
+        limit = self.estimates.conservative_exposure_limit
+        self._last_level = window.find_last_level(verified_count, limit, extra_attempt_share)
         if self._last_level > previous_level:
             vertices = [vertex for vertex in self._throttled if self._window_levels[vertex] <= self._last_level]
             for vertex in vertices:
@@ -128,8 +132,9 @@ class ReadyQueue:
             self.ready_count -= len(vertices)
             launched += self._select_launchable(vertices)
         self._tasks.open_attempts(launched)
+        self._launch_count += len(launched)
         if launched and self._wave_count > 1:
-            self._merge_short_waves(len(launched), now)
+            self._merge_short_waves(now)
         return launched
 
     def _select_launchable(self, dequeued: list[int]) -> list[int]:
@@ -169,9 +174,8 @@ class ReadyQueue:
                     heappush(self._bucket_ranks, rank)
                 buckets[rank].append(vertex)
 
-    def _merge_short_waves(self, launch_count: int, now: float) -> None:
+    def _merge_short_waves(self, now: float) -> None:
         """Halve the wave count unless an average level of a wave keeps the slots busy until its audits return."""
-        self._launch_count += launch_count
         self._first_launch_at = min(self._first_launch_at, now)
         launch_rate = self._launch_count / (now - self._first_launch_at or inf)
         min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)

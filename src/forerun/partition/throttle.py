@@ -5,7 +5,7 @@ expected number of failed audits that will undo the task, and the task is thrott
 """
 
 from array import array
-from math import inf, log1p
+from math import inf, log1p, sqrt
 
 from forerun.lineage.tasks import AUDITED, VERIFIED, TaskTable
 from forerun.partition.attempts import Attempt
@@ -38,6 +38,12 @@ class AuditEstimates:
     @property
     def exposure_limit(self) -> float:
         return MAX_EXPECTED_FAILURES * self._verdict_count / self._failure_count
+
+    @property
+    def conservative_exposure_limit(self) -> float:
+        """Like exposure_limit, but it exceeds its initial value only by what two standard errors cannot explain."""
+        lower_bound = self.exposure_limit / (1 + 2 / sqrt(self._failure_count))
+        return min(self.exposure_limit, max(lower_bound, MAX_EXPECTED_FAILURES * PRIOR_VERDICT_COUNT))
 
 
 class ExposureEstimator:

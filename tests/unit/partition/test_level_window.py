@@ -33,6 +33,7 @@ def test_the_window_follows_the_verified_levels_and_shrinks_with_the_limit():
     window = LevelWindow(np.array([0, 1, 2, 5, 6], np.int32).repeat(10), [1, 2, 4, 8, 16, 32, 64, 128])
     assert [window.find_last_level(count, 100) for count in (0, 10, 30, 50)] == [5, 6, 10, 12]
     assert [window.find_last_level(10, limit) for limit in (0.5, 5, 1e9)] == [1, 2, 8]
+    assert [window.find_last_level(10, limit, extra_attempt_share=0.5) for limit in (5, 100)] == [-1, 6]
 
 
 def test_a_stencil_across_partitions_runs_four_levels_ahead_of_its_audits():
