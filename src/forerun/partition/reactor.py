@@ -4,7 +4,7 @@ from collections.abc import Container, Sequence
 
 from forerun.job.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
-from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED
+from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
 from forerun.net.messages import (
     AUDIT,
     PRIMARY,
@@ -72,11 +72,13 @@ class PartitionReactor:
         return attempts
 
     def launch_sources(self, specs: Container[bytes], now: float) -> dict[bytes, Attempt]:
-        """Open and return the first attempt of each task without inputs that has one of specs. Nothing has run yet."""
+        """Open and return the first attempt of each task without inputs that has one of specs."""
         parts = self.parts
         if self._reuse or self.claim.ownership.epoch > 1:
             return {}
-        sources = (vertex for vertex, count in enumerate(parts.tasks.missing_counts) if not count)
+        states, numbers = parts.tasks.states, parts.tasks.attempt_numbers
+        runnable = (vertex for vertex, count in enumerate(parts.tasks.missing_counts) if not count)
+        sources = (vertex for vertex in runnable if states[vertex] == WAITING and not numbers[vertex])
         vertices = {spec: vertex for vertex in sources if (spec := parts.specs.read_spec(vertex)) in specs}
         for vertex in vertices.values():
             parts.queue.launch_source(vertex)
