@@ -14,6 +14,7 @@ from forerun.sink.records import CommandRecord
 
 UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
 DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
+VERIFIED_INPUTS_FLAG = 4  # The task is matched only on verified inputs, so that its descendants are matched in bulk.
 
 DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
 SHORT_OUTPUT_TYPE = DIGEST_TYPE  # Synthetic outputs of the default size are kept without an object each.

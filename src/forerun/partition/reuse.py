@@ -10,7 +10,7 @@ import numpy as np
 
 from forerun.job.arrays import Array
 from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, ReusePlan
+from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG, ReusePlan
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
@@ -114,6 +114,8 @@ class ResultReuse:
         for vertex in dict.fromkeys(vertices):
             if tasks.states[vertex] != WAITING or tasks.missing_counts[vertex]:
                 continue
+            if tasks.unverified_counts[vertex] and self._plan.flags[vertex] & VERIFIED_INPUTS_FLAG:
+                continue  # The task is offered again whenever an input is verified.
             if not all(input_digests := list(map(self._find_digest, tasks.get_inputs(vertex)))):
                 continue  # The task is offered again when that input is committed.
             read_digest = logged_digest = combine_input_digests(input_digests)

@@ -12,9 +12,10 @@ from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, Run
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, compute_offsets, sort_indices
 from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG
+from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG
 
 EXAMPLE_COUNT = 3
+MAX_AWAITED_LEVEL = 3  # Bounds the successive commits of hubs for which a task waits.
 
 
 @dataclass(frozen=True)
@@ -69,6 +70,10 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
     flags = ~is_held * np.uint8(UNNEEDED_FLAG) | is_delayed * np.uint8(DELAYED_FLAG)
+    # An unchanged reference commits at once, which is sooner than its descendants could be matched one by one.
+    is_hub = job.flags & HUB_FLAG > 0
+    readers = job.list_consumers(np.flatnonzero(is_hub & (job.levels <= MAX_AWAITED_LEVEL) & ~may_change & ~is_delayed))
+    flags[readers[~is_hub[readers] & ~may_change[readers] & ~is_delayed[readers]]] |= VERIFIED_INPUTS_FLAG
     return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview)
 
 
