@@ -38,6 +38,7 @@ state of a surviving consumer whose producer failed over, and the snapshot corre
 | A drain copied each 100 MB reference to every worker, because every check asked another target. `lab` took 179 s under a rolling restart, and 133 s after the fix (105 s without restarts). | 60 machines | One request in flight per output. |
 | A stopping scheduler's farewell arrived after its successor's heartbeat, and the successor counted as departed. | Simulator | The message names the incarnation. |
 | With 40 s tasks, two schedulers' shares overlapped at the start, and work queued behind foreign executions while other slots idled: 80 s instead of 40 s. | A scripted scenario | A share exchanges the slots that foreign long executions occupy. |
+| A snapshot omitted an adopted attempt whose primary had to run again, so its consumers in other partitions were rolled back. | Simulator, 3 of 1,000 seeds, once it required that the producer's present owner lacks a dropped attempt | The snapshot lists running attempts too. |
 | A new owner knew no durations, took 60 s tasks for a stall after 5 s, and preempted them. | Reading the code | The stall timeout is 4 times the longest duration, or the oldest adopted attempt. |
 
 ## Duplicates

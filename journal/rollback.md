@@ -96,6 +96,28 @@ A real kill cannot be timed between two messages. The deterministic simulator co
 `tests/simulation/test_rollbacks.py`: an owner that dies before its rollback messages arrive, a paused downstream scheduler, two
 rollbacks that share a descendant, and each position of a failing hub in a chain longer than the tag.
 
+## Hubs that do not fit the tag
+
+| Option | Objection |
+| --- | --- |
+| Send the cancellations between the walk and the cleanup | Still one walk per hop between partitions |
+| Restarted hubs (tags.md) | Covers a chain of hubs, but not a task that reads seven unrelated ones |
+| Number the distinct sets of hub ancestors at compile time | Changes the stored graph, and says nothing of attempts |
+| **An alias**: the sixth entry is a hash of all further hubs | Chosen |
+
+A partition tells the job's other partitions each alias that it creates, within a tick. The owner of a failed hub then names
+every alias that contains the hub in the same `Revoke`, so the tag's size and the message count are unchanged. Nothing depends on
+delivery: a scheduler cancels whatever the revocation did not name.
+
+## What `containment_ms` left out
+
+| Fault | Now |
+| --- | --- |
+| The verdict's wall-clock time crossed between schedulers unconverted, so a cascade's figure included their clock skew. | Schedulers estimate each other's monotonic clocks from round trips, as they do the workers'. The arrival of the answer caps the figure. |
+| A worker that never answered did not count. | `unacknowledged_count` |
+| A worker answered when it had asked for the kill. | It answers when the process tree is gone. |
+| A partition that had nothing running when the cascade reached it reported 0. | The time at which it learned is a lower bound. |
+
 ## Choice
 
 The broadcast for hubs, and the cascade for everything else. Only the broadcast meets 100 ms, but it costs two messages per worker

@@ -67,6 +67,47 @@ little of it even an oracle recovers.
 and 83.6 s. The first baseline run had a contended host. Total CPU fell by a quarter, and scheduler memory from 335-355 to
 288-292 B per task.
 
+## After adoption, steps and blob outputs
+
+Those features took one scheduler in one process from 16 to 22 µs per task and then to 1.4 times db27b0b, with a flat profile.
+The machine was loaded, so every comparison below ran side by side, once unless it gives a range. Differences under 2% are noise.
+
+**Instant tasks** (`run.py nightly --samples 10000 --time-scale 0 --workers 2 --slots 4 --schedulers 2`, or `state_machines.py`
+where marked):
+
+| Change | Scheduler CPU per task |
+| --- | --- |
+| Results recorded in one loop instead of two calls each; the audit reuses the primary's entry even after that has ended | -3% (one process) |
+| That, with launches and releases in batches, and a window of 512 instead of 2,048 | From 1.40 to 1.03-1.08 times db27b0b (one process), but still 1.19 times on a real cluster |
+| A window of 1,024 instead of 512; with 512 the workers ran out of work | -6% |
+| Log entries built in fewer passes, and no report interval for instant tasks | From 1.14 to 1.11 times db27b0b |
+| A partition's tasks ordered by height, so that a level is contiguous in every array | -2 to -4% |
+| Workers report 512 instant executions at a time instead of 256 | -7% |
+
+The benchmark in one process misled twice. It never sleeps, so it misses what a real scheduler pays for each wake-up on cold
+caches, and it favoured small batches. It also credited a numpy gather of the consumers, which took 126 µs per call in the real
+process, 1.6 µs per task. A sampling profiler showed neither. Wrapping every method that is called per batch in a CPU timer did.
+
+| Rejected | Result |
+| --- | --- |
+| An attempt's executions as fields of `Attempt` instead of two dicts | No gain, although dict lookups were 4.4% of the samples. It would have given `Attempt` a second writer. |
+| Transparent huge pages for the whole heap | -2% |
+| Reports of 1,024 and a window of 2,048 | +3% |
+
+**Tasks of 9 ms** (50 one-slot workers and one scheduler, 10 s of the saturated phase, µs per task):
+
+| | Scheduler | Workers |
+| --- | --- | --- |
+| db27b0b | 133-135 | 443-489 |
+| Before | 170 | 504 |
+| The event loop sleeps 20 ms after each step | 137 | 502 |
+| Prefetch of 0.4 s, with reports and verdicts delayed to match | 133 | 425 |
+| Both as shipped, with the batched loops | 112 | 420 |
+
+Sleeping would also delay every commit and every small job. The shipped form puts the workers' sockets in an epoll instance of
+their own and pauses only that. Both apply only while more than 0.2 s of work remains to be launched, so the tail is unchanged.
+Averaged over a whole small job, the sleep had seemed to gain only 3 to 6%.
+
 ## Prefetch depth against waste
 
 `nightly --samples 8000` on 600 workers, quiet, three runs each:

@@ -39,7 +39,21 @@ names, not types, so it misses a foreign attribute that has the name of an own o
 
 ## Memory on 600 workers
 
-Memory was compared only with instant tasks, where it rose from 283-293 to 300-310 B per task. That hid a larger increase: the
-main job on 600 workers takes 426 to 453 B per task (dedicated machine, seeds 2 to 4), against 290 B at db27b0b. The cause is not
-known. The difference is about 290 MB, or 60 kB for each of the 4,800 connections, so a small job on 600 workers would tell
-state per connection from state per task. Handovers, which hold a partition twice, are the other candidate.
+With instant tasks memory rose from 283-293 to 300-310 B per task, but the main job on 600 workers took 426 to 453 B. The first
+guess was 60 kB for each of the 4,800 connections. It was wrong: a thread that sampled one scheduler's resident set and
+`mallinfo2` showed 70 MB of growth with 40 workers and 71 MB with 600, which is 282 B per task. The heap, where TLS buffers
+live, grew by 7 MB.
+
+The rest was handovers. One run had seven, all in its last 15 s, and one added 72 MB to the sampled scheduler's peak: a third
+partition, and its whole log decoded. None could help. A scheduler with small frames is busy 80% of the time without being the
+limit, because its batches grow as it falls behind. A handover now also requires that the scheduler's slots idle for 30% of
+the time.
+
+| Change | Effect |
+| --- | --- |
+| No handover while the slots are busy | 36 B per task less for each one avoided |
+| Constant arrays in their smallest item type, and tags' hubs in a dict | Arrays after loading: 140 to 105 B per task |
+| Task ids hashed in chunks when steps are assigned | Removes 37 MB of temporary arrays per load, which had become the peak |
+| A new owner drops workers, auditors, input digests and command records as it reads the log | Not measured by itself |
+
+roofline.md has the CPU time.

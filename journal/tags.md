@@ -188,5 +188,5 @@ needs nine revocations, of which eight wait for a walk. It makes the common case
 On that last figure, restarted hubs looked like a necessary fix: 1,612 kB is over the 1 MB limit for a rollback. The figure
 assumes that both workers of every superseded attempt must be told. The scheduler in fact cancels only executions that are queued or
 running, a few per worker, in one message per worker; later results are refused as stale. So an overflowed hub costs the walk's
-latency and few bytes, and a second kind of revocation was not worth adding. This replay does not measure that latency. If deep
-chains of references prove common and their containment too slow, restarted hubs is the change to make.
+latency and few bytes, and a second kind of revocation was not worth adding. This replay does not measure that latency. [rollback.md](rollback.md)
+does, and describes the aliases that replaced truncation.
