@@ -28,6 +28,7 @@ class CommandTaskRunner:
     def __init__(self, cache: BlobCache, host_programs: HostPrograms, private_paths: list[Path], root: Path) -> None:
         self._shared_files = SharedFiles(cache.directory, root)
         self._runner = CommandRunner(self._shared_files, host_programs, private_paths)
+        self.startup_window = self._runner.startup_window
         self.stored_trees = StoredTreeCache(self._shared_files)
         self._directories = DirectoryPool(root)
         self._cache = cache

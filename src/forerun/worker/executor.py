@@ -89,6 +89,7 @@ class Executor:
         A cancellation kills the process tree and pins no output. The inputs stay pinned either way, for other
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
         """
+        await self._command_runner.startup_window.wait_until_passed()
         if isinstance(request.spec, CommandSpec) and request.spec.directories:
             return await self._command_runner.stored_trees.run_request(
                 request, self._expand_directories, self._execute_request

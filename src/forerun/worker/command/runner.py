@@ -32,7 +32,7 @@ class CommandRunner:
         self._host_scan: asyncio.Future[bytes] | None = None
         self._resolver = ExternalFileResolver()
         self._sandbox = Sandbox(private_paths)
-        self._startup_window = StartupWindow()
+        self.startup_window = StartupWindow()
         self._confined_launcher = Launcher(self._sandbox.build_launcher_command)
         self._unconfined_launcher = Launcher(build_launcher_command)
 
@@ -79,7 +79,7 @@ class CommandRunner:
         launcher = self._unconfined_launcher if sandbox is None else self._confined_launcher
         execution = CommandExecution(request, spec, directory, self._shared_files, sandbox)
         shell = request if isinstance(request, ShellRequest) else None
-        await self._startup_window.wait_until_passed()
+        await self.startup_window.wait_until_passed()
         with ExitStack() as holds:
             while True:
                 async with launcher.start_supervisor(shell.standard_fds if shell else ()) as supervisor:
@@ -89,13 +89,13 @@ class CommandRunner:
                     staged, launch = await run_blocking(execution.prepare_launch, layout, holds)
                     await supervisor.send_launch(shell.replace_script(launch) if shell else launch)
                     await request.slot.acquire()
-                    with self._startup_window.track_command():
+                    with self.startup_window.track_command():
                         results.append(result := await supervisor.run_command())
                 if not execution.needs_restart(result):
                     break
                 await run_blocking(execution.prepare_restart, staged, result)
             request.slot.release()
-            await self._startup_window.wait_until_passed()
+            await self.startup_window.wait_until_passed()
             if shell and result.outcome == "exited" and result.exit_status is not None:
                 shell.exit_status = result.exit_status
                 return []
