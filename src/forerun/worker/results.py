@@ -97,19 +97,15 @@ class ResultTable:
         for execution in executions:
             retained.pop(execution, None)
 
-    def drop_delayed(self, is_selected: Selector) -> list[tuple[WorkerPartition, int]]:
-        """Returns the partition and execution id of each dropped result."""
-        kept, dropped = [], []
+    def drop_delayed(self, is_selected: Selector) -> None:
+        kept = []
         for item in self._delayed:
             partition, result = item[3].partition, item[3].result
             # A result with files is still reported, because only that tells the scheduler to release its blobs.
-            if is_selected(partition, result.execution, result.hubs) and not isinstance(result.output, FileSet):
-                dropped.append((partition, result.execution))
-            else:
+            if isinstance(result.output, FileSet) or not is_selected(partition, result.execution, result.hubs):
                 kept.append(item)
         heapify(kept)
         self._delayed, self.flush_at = kept, -inf
-        return dropped
 
     def drop_partition(self, partition: WorkerPartition) -> list[Result]:
         """Returns the results that were never reported."""

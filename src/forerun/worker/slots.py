@@ -53,6 +53,8 @@ LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as runni
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
 # These two bound the time for which messages wait behind short tasks.
+# Revoked results that wait out an audit delay use no slot. Finding them at once would delay the host's other workers.
+RESULT_SCAN_DELAY_S = 0.3
 MAX_STARTS_PER_STEP = 512
 MAX_HASHING_PER_STEP_S = 0.02
 MAX_INLINE_INPUT_BYTES = 64 << 10  # Larger joins are hashed off the event loop.
@@ -92,6 +94,7 @@ class WorkerSlots:
         self._early = EarlyExecutions(effects, self._results)
         self._sequence = count()
         self._occupancy_at = inf
+        self._result_scan_at = inf
         self._step_hashing_s = 0.0
 
     @property
@@ -251,11 +254,21 @@ class WorkerSlots:
             return partition.key.job_key == job_key and is_revoked(hubs)
 
         self._partitions.add_revocation(revoke)
-        dropped = [(each.partition, each.id) for each in self._drop_executions(is_selected)]
-        for partition, execution_id in dropped + self._results.drop_delayed(is_selected):
-            self._partitions.record_revoked_execution(partition, execution_id, hub)
+        for execution in self._drop_executions(is_selected):
+            self._partitions.record_revoked_execution(execution.partition, execution.id, hub)
         self._confirm_containment(scheduler, revoke, is_selected)
         self._return_unrevoked()
+        self._result_scan_at = min(self._result_scan_at, self._effects.get_time() + RESULT_SCAN_DELAY_S)
+
+    def _drop_revoked_results(self) -> None:
+        self._result_scan_at, partitions = inf, self._partitions
+
+        def record_if_revoked(partition: WorkerPartition, execution_id: int, hubs: bytes) -> bool:
+            if hub := partitions.find_revoked_hub(partition.key.job_key, hubs):
+                partitions.record_revoked_execution(partition, execution_id, hub)
+            return hub is not None
+
+        self._results.drop_delayed(record_if_revoked)
 
     def _cancel_executions(self, scheduler: str, cancel: Cancel) -> None:
         """A delayed result that this misses occupies no slot and is refused later, which is cheaper than a search."""
@@ -308,6 +321,8 @@ class WorkerSlots:
         now = self._effects.get_time()
         if self._early.check_at <= now:
             self._check_early(now)
+        if self._result_scan_at <= now:
+            self._drop_revoked_results()
         sleeping, results, queue = self._sleeping, self._results, self._queue
         self._step_hashing_s = 0.0
         while sleeping and sleeping[0][0] <= now and self._step_hashing_s < MAX_HASHING_PER_STEP_S:
@@ -322,7 +337,7 @@ class WorkerSlots:
             results.flush_reports()
         if has_startable:
             return now
-        wake_at = sleeping[0][0] if sleeping else inf
+        wake_at = min(sleeping[0][0], self._result_scan_at) if sleeping else self._result_scan_at
         return min(self._occupancy_at + OCCUPANCY_SLACK_S, results.flush_at, self._early.check_at, wake_at)
 
     def _prepare_queued(self, now: float) -> bool:
