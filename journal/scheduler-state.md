@@ -47,7 +47,8 @@ live, grew by 7 MB.
 The rest was handovers. One run had seven, all in its last 15 s, and one added 72 MB to the sampled scheduler's peak: a third
 partition, and its whole log decoded. None could help. A scheduler with small frames is busy 80% of the time without being the
 limit, because its batches grow as it falls behind. A handover now also requires that the scheduler's slots idle for 30% of
-the time.
+the time. On a machine with a load average of 120 that still left four, one of them 3 s after the start. So the scheduler must
+also have a backlog, and all three must hold for 1.5 s.
 
 | Change | Effect |
 | --- | --- |

@@ -389,7 +389,9 @@ class Scheduler:
     def _offer_partition(self, now: float) -> None:
         remaining_counts = {key: partition.reactor.count_remaining() for key, partition in self._active.items()}
         busy_s, slot_busy_s = self.effects.get_busy_time(), self.tables.loads.slot_busy_s
-        self._handover.record_progress(remaining_counts, busy_s, slot_busy_s, now)
+        launchable_count = sum(reactor.count_launchable() for reactor, _ in self._active.values())
+        has_backlog = launchable_count > self.tables.loads.shared_slot_count
+        self._handover.record_progress(remaining_counts, busy_s, slot_busy_s, has_backlog, now)
         if move := self._handover.plan_move(self._shares.demands, now):
             self._peers.queue_message(move[0], Offer(move[1]))
 

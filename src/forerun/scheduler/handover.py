@@ -14,8 +14,9 @@ from forerun.net.peer_messages import Demand
 SAMPLE_COUNT = 5  # The measurements span this many liveness checks.
 MIN_SAMPLED_TASKS = 200
 OVERLOAD_UTILIZATION = 0.8
-# A busy scheduler handles larger batches, so it limits the job only if its slots also idle.
+# A busy scheduler handles larger batches, so it limits the job only if its slots idle despite a backlog.
 MAX_OVERLOAD_SLOT_UTILIZATION = 0.7
+MIN_OVERLOAD_S = 1.5  # Longer than the measurements span, so that one burst of work moves nothing.
 MIN_GAIN_S = 2.0
 MIN_GAIN_FRACTION = 0.2
 MOVE_INTERVAL_S = 1.5  # Between two moves that involve one scheduler, so that each is measured before the next.
@@ -44,7 +45,7 @@ class HandoverPlanner:
         self._remaining_counts: dict[PartitionKey, int] = {}
         self._produced_count = 0
         self._samples: deque[_Sample] = deque(maxlen=SAMPLE_COUNT)
-        self._is_overloaded = False
+        self._overloaded_since = inf
         self._task_rate = 0.0
         self._unused_since: dict[str, float] = {}  # For the schedulers without a partition.
         self._offered_at: dict[str, float] = {}  # By scheduler.
@@ -52,7 +53,12 @@ class HandoverPlanner:
         self._accepted_at = -inf
 
     def record_progress(
-        self, remaining_counts: dict[PartitionKey, int], busy_s: float, slot_busy_s: float, now: float
+        self,
+        remaining_counts: dict[PartitionKey, int],
+        busy_s: float,
+        slot_busy_s: float,
+        has_backlog: bool,
+        now: float,
     ) -> None:
         previous, self._remaining_counts = self._remaining_counts, remaining_counts
         if previous.keys() != remaining_counts.keys():
@@ -66,7 +72,8 @@ class HandoverPlanner:
             self.load = SchedulerLoad(spent_s / (now - started_at), cost_s)
             self._task_rate = task_count / (now - started_at)
             has_idle_slots = slot_busy_s - started_slot_busy_s < MAX_OVERLOAD_SLOT_UTILIZATION * (now - started_at)
-            self._is_overloaded = self.load.utilization >= OVERLOAD_UTILIZATION and has_idle_slots
+            is_overloaded = self.load.utilization >= OVERLOAD_UTILIZATION and has_idle_slots and has_backlog
+            self._overloaded_since = min(self._overloaded_since, now) if is_overloaded else inf
 
     def accept_offer(self, now: float) -> bool:
         if now < self._accepted_at + MOVE_INTERVAL_S:
@@ -86,7 +93,8 @@ class HandoverPlanner:
         peers = {
             name: each for name, each in peers.items() if now >= self._offered_at.get(name, -inf) + MOVE_INTERVAL_S
         }
-        move = self._plan_load_shedding(peers) if self._is_overloaded else self._plan_spread(peers, now)
+        is_overloaded = now >= self._overloaded_since + MIN_OVERLOAD_S
+        move = self._plan_load_shedding(peers) if is_overloaded else self._plan_spread(peers, now)
         if move:
             self._offered_at[move[0]] = now
         return move

@@ -9,13 +9,16 @@ FAST_PEER = Demand(10, {1: 20_000}, utilization=0.3, task_cost_s=100e-6)
 
 
 @pytest.mark.parametrize(
-    ("utilization", "slot_utilization", "expected_move"),
-    [(0.95, 0.3, ("peer", KEYS[0])), (0.95, 0.95, None), (0.5, 0.3, None)],
+    ("utilization", "slot_utilization", "backlog_start_s", "expected_move"),
+    [(0.95, 0.3, 0, ("peer", KEYS[0])), (0.95, 0.95, 0, None), (0.5, 0.3, 0, None), (0.95, 0.3, 3, None)],
 )
-def test_partition_moves_only_if_its_scheduler_leaves_slots_idle(utilization, slot_utilization, expected_move):
+def test_partition_moves_only_if_its_busy_scheduler_keeps_leaving_slots_idle(
+    utilization, slot_utilization, backlog_start_s, expected_move
+):
     planner = HandoverPlanner("own")
     for now in range(5):
+        remaining_counts = dict.fromkeys(KEYS, 100_000 - 2000 * now)
         planner.record_progress(
-            dict.fromkeys(KEYS, 100_000 - 2000 * now), utilization * now, slot_utilization * now, now
+            remaining_counts, utilization * now, slot_utilization * now, now >= backlog_start_s, now
         )
     assert planner.plan_move({"peer": FAST_PEER}, now) == expected_move
