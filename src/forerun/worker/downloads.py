@@ -23,14 +23,17 @@ class DownloadTable:
         self._server = server
         self._own_address = own_address
         self._peer_client = peer_client
-        self._tasks: dict[bytes, asyncio.Task[None]] = {}
+        self._tasks: dict[bytes, asyncio.Task[list[str]]] = {}
         self._timers: dict[bytes, asyncio.TimerHandle] = {}
         self._limit = asyncio.Semaphore(_MAX_CONCURRENT_DOWNLOADS)
 
     async def download_blobs(
         self, digests: list[bytes], sources: Sequence[str], client: BlobClient, count_bytes: Callable[[int], None]
-    ) -> None:
-        """Try to add digests to the cache, within BlobCache.fetch_blobs. Raises only the errors of the local disk."""
+    ) -> list[str]:
+        """Try to add digests to the cache, within BlobCache.fetch_blobs. Raises only the errors of the local disk.
+
+        Returns the senders of the blobs that stayed corrupt.
+        """
         for digest in digests:
             if timer := self._timers.pop(digest, None):
                 timer.cancel()
@@ -47,21 +50,27 @@ class DownloadTable:
                     self._timers[digest] = asyncio.get_running_loop().call_later(ABANDON_DELAY_S, task.cancel)
         if errors := [error for task in tasks if not task.cancelled() and (error := task.exception())]:
             raise errors[0]
+        return [address for task in tasks if not task.cancelled() for address in task.result()]
 
     async def close(self) -> None:
         for task in self._tasks.values():
             task.cancel()
         await asyncio.gather(*self._tasks.values(), return_exceptions=True)
 
-    async def _download_blob(self, digest: bytes, sources: list[Holder], count_bytes: Callable[[int], None]) -> None:
+    async def _download_blob(
+        self, digest: bytes, sources: list[Holder], count_bytes: Callable[[int], None]
+    ) -> list[str]:
         directory = self._cache.directory
         blob = PartialBlob(directory.temporary_directory / f"pieces-{digest.hex()}")
         download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client)
         try:
             async with self._cache.hold_blobs([digest]), self._limit:
                 self._server.partial_blobs[digest] = blob
-                if await download.download_blob(sources) and not directory.contains_blobs([digest]):
+                if not await download.download_blob(sources):
+                    return download.list_corrupt_senders()
+                if not directory.contains_blobs([digest]):
                     await directory.install_file(digest, blob.path)
+                return []
         finally:
             self._server.partial_blobs.pop(digest, None)
             blob.notify_waiters()

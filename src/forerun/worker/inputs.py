@@ -205,12 +205,18 @@ class InputFetcher:
 
         async with self._cache.reserve_space(sum(plan.files[digest].size for digest in digests)):
             large_digests = [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]
+            corrupt_senders = []
             if large_digests and self._is_worker:
-                await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
+                corrupt_senders = await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
             # A large blob that is still missing is read from one source at a time, which names each one's failure.
             digests = target.select_missing(digests)
             try:
                 await client.copy_blobs(digests, sources, target)
+            except BlobUnavailableError as error:  # A sender may have deleted its corrupt copy since.
+                message = "; ".join(
+                    [str(error), *(f"{each}: sent pieces of a corrupt copy" for each in corrupt_senders)]
+                )
+                raise BlobUnavailableError(message, error.unreachable_sources, error.digests) from None
             finally:
                 count_bytes(sum(map(self._cache.blobs.get_size, digests)))
 

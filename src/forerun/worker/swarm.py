@@ -102,6 +102,10 @@ class SwarmDownload:
                     return True
         return False
 
+    def list_corrupt_senders(self) -> list[str]:
+        """After a failed download, return who supplied the pieces of a complete file that has the wrong digest."""
+        return sorted({holder.address for holder in self._senders.values()}) if self._is_complete else []
+
     async def _fetch_and_hash(self, sources: Sequence[Holder]) -> bool:
         blob, hasher, hashed_count = self._blob, sha256(), 0
 
