@@ -55,10 +55,14 @@ def copy_to_array(values: NDArray[Any]) -> "array[int]":
     return array(values.dtype.char, values.tobytes())
 
 
-def copy_to_narrow_array(values: NDArray[Any]) -> "array[int]":
-    """Like copy_to_array, for integers that never change: the item type is the smallest that holds them."""
+def narrow_integers(values: NDArray[Any]) -> NDArray[Any]:
+    """Return a copy of constant values in the smallest signed type that holds them."""
     limit = max(int(values.max(initial=0)), -int(values.min(initial=0)))
-    return copy_to_array(values.astype(np.min_scalar_type(-limit - 1)))
+    return values.astype(np.min_scalar_type(-limit - 1))
+
+
+def copy_to_narrow_array(values: NDArray[Any]) -> "array[int]":
+    return copy_to_array(narrow_integers(values))
 
 
 def _gather_rows(offsets: "array[int]", values: "array[int]", rows: NDArray[np.int32]) -> RaggedArray:

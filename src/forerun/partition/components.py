@@ -5,7 +5,7 @@ from typing import NamedTuple
 from forerun.job.graph import PartitionGraph
 from forerun.job.manifest import JobManifest
 from forerun.job.reuse import ReusePlan
-from forerun.lineage.tasks import TaskTable
+from forerun.lineage.tasks import TaskTable, narrow_integers
 from forerun.net.messages import DefinePartition
 from forerun.partition.adoption import Adoption
 from forerun.partition.attempts import AttemptTable
@@ -49,7 +49,7 @@ class Components:
         graph = log.graph
         self.replicas = replicas
         self.level_count = manifest.level_count
-        self.levels = graph.levels.copy()
+        self.levels = narrow_integers(graph.levels)
         self.statistics = statistics = Statistics(counters)
         self.specs = specs = SpecTable(graph)
         self.steps = steps = StepTable(graph)

@@ -52,7 +52,8 @@ def _count_levels(parts: Components) -> LevelCounts:
     state_count = states.BLOCKED + 1
     levels_per_bin = -(-parts.level_count // MAX_LEVEL_BINS)
     bin_count = -(-parts.level_count // levels_per_bin)
-    counts = np.bincount(parts.levels // levels_per_bin * state_count + task_states, minlength=bin_count * state_count)
+    bins = parts.levels.astype(np.int32) // levels_per_bin
+    counts = np.bincount(bins * state_count + task_states, minlength=bin_count * state_count)
     by_state = counts.reshape(-1, state_count).T
     return LevelCounts(
         level_count=parts.level_count,

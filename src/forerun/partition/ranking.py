@@ -11,7 +11,7 @@ from itertools import pairwise
 import numpy as np
 
 from forerun.job.graph import PartitionGraph
-from forerun.lineage.tasks import copy_to_narrow_array
+from forerun.lineage.tasks import copy_to_narrow_array, narrow_integers
 
 MAX_WAVE_COUNT = 8  # A power of two, so that halving the count merges whole waves.
 WIDE_JOIN_INPUT_COUNT = 32
@@ -48,12 +48,12 @@ class Ranking:
             sources, targets = producers[start:stop], consumers[start:stop]
             np.maximum.at(path_lengths, sources, path_lengths[targets] + edge_lengths[targets])
             np.minimum.at(waves, sources, waves[targets])
-        self._path_lengths, self._waves = path_lengths, waves
+        self._path_lengths, self._waves = narrow_integers(path_lengths), waves
 
     def compute_ranks(self, wave_count: int) -> "array[int]":
         """Return the rank of each task, given a divisor of MAX_WAVE_COUNT. The lowest rank launches first."""
         waves = self._waves.astype(np.int32) // (MAX_WAVE_COUNT // wave_count)
-        return copy_to_narrow_array(waves * (self._path_lengths.max() + 1) - self._path_lengths)
+        return copy_to_narrow_array(waves * (int(self._path_lengths.max()) + 1) - self._path_lengths)
 
     def compute_depth_first_ranks(self) -> "array[int]":
         return copy_to_narrow_array(self._path_lengths)

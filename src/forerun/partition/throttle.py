@@ -51,9 +51,7 @@ class ExposureEstimator:
 
     def __init__(self, tasks: TaskTable) -> None:
         self._tasks = tasks
-        self._throttled_input_counts = (
-            array("i", [0]) * tasks.task_count
-        )  # Unverified inputs when first above the limit.
+        self._throttled_input_counts: dict[int, int] = {}  # By vertex: unverified inputs when first above the limit.
         self._exposures = array("f", [0]) * len(tasks.states)  # Of each live attempt's record, itself included.
 
     def get_exposure(self, vertex: int) -> float:
@@ -71,7 +69,7 @@ class ExposureEstimator:
         if not tasks.unverified_counts[vertex]:
             exposures[vertex] = 1.0
             return 0.0
-        if self._throttled_input_counts[vertex]:
+        if vertex in self._throttled_input_counts:
             exposure = self.infer_exposure(vertex)
         else:
             # An upper bound: it counts shared ancestors repeatedly and ignores the audits that have passed since.
@@ -81,7 +79,7 @@ class ExposureEstimator:
                     exposure += exposures[input_vertex]
         if exposure > limit:
             exposure = limit if is_in_window else self._count_exposure(vertex, limit)
-            if exposure > limit and not self._throttled_input_counts[vertex]:
+            if exposure > limit and vertex not in self._throttled_input_counts:
                 self._throttled_input_counts[vertex] = tasks.unverified_counts[vertex]
         exposures[vertex] = exposure + 1
         return exposure
@@ -92,7 +90,8 @@ class ExposureEstimator:
         An input with x unaudited ancestors on average is verified with probability exp(-x). This is the only current
         evidence about the ancestors of remote inputs.
         """
-        initial_count, unverified_count = self._throttled_input_counts[vertex], self._tasks.unverified_counts[vertex]
+        initial_count = self._throttled_input_counts.get(vertex, 0)
+        unverified_count = self._tasks.unverified_counts[vertex]
         if unverified_count >= initial_count:
             return inf if unverified_count else 0.0
         return -initial_count * log1p(-unverified_count / initial_count)
