@@ -54,9 +54,12 @@ simulator already finished the job. The omissions had two other causes:
 | After the last retry, keep the attempt open and direct it to machines that differ | Chosen (`partition/attribution.py`). Siblings and fingerprints only select further machines, so a wrong grouping costs executions and no result. |
 
 A probe uses no retry and cancels no partner. It ends because each round adds a domain, at most 16, or counts as
-repeated, at most 24 times. On equal hosts that have run the step, a bad sample costs no further execution. The
-fingerprints come from verified results, which needed no message; a host that has run nothing is probed blindly, until
-one task of the step has failed everywhere.
+repeated, at most 24 times. On equal hosts that have run the step, a bad sample costs about two further executions. The
+fingerprints come from verified results, which needed no message.
+
+The first version skipped hosts with an equal fingerprint, and stopped probing a step once one of its tasks had failed
+everywhere, to make a typo cheap. The simulator passed. A real cluster with 6 of 8 hosts broken omitted two good samples
+together with a truly bad one. Both shortcuts are gone, and a typo now costs 16 executions a task instead of 6.
 
 A fault that every reachable host shares, in a task without siblings, remains indistinguishable from bad data.
 

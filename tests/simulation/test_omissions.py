@@ -124,6 +124,30 @@ def test_sample_runs_where_its_siblings_succeeded_although_other_steps_work_ever
     finish_job(cluster, cluster.submit_job(lines))
 
 
+def test_bad_sample_does_not_take_slow_siblings_with_it_on_mostly_broken_hosts():
+    cluster = start_cluster_without_library(14, 12)
+    lines = make_samples(8)
+    lines[0] = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS))
+    lines[:8] = [each | {"inputs": ["slow" if index else "fast"]} for index, each in enumerate(lines[:8])]
+    job = cluster.submit_job([make_synthetic("fast"), make_synthetic("slow", sleep_ms=5000), *lines])
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures().keys() == {"s0/call"}
+
+
+@pytest.mark.parametrize(("good_count", "max_execution_count"), [(0, 18), (400, 10)])
+def test_bad_sample_is_probed_on_few_of_many_hosts(good_count, max_execution_count):
+    cluster = start_cluster(make_workers(40), tick_interval_s=0.1)
+    lines = [make_command(f"s{index}", [], Program()) for index in range(1, good_count + 1)]
+    job = cluster.submit_job([*lines, make_command("s0", [], Program(Behavior.ALWAYS_FAILS, duration_s=0.4))])
+
+    finish_job(cluster, job, "failed")
+
+    assert job.list_failures()[0].is_omissible
+    assert len(job["s0"].failing_hosts) <= max_execution_count
+
+
 def test_quick_errors_of_two_hosts_do_not_outvote_the_slow_success_of_the_third():
     cluster = start_cluster_without_library(3, 2)
     job = cluster.submit_job(make_samples(1))

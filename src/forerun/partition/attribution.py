@@ -10,6 +10,7 @@ from typing import NamedTuple
 from forerun.partition.retries import Site, TaskHistory
 from forerun.partition.steps import Step
 
+MIN_FAILED_DOMAINS = 8  # Before an omission, as far as that many are usable.
 MAX_FAILED_DOMAINS = 16
 MAX_ABSENCE_S = 30.0  # A worker that is restarting is awaited for this long.
 # Rounds of errors that came from no new domain. At the longest retry delay, these take about ten minutes.
@@ -45,10 +46,13 @@ def attribute_errors(
     usable = [each for each in untried if each.is_usable]
     targets = [] if is_controlled else [each for each in usable if each.site.domain in passing_domains]
     targets = targets or list(filter(has_other_tools, usable))
-    if not targets and is_omissible and not (is_controlled or step.has_failed_everywhere):
-        targets = [each for each in untried if each.site.worker not in tools and (each.is_usable or _may_return(each))]
     if not targets and is_omissible:
-        targets = [each for each in untried if has_other_tools(each) and _may_return(each)]
+        returning = list(filter(_may_return, untried))
+        targets = [
+            each for each in returning if has_other_tools(each) or not (is_controlled or each.site.worker in tools)
+        ]
+        if not is_controlled or len(failed_domains) < MIN_FAILED_DOMAINS:
+            targets += usable
     if targets and len(failed_domains) < MAX_FAILED_DOMAINS:
         is_stalled = history.repeated_probe_count >= MAX_REPEATED_PROBES
         return Attribution(set() if is_stalled else {each.site.domain for each in targets})

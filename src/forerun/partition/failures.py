@@ -235,8 +235,6 @@ class FailureHandler:
         if probed_domains:
             history.start_probe([each.site for each in workers], probed_domains)
             return self._reissue_execution(attempt, role)
-        if is_at_fault:
-            step.mark_failed_everywhere()
         message = error.message
         if history.has_succeeded or (history.is_omissible(kind) and not is_at_fault):
             evidence = "it succeeded elsewhere" if history.has_succeeded else "hosts that differ could not be tried"

@@ -53,16 +53,12 @@ class Step:
         self.first_attempts, self.retries = StepVerdicts(related), StepVerdicts(related)
         self.tools: dict[str, bytes] = {}  # By worker: CommandRecord.tools of its latest primary execution.
         self.faulty_domains: set[str] = set()  # Each has failed a task that was then verified elsewhere.
-        self.has_failed_everywhere = False  # A task has failed on every machine on which it was probed.
 
     def has_passed_on(self, worker: str) -> bool:
         return self.first_attempts.has_passed_on(worker) or self.retries.has_passed_on(worker)
 
     def add_faulty_domains(self, domains: set[str]) -> None:
         self.faulty_domains |= domains
-
-    def mark_failed_everywhere(self) -> None:
-        self.has_failed_everywhere = True
 
 
 class StepTable:

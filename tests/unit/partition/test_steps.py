@@ -37,12 +37,12 @@ def test_samples_without_numbers_are_grouped_by_level_and_resources():
 @pytest.mark.parametrize(
     ("passing", "other_tools", "absent", "faulty", "expected"),
     [
-        pytest.param("ab", "", "", "", ("", True), id="siblings pass where it failed"),
+        pytest.param("ab", "", "", "", ("cd", False), id="siblings pass where it failed"),
         pytest.param("cd", "", "", "", ("cd", False), id="siblings pass only elsewhere"),
         pytest.param("ab", "d", "", "", ("d", False), id="a host has other programs"),
-        pytest.param("", "", "", "", ("", True), id="all hosts are alike"),
-        pytest.param("", "d", "d", "", ("", False), id="the host with other programs is gone"),
-        pytest.param("ab", "d", "d", "", ("", True), id="it is gone, but siblings pass"),
+        pytest.param("", "", "", "", ("cd", False), id="all hosts are alike"),
+        pytest.param("", "d", "cd", "", ("", False), id="the host with other programs is gone"),
+        pytest.param("ab", "d", "cd", "", ("", True), id="it is gone, but siblings pass"),
         pytest.param("cd", "", "cd", "ab", ("", False), id="only hosts that failed correct siblings remain"),
     ],
 )
