@@ -37,6 +37,39 @@ The last 15 s are two or three successive audit failures in one chain, each cost
 the same tail, so no throttle removes it. Duplicate attempts on the idle slots could, but a task has one live attempt,
 and we did not try them.
 
+## A second search for a shorter tail
+
+The main job's slots are busy for 67 s: 60 s of work, 6 s under the corrupt reference and 1 s of retries. Every task descends from
+that reference, so no order avoids those 6 s. Only starting it sooner helps (early-start.md).
+
+`python -m experiments.policy.tail` bounds the rest. If the last tasks were all independent, so that a failed audit repeated
+nothing else, the tail at 33,000 tasks/s would still be 12.0 s, with a standard deviation of 1.2 s. It comes from the few tasks
+that fail twice. So 79 s is the floor for an order that ignores durations, and the shipped one is within 2 to 3 s of it.
+
+The one remaining lever is the number of audits near the end, which long tasks lower. It is weak: a third of the rate gives
+11.2 s, and a tenth 10.4 s. `duration` puts long tasks last, and is told their durations. Mean of seeds 1-16:
+
+| Order | `small` | `uneven` | `chains` |
+| --- | --- | --- | --- |
+| **`path/8`** | 78.1 s, 1.5% | 74.9 s, 1.5% | 63.0 s, 13.4% |
+| `duration/1`, throughout the job | 77.3 s, 1.6% | 73.6 s, 3.1% | 63.1 s, 13.2% |
+| `duration/3/9`, in the last nine levels | 77.7 s, 1.8% | 74.5 s, 2.1% | 63.7 s, 13.4% |
+
+A scheduler could learn only a sample's size. For that we ran the full main job on 32 seeds in a C++ port of the model, which was
+not kept, with a limit on unverified inputs as its throttle. The standard error of each mean is 0.27 s.
+
+| Order | Makespan | Extra |
+| --- | --- | --- |
+| `level:16`, the reference | 83.6 s | 1.6% |
+| **`path/8`** | 80.7 s | 1.4% |
+| Large samples last within each level | 80.6 s | 1.5% |
+| Large samples later by one level per factor of e | 80.6 s | 1.6% |
+| By two or five levels, in the last nine | 80.7 s, 80.9 s | 1.7%, 2.1% |
+| The panel joins count 16 levels | 82.1 s | 2.3% |
+
+We expected a second from it. But a late sample runs its levels in quick succession, so each failure there undoes more
+descendants, and that cancels the gain. The order is unchanged.
+
 ## Throttle
 
 `mesh`, 600 slots, 8 partitions, mean of seeds 1-8. The number is the limit on expected failures in a task's ancestry.
@@ -97,7 +130,7 @@ Mean of seeds 11-14. Each cell is makespan in seconds, then extra attempts. `exp
 | `trees` | 254.2, 0.5% | 50.7, 58.1% | 53.9, 13.0% | 50.8 / 53.9 |
 
 It loses on `shuffled-idle`, which assigns tasks to partitions at random: ancestors shared across partitions are counted
-repeatedly. That stands for misleading groups taken at face value, which the compiler avoids by clustering on structure.
+repeatedly (crossing-edges.md has the later fix). That stands for misleading groups taken at face value, which the compiler avoids by clustering on structure.
 On `trees` it trades 3 s for a quarter of the extra attempts.
 
 ## Releasing samples sooner
