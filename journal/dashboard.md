@@ -5,8 +5,8 @@ tasks. All figures are CPU time, from single runs on a shared 32-core machine wi
 
 ## Keeping it cheap for schedulers
 
-A tab never causes a query of its own. The dashboard process polls the cluster's status once a second, and loads a job's
-details at most once a second and only while a tab asks for them. A test sends 200 requests and counts the queries.
+Equal requests within 0.8 s share one query of the cluster, and nothing is queried while no tab is visible. The process used to
+poll without a pause, to keep its own time series; [the stores now record that](job-history.md). A test sends 200 requests and counts the queries.
 
 Level counts are one `numpy.bincount` over a partition's state array. Counters updated at each state change would make the
 reply free, but would put work on every task's path whether or not anyone watches, so they were not built.
@@ -24,7 +24,7 @@ is 10 s old. Binning in the scheduler is both less code and cheaper.
 
 ## Keeping it fluid
 
-Nothing on the page grows with the number of tasks: 32 level bins, 600 points of history, 7 rollbacks. Only the worker
+Nothing on the page grows with the number of tasks: 32 level bins, 240 points of history, 7 rollbacks. Only the worker
 grid grows, by one element per worker. That is small enough for SVG and plain DOM, so there is no canvas, no chart library
 and no build step. Each update builds a detached tree and patches the differences into the page, because replacing the
 nodes would drop the focus, the text selection and open tooltips once a second.
@@ -35,7 +35,8 @@ nodes would drop the focus, the text selection and open tooltips once a second.
 | Stub cluster: 1,000 workers that all change each second, 1M levels | 39 ms per second; 1,483 elements | 143 kB per status reply |
 
 The 180 MB are task names. Schedulers know a rollback's root only by index, and naming it loads its partition's names.
-`ref/genome` is worth that, and the names are released 60 s after the last request for the job.
+Keeping the names packed, without a Python string for each task, brought the process to 100-108 MB for the same job, and 129-142 MB
+after a sample's lookup, at 1.4% of a core.
 
 ## Downsampling
 
@@ -46,11 +47,41 @@ The first version divided the elapsed time by 300 at each pass. Its test failed 
 50,000 s: the interval boundaries moved at each pass, so the gaps between old points compounded. Intervals that are powers
 of two nest, and the test passes.
 
+## The time left
+
+`wait` had an estimate, but built it from its own successive reports, which `status` does not have. It is now a function of the stored
+history. The table gives the median absolute error as a share of the job's duration, from replaying one recorded run of each workload
+with sleeping tasks. The last two runs had failovers, because the machine starved their schedulers.
+
+| Estimate | `nightly` | `--samples 1600` | `lab` | `mesh` | `--samples 4000`, 600 slots | `storm` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Remaining tasks at the mean commit rate | 7% | 6% | 12% | 3% | 16% | 19% |
+| Remaining tasks at the execution rate, plus the commit delay | 10% | 8% | 4% | 7% | 29% | 23% |
+| The same, plus half a delay for each expected repetition | 6% | 6% | 2% | 5% | 24% | 19% |
+| The same, plus a whole delay (chosen) | 3% | 3% | 2% | 3% | 25% | 15% |
+
+The second row is the method that `wait` had. It was short by a constant 9 s of 88, which is 15 minutes of a real night. Of the 100,000
+tasks that are unverified at the end, 500 fail their audit and two or three fail it twice, so the job ends about two delays later. With
+n unverified tasks and failure rate p, the expected number of repetitions is the sum over k of 1 - exp(-n p^k). The factor was chosen on
+these same runs. The window of the rate, from 30 s to the whole run, changed no figure by more than one point.
+
+The commit rate gives nothing before the first commit, and those samples are not in its row. No row knows the critical path, which
+decides the last two columns.
+
+## Causes of failure
+
+A diagnosis quotes the command and the sample, so no two are equal. Its first line alone is nearly always "the command failed". The key
+is therefore that line, the exit status and the last error line of stderr, with names and numbers replaced. Indented lines are skipped,
+because every Java stack trace ends alike. The server groups and searches, and the page gets 100 rows and one message.
+
 ## What the screenshots changed
 
+- With two stores dead, the notice said "3 stores down", because the survivor was not ready either. It now names only the failed ones.
+- "Live" depended on the age that the server reported, so it stayed while a request hung. The page now times its last reply. It says
+  "Not live" 1.4 s after two stores are killed, and 2.4 to 3.2 s after they are paused.
 - Wait reasons come and go each second. As a list they changed the summary's height and moved every panel below, so they
   are one line that is always present.
-- The level panel was empty once a job had succeeded, because schedulers drop an ended job. It now keeps the last totals.
+- The level panel was empty once a job had ended, because schedulers drop the job. It is now hidden then.
 - Running tasks were 5,568 of 2M, a sliver of the progress bar. They are legible only on their own scale, which they have.
 
 ## Access
@@ -62,5 +93,4 @@ tests fail on any script error.
 
 ## Limits
 
-The history starts with the dashboard process. A failed or cancelled job has no level chart. The 1,000 workers were a stub,
-and only Chromium was tested.
+The 1,000 workers and the input-mismatch alarm were stubs, and only Chromium was tested.

@@ -155,3 +155,30 @@ def test_faults_raise_notices_and_stay_in_the_history_after_a_restart(start_clus
     report = json.loads(run_forerun("status", "night", "--json", "--cluster", cluster.directory).stdout)
     assert {each["kind"] for each in report["incidents"]} == expected_kinds
     assert {point["committed_count"] for point in report["timeline"]} >= {0, 1, 3}
+
+
+def test_history_and_failures_outlast_a_retry_and_a_restore(start_cluster, tmp_path):
+    source, target = start_cluster(schedulers=1), start_cluster(schedulers=1, workers=2)
+    tasks = [
+        {"id": "slow", "group": "a", "synthetic": {"sleep_ms": 3_600_000}},
+        {"id": "broken", "group": "b", "command": "exit 3", "outputs": ["out"]},
+        {"id": "good", "group": "c", "synthetic": {}},
+    ]
+    source.kill_node("worker-2")
+    with Client(source.directory) as client:
+        client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id="night")
+        wait_until(lambda: len(client.get_report("night").timeline) > 2)  # The ends of a timeline are not stored.
+        client.cancel("night")
+        client.retry("night")
+        retried_at = client.get_report("night").timeline[-1].time
+        wait_until(lambda: client.get_report("night").timeline[-3].time > retried_at + 1)
+        wait_until(lambda: (report := client.get_report("night")).failed_count and report.committed_count)
+        client.cancel("night")
+    run_forerun("backup", tmp_path / "backup", "--cluster", source.directory)
+    run_forerun("restore", tmp_path / "backup", "--cluster", target.directory)
+    with Client(target.directory) as client:
+        report = client.get_report("night")
+        assert [client.get_group_status("night", group).state for group in "abc"] == ["cancelled", "failed", "released"]
+    assert {each.kind for each in report.incidents} >= {"worker", "retry"}
+    assert [each.cause for each in report.failure_causes] == ["the command failed (exit status 3)"]
+    assert (report.released_group_count, report.group_count) == (1, 3)

@@ -1,10 +1,16 @@
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
-from forerun.client.failures import describe_cause, select_failures
+from forerun.client.catalog import JobCatalog
+from forerun.client.failures import FailureLog, describe_cause, select_failures
 from forerun.client.report import Failure, FailureCause
+from forerun.job.compiler import compile_tasks
+from forerun.sink.protocol import LogEntry
+from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 from forerun.worker.command.failure import format_failure
+from tests.harness.coroutines import run_async
 
 
 def create_failure(group, step, stderr, exit_status=1):
@@ -38,3 +44,22 @@ def test_failures_are_searched_and_ordered_by_the_frequency_of_their_causes():
     )
     assert select_failures([rare, *common], "CONTAMIN").failures == [rare]
     assert select_failures([rare, *common], "y/call").failures == [common[1]]
+
+
+@run_async
+async def test_failure_log_reads_only_failure_batches_unless_an_entry_has_version_1():
+    compiled = compile_tasks([{"id": f"t{index}", "synthetic": {}} for index in range(6)])
+    batches = {index: CommitBatch(2 if index else 1, failures=[TaskFailure(index, 1, "", "")]) for index in range(6)}
+    entries = [LogEntry("unreadable", None, str(index)) for index in range(5)] + [LogEntry("5", None)]
+    sink = SimpleNamespace(
+        read_blob=AsyncMock(side_effect=compiled.blobs.get),
+        read_log_entries=AsyncMock(side_effect=lambda job, starts: {0: entries[starts[0] : log_length]}),
+        read_batches=AsyncMock(side_effect=lambda digests: [batches[int(digest)] for digest in digests]),
+    )
+    log = FailureLog(sink, JobCatalog(sink, SimpleNamespace(partition_count=1, task_count=6), compiled.manifest), run=2)
+
+    log_length = 5
+    assert list(await log.read_failures([PartitionSummary(failed_count=4)], max_count=2)) == [1, 2]
+    assert list(await log.read_failures([PartitionSummary(failed_count=4)])) == [1, 2, 3, 4]
+    log_length = 6
+    assert (await log.read_failures([PartitionSummary(failed_count=5)]))[5].id == "t5"

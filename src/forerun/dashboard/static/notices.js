@@ -10,8 +10,7 @@ export function renderNotices(cluster, details) {
   const { notices = [], problems = [], jobs } = cluster.value ?? {};
   const error = cluster.error ?? (jobs && !details.isMissing ? details.error : null);
   // During an outage, the problems repeat the notices about the stores.
-  const hasOutage = notices.some((notice) => notice.kind === "outage");
-  const messages = [error, ...(hasOutage ? [] : problems)].filter(Boolean);
+  const messages = [error, ...(hasOutage(notices) ? [] : problems)].filter(Boolean);
   renderChildren("notices", [...messages.map((text) => ({ kind: "outage", text })), ...notices].map(createNotice));
 }
 
@@ -21,13 +20,17 @@ function createNotice({ kind, text, started_at, job_id }) {
   return createElement(job_id ? "a" : "p", attributes, text, " ", since);
 }
 
+function hasOutage(notices) {
+  return notices.some((notice) => notice.kind === "outage");
+}
+
 function isStale(resource) {
   return resource.value !== null && (resource.error !== null || Date.now() - resource.receivedAt > MAX_LIVE_AGE_MS);
 }
 
 export function renderLiveness(cluster, details) {
   if (!cluster.value) return;
-  const isOutage = cluster.value.jobs === null;
+  const isOutage = cluster.value.jobs === null || hasOutage(cluster.value.notices);
   const stale = isStale(cluster) ? cluster : (isOutage || isStale(details)) && details;
   document.body.classList.toggle("stale", stale === cluster);
   for (const id of ["job", "jobs"]) getElement(id).classList.toggle("stale", stale === details);
