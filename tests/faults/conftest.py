@@ -46,8 +46,7 @@ def open_cluster(tmp_path):
             except Exception as error:  # A timeout is usually only a symptom.
                 error.add_note("\n".join(cluster.list_problems()))
                 raise
-            problems = cluster.list_log_problems()
-            assert not problems, "\n".join([f"the logs are in {cluster.directory}", *problems])
+            cluster.check_logs()
 
     return open_ready_cluster
 

@@ -146,6 +146,10 @@ class ProcessCluster:
     def count_messages(self, name, pattern):
         return sum(bool(re.search(pattern, entry["message"])) for entry in self.read_log(name))
 
+    def check_logs(self):
+        problems = self.list_log_problems()
+        assert not problems, "\n".join([f"the logs are in {self.directory}", *problems])
+
     def list_log_problems(self):
         """Return each logger's first internal error or alarm."""
         problems = {}

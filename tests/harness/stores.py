@@ -139,6 +139,7 @@ async def run_stores(directory, store_count=3, start=True, ports=None):
                 cluster.start_nodes(*cluster.stores, bootstrap=True)
                 await cluster.wait_until_ready()
             yield cluster
+            cluster.check_logs()
         finally:
             await cluster.shut_down()
 

@@ -13,6 +13,7 @@ from msgspec.structs import asdict
 
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.machine import retain_transfer_buffers
 from forerun.metrics import Sample, serve_metrics
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
@@ -47,6 +48,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
     """Run a store until cancelled."""
     if config.etcd_credentials is None:
         raise InvalidInputError(f"a store needs the configuration file of role {Role.STORE}, not {config.role}")
+    retain_transfer_buffers()
     program = await asyncio.to_thread(find_etcd)
     async with AsyncExitStack() as stack:
         load_legacy = partial(load_legacy_copy, MemberDirectories(node.data_dir))

@@ -48,7 +48,7 @@ _SETTINGS = {
 }
 # Nothing is inherited, because other ETCD_* variables and proxy variables would change etcd's behaviour.
 _ENVIRONMENT = {f"ETCD_{name.upper().replace('-', '_')}": str(value) for name, value in _SETTINGS.items()}
-_ENVIRONMENT["GOMAXPROCS"] = "2"
+_ENVIRONMENT["GOMAXPROCS"] = "1"  # A second thread mostly spins; see journal/record-copies.md.
 
 
 def set_parent_death_signal() -> None:
