@@ -1,8 +1,7 @@
 """Topological analysis of a job's graph: levels, heights, cycles, connected components and hubs."""
 
-from dataclasses import dataclass
-
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from forerun.job.arrays import Array, RaggedArray, rank_representatives
@@ -15,8 +14,7 @@ WIDE_JOIN_INPUT_COUNT = 5
 MIN_VECTORIZED_FRONTIER_SIZE = 192  # Tasks plus their edges. Below this, a Python loop is faster than numpy calls.
 
 
-@dataclass(frozen=True)
-class Traversal:
+class Traversal(Struct, frozen=True):
     """The result of Kahn's algorithm in one direction of a graph."""
 
     order: NDArray[np.int32]  # Omits the tasks that are on a cycle or after one.

@@ -1,9 +1,9 @@
 """Encodes the blobs of each partition from a job's table and layout."""
 
 from concurrent.futures import Future
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 
 from forerun.job import limits
 from forerun.job.arrays import Array, invert_permutation, mark_run_starts, sort_pairs
@@ -13,15 +13,13 @@ from forerun.job.partitioning import Layout
 from forerun.job.table import TaskTable
 
 
-@dataclass(frozen=True)
-class PartitionInputs:
+class PartitionInputs(Struct, frozen=True):
     counts: Array
     vertices: Array
     remote_tasks: Array
 
 
-@dataclass(frozen=True)
-class JobAnalysis:
+class JobAnalysis(Struct, frozen=True):
     """What a partition's graph needs to know of the whole job. The arrays are by row."""
 
     levels: Array

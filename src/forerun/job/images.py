@@ -1,7 +1,6 @@
 """Pins the image archives of a job by digest."""
 
 import os
-import tarfile
 import zlib
 from pathlib import Path
 
@@ -67,6 +66,8 @@ class ImagePinner:
 
 
 def _validate_archive(path: Path) -> None:
+    import tarfile  # Most jobs have no image, and the import would delay a process's first submission.
+
     if not path.is_file():
         raise ValueError("it is not a regular file")
     try:

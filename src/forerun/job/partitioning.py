@@ -13,9 +13,9 @@
 
 from collections.abc import Iterator
 from concurrent.futures import Executor, Future
-from dataclasses import dataclass
 
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from forerun.job.analysis import Traversal, label_components
@@ -36,8 +36,7 @@ MIN_STRATUM_UNIT_COUNT = 32
 ACCEPTABLE_CUT_COST = 0.05
 
 
-@dataclass(frozen=True)
-class Layout:
+class Layout(Struct, frozen=True):
     """The position of each task in a compiled job."""
 
     rows: NDArray[np.int32]  # The row of each task index.
@@ -45,8 +44,7 @@ class Layout:
     starts: list[int]  # First task index of each partition, followed by the task count.
 
 
-@dataclass(frozen=True)
-class _Edges:
+class _Edges(Struct, frozen=True):
     producers: Array
     consumers: Array
     fans: Array

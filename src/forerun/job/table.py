@@ -3,11 +3,10 @@
 from bisect import bisect_left
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
-from dataclasses import dataclass
 from typing import TypeVar
 
 import numpy as np
-from msgspec import msgpack
+from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from forerun.errors import InvalidInputError
@@ -26,8 +25,7 @@ T = TypeVar("T")
 _SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
 
-@dataclass
-class TaskTable:
+class TaskTable(Struct):
     """The tasks of a job in the order of its file. A *row* is an index into these columns."""
 
     line_numbers: NDArray[np.int64]

@@ -2,8 +2,9 @@
 
 import re
 import shlex
-from dataclasses import dataclass
 from functools import lru_cache
+
+from msgspec import Struct
 
 from forerun.job.schema import quote_value
 
@@ -18,8 +19,7 @@ _MARKER = "\0"  # Stands for a placeholder while a script is scanned.
 _UNKNOWN = "?"
 
 
-@dataclass(frozen=True)
-class Placeholder:
+class Placeholder(Struct, frozen=True):
     name: str
     format: str
     quote: str | None  # The quote character that encloses it, or ""; None where no quoting is known to be safe.
@@ -41,8 +41,7 @@ class Placeholder:
         return f"{self.quote}{quoted}{self.quote}"
 
 
-@dataclass(frozen=True)
-class Template:
+class Template(Struct, frozen=True):
     prefix: str
     placeholders: tuple[Placeholder, ...]
     names: frozenset[str]

@@ -155,6 +155,8 @@ class SchedulerServer:
                 logger.warning("cannot read the assignments: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
+            if not self._core.partitions.assignments.revision:
+                self._tasks.create_task(self._sink.blobs.open_connection())
             self._deliver_event(self._core.apply_assignments, assignments)
             if assignments.jobs:
                 self._has_jobs.set()

@@ -4,14 +4,15 @@ import asyncio
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
-from forerun.blobs.protocol import MAX_BATCH_BLOBS
-from forerun.errors import BlobUnavailableError, InvalidInputError
+from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer
+from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import (
     UPLOAD_LIST_FORMAT,
@@ -47,6 +48,11 @@ class SinkBlobs:
     def close(self) -> None:
         self._blob_client.close()
         self._chains.close()
+
+    async def open_connection(self) -> None:
+        """Connect to the store that the next read will use."""
+        with suppress(ForerunError):
+            await self._pool.run_on_any(lambda link: self._blob_client.call_server(link.address, ProbeServer()))
 
     async def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of each digest. The caller bounds their total size."""

@@ -108,6 +108,11 @@ class StorePool:
         for link in self.links.values():
             link.close()
 
+    async def open_connections(self) -> None:
+        """Connect to every store that answers, so that the first real request need not."""
+        probes = (link.client.call(ProbeStore(), bool, _MIN_SUSPICION_TIMEOUT_S) for link in self.links.values())
+        await asyncio.gather(*probes, return_exceptions=True)
+
     def rank_links(self) -> list[StoreLink]:
         return sorted(self._preference, key=lambda link: link.is_suspected)
 

@@ -71,10 +71,11 @@ class BlobService:
         self._storage.close()
 
     async def run_maintenance(self) -> NoReturn:
-        async def wait_for_checks() -> NoReturn:
+        async def connect_and_wait_for_checks() -> NoReturn:
+            await self._pool.open_connections()
             await asyncio.shield(self._checks)
 
-        await run_until_first(self._maintenance.run_maintenance(), wait_for_checks())
+        await run_until_first(self._maintenance.run_maintenance(), connect_and_wait_for_checks())
 
     def request_collection(self) -> None:
         self._maintenance.request_collection()
