@@ -136,3 +136,12 @@ three were dropped. An idle machine might judge them differently.
 
 Tasks with external files were decoded and encoded again one by one. Tasks whose fields from `files` on are equal now share one
 encoding of those fields, which is spliced into their specs. Its gain was not measured separately.
+
+## A fourth pass
+
+A timeline of the threads showed three waits: specs and names were compressed only after the hubs were selected, ids were matched
+before the other columns were merged, and groups were selected after the edges' fans. Those now overlap, with up to 32 threads, and the
+forward traversal omits the shares (0.51 s to 0.38 s of CPU, one run each). The blobs are identical.
+
+On a quiet machine the main job is acknowledged after 2.2-2.9 s instead of 2.9-3.7 s (3 alternated runs). The changes were not timed
+apart. Of 18 core-seconds, the parsers use 11, with a flat profile; zlib uses 1.6, and clearing fresh pages 1.5.
