@@ -8,6 +8,7 @@ python -m benchmarks.executor slot      # commands like those of `lab` back to b
 
 import argparse
 import asyncio
+import math
 import os
 import statistics
 import subprocess
@@ -147,7 +148,8 @@ def measure_mounts(harness: Harness) -> None:
             path.parent.mkdir(parents=True, exist_ok=True)
             with open(path, "wb") as file:
                 file.truncate(size)
-        measure_mount(harness, root)
+        with patch("forerun.worker.mounts.monitor.MIN_REHASH_DELAY_S", math.inf):  # Repeated queries suggest a misread.
+            measure_mount(harness, root)
 
 
 def main() -> None:

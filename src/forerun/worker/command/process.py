@@ -49,6 +49,12 @@ def build_launcher_command() -> list[str]:
     return [sys.executable, "-I", "-S", "-X", "utf8", "-c", _LAUNCHER_CODE, str(package_parent)]
 
 
+def _build_launcher_environment() -> dict[str, str]:
+    # Without these two, each supervisor would resolve symbols again and create an arena for its second thread.
+    environment = {"LD_BIND_NOW": "1", "MALLOC_ARENA_MAX": "1"}
+    return environment | {name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"}
+
+
 class SupervisorConnection:
     """A supervisor that waits for its command."""
 
@@ -66,15 +72,17 @@ class SupervisorConnection:
         """Start the script. Whether this returns or is cancelled, the process tree is gone afterwards."""
         with suppress(ConnectionError):
             await asyncio.get_running_loop().sock_sendall(self._connection, START_MESSAGE)
-        exchange = asyncio.create_task(self._receive_result())
+        try:
+            return await self._receive_result()
+        except asyncio.CancelledError:
+            await wait_for_completion(asyncio.create_task(self._kill_command()), lambda: None)
+            raise
 
-        def kill_command() -> None:
-            self._connection.shutdown(socket.SHUT_WR)
-            # The supervisor may be stopped, or wait for a process that hangs in a filesystem.
-            timer = asyncio.get_running_loop().call_later(_EXIT_TIMEOUT_S, exchange.cancel)
-            exchange.add_done_callback(lambda _: timer.cancel())
-
-        return await wait_for_completion(exchange, kill_command)
+    async def _kill_command(self) -> None:
+        self._connection.shutdown(socket.SHUT_WR)
+        # The supervisor may be stopped, or wait for a process that hangs in a filesystem.
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._receive_result(), _EXIT_TIMEOUT_S)
 
     async def _receive_result(self) -> ProcessResult:
         loop = asyncio.get_running_loop()
@@ -170,7 +178,7 @@ class _LauncherProcess:
         with launcher_end:
             self._process = subprocess.Popen(
                 command,
-                env={name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"},  # For libpython.
+                env=_build_launcher_environment(),
                 cwd="/",
                 stdin=launcher_end.fileno(),
                 stdout=subprocess.DEVNULL,

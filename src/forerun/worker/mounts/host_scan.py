@@ -7,6 +7,7 @@ import stat
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from hashlib import sha256
 from pathlib import Path
@@ -50,7 +51,7 @@ _CONTENT_BUDGET_BYTES = 64 << 20
 _BLOCK_BYTES = 16 << 10
 # With cold caches, a listing mostly waits for the disk. So the subtrees at this depth are listed concurrently.
 _SPLIT_DEPTH = 4
-_PROCESS_COUNT = 16
+_CONCURRENCY = 16
 _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
 _LOCK_TIMEOUT_S = 5.0
@@ -165,14 +166,18 @@ class HostScanner:
                 candidates.append((not (is_program and int(match[3])), int(match[2]), match[1], line))
             else:
                 hasher.update(line)
-        remaining_bytes = _CONTENT_BUDGET_BYTES
+        remaining_bytes, hashed_paths = _CONTENT_BUDGET_BYTES, []
         for _, size, path, line in sorted(candidates):
-            remaining_bytes -= size + _BLOCK_BYTES
-            hasher.update(_hash_content(path) if remaining_bytes >= 0 else line)
+            if (remaining_bytes := remaining_bytes - size - _BLOCK_BYTES) >= 0:
+                hashed_paths.append(path)
+            else:
+                hasher.update(line)
         for name, status in sorted(scan_configuration(self._configuration_directory, self._private_paths).items()):
             if not stat.S_ISDIR(status.st_mode):
-                hasher.update(_hash_content(os.fsencode(name)))
+                hashed_paths.append(os.fsencode(name))
                 ctime_hasher.update(b"%d\n" % status.st_ctime_ns)
+        with ThreadPoolExecutor(_CONCURRENCY) as executor:
+            hasher.update(b"".join(executor.map(_hash_content, hashed_paths)))
         return Listing(hasher.digest(), ctime_hasher.digest(), checksums[_DIRECTORY_MARK], checksums[_IGNORED_MARK])
 
     def _list_files(self) -> Iterator[bytes]:
@@ -190,7 +195,7 @@ class HostScanner:
             subtrees = [
                 os.fsdecode(each[1:]) for each in directories.read().split(b"\0") if each[:1] == b"%d" % _SPLIT_DEPTH
             ]
-            parts = filter(None, (subtrees[index::_PROCESS_COUNT] for index in range(_PROCESS_COUNT)))
+            parts = filter(None, (subtrees[index::_CONCURRENCY] for index in range(_CONCURRENCY)))
             commands = [[*top_levels, *listing], *(["find", *part, "-mindepth", "1", *listing] for part in parts)]
             paths = [f"/proc/{os.getpid()}/fd/{file.fileno()}" for file in _run_programs(commands, files)]
             (lines,) = _run_programs([["sort", "-S", "256M", *paths]], files)
