@@ -16,7 +16,9 @@ and the programs are hashed, smallest first, up to 64 MiB. Equality was tested o
 separately installed machines. An error in that direction only prevents reuse.
 
 `find` and `sort` list the files, so the worker's GIL stays free. A scan takes 0.88 s with warm caches.
-On a freshly booted VM it takes about 8 s, so `forerun worker` starts it at once. In a local cluster it starts
+On a freshly booted VM one `find` took about 8 s, which was the slow one of three runs of `benchmarks/commands.py overhead`
+(23.5 ms per command instead of 4.5). With 16 processes that run took 12.3 ms. The content is now read by 16 threads too.
+ `forerun worker` starts it at once. In a local cluster it starts
 with the first command, whose result waits. The workers of a host share a
 scan through a file; checking that it still applies takes 30 ms. At first no scan was ever shared, because that check followed
 `/etc/mtab` into `/proc/self`. Workers queued for the lock, and a cluster's first command took 6 s.
@@ -28,9 +30,9 @@ fingerprint, and would be reused wrongly if the change were later undone exactly
 often the next scan found any difference, in ctimes too, and the fingerprint includes that count. A count keeps hosts with
 equal histories equal; a random salt would end reuse on a large cluster.
 
-A file that is added and deleted again shows only in its directory's ctime. So does a new `__pycache__`, which would end reuse
-whenever root imports a module for the first time. The shared file keeps checksums for each directory (148 kB here), and a ctime is
-excused if that directory's ignored entries changed. Both in one directory between two scans are still missed.
+A file that is added and deleted again shows only in its directory's ctime. So does a new `__pycache__`. The first version excused a
+directory whose ignored entries had changed, and so missed the two together. Now every ctime counts. The price is one night
+without reuse if root imports a package under `/usr` that was installed without bytecode.
 
 Workers in user namespaces cannot read some directories. They shared the file with others, and each switch between the two views
 counted as a change. Each view now has its own file.

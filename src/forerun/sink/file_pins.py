@@ -6,7 +6,7 @@ mount, and shares it with the jobs that reuse its results.
 
 from msgspec import Struct
 
-FILE_KEY_BYTES = 16
+FILE_KEY_BYTES = FILE_DIGEST_BYTES = 8
 MAX_VOTE_COUNT = 4096  # In one request.
 BUCKET_COUNT = 256  # A file's bucket is the first byte of its key.
 

@@ -62,7 +62,7 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
 
 class PinSet(Struct, frozen=True):
     id: bytes
-    digests: dict[bytes, bytes] | None  # By file key. None if they are too many for a message.
+    pins: bytes | None  # The key and the digest of each file. None if they are too many for a message.
 
 
 class TaskFailure(Struct, frozen=True):

@@ -6,13 +6,22 @@ from itertools import groupby, islice
 from msgspec import Struct, msgpack
 
 from forerun.errors import InvalidInputError
-from forerun.sink.file_pins import BUCKET_COUNT, FILE_KEY_BYTES, MAX_VOTE_COUNT, MountKey, VoteOutcome
+from forerun.sink.file_pins import (
+    BUCKET_COUNT,
+    FILE_DIGEST_BYTES,
+    FILE_KEY_BYTES,
+    MAX_VOTE_COUNT,
+    MountKey,
+    VoteOutcome,
+)
 from forerun.sink.records import PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key, get_assignment
 
 _PIN_SET_ID_BYTES = 8
-_MAX_EXPORTED_PIN_COUNT = 32_768  # Of one job. They must fit into the command that restores it.
+_PIN_BYTES = FILE_KEY_BYTES + FILE_DIGEST_BYTES
+_LOST_PIN_SET = PinSet(b"lost", b"")  # Refuses every vote, so the job continues only on request.
+_MAX_EXPORTED_PIN_COUNT = 90_000  # Of one job. They must fit into the command that restores it.
 
 _Vote = tuple[list[str], bytes]  # The names of a domain, and its digest.
 _Bucket = dict[bytes, bytes | list[_Vote]]  # By file key: the pin, or the votes so far.
@@ -39,7 +48,9 @@ class RecordVotes(Struct, tag=True):
         job, path = current.job, self.mount.path
         if (pin_set := _get_pin_set_ids(transaction, job.key).get(path)) is None:
             pin_set = sha256(msgpack.encode((job.id, job.submitted_at, job.run, path))).digest()[:_PIN_SET_ID_BYTES]
-            attach_pin_sets(transaction, job.key, {path: PinSet(pin_set, {})})
+            attach_pin_sets(transaction, job.key, {path: PinSet(pin_set, b"")})
+        if pin_set == _LOST_PIN_SET.id:
+            return VoteOutcome(pin_set, set(), set(self.digests))
         outcome = VoteOutcome(pin_set, set(), set())
         buckets = {index: _read_bucket(transaction, pin_set, index) for index in {key[0] for key in self.digests}}
         for key, digest in self.digests.items():
@@ -63,22 +74,18 @@ def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
     pin_sets, remaining_count = {}, _MAX_EXPORTED_PIN_COUNT
     for path, pin_set in _get_pin_set_ids(records, job_key).items():
         entries = (item for index in range(BUCKET_COUNT) for item in _read_bucket(records, pin_set, index).items())
-        digests = dict(islice(((key, each) for key, each in entries if isinstance(each, bytes)), remaining_count + 1))
-        if is_complete := len(digests) <= remaining_count:
-            remaining_count -= len(digests)
-        pin_sets[path] = PinSet(pin_set, digests if is_complete else None)
+        pins = list(islice((key + each for key, each in entries if isinstance(each, bytes)), remaining_count + 1))
+        if is_complete := len(pins) <= remaining_count:
+            remaining_count -= len(pins)
+        pin_sets[path] = PinSet(pin_set, b"".join(sorted(pins)) if is_complete else None)
     return pin_sets
 
 
 def attach_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
-    """Give the job pin_sets, by mount path. Those that do not exist are created, if they come with their digests."""
+    """Give the job pin_sets, by mount path. Those that do not exist are created."""
     for path, pin_set in pin_sets.items():
         if transaction.get_record(_REFERENCE_COUNTS, pin_set.id.hex()) is None:
-            if pin_set.digests is None:
-                continue
-            for index, pins in groupby(sorted(pin_set.digests.items()), lambda pin: pin[0][0]):
-                bucket: _Bucket = dict(pins)
-                transaction.put_record(_BUCKETS, _format_bucket_key(pin_set.id, index), bucket)
+            pin_set = _import_pin_set(transaction, pin_set)
         _add_references(transaction, pin_set.id, 1)
         ids = _get_pin_set_ids(transaction, job_key) | {path: pin_set.id}
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), ids)
@@ -91,6 +98,16 @@ def detach_pin_sets(transaction: Transaction, job_key: int) -> None:
             for index in range(BUCKET_COUNT):
                 transaction.delete_records(_format_bucket_key(pin_set, index), _BUCKETS)
     transaction.delete_records(format_job_key(job_key), _JOB_PIN_SETS)
+
+
+def _import_pin_set(transaction: Transaction, pin_set: PinSet) -> PinSet:
+    if (data := pin_set.pins) is None:
+        return _LOST_PIN_SET
+    pins = (data[offset : offset + _PIN_BYTES] for offset in range(0, len(data), _PIN_BYTES))
+    for index, group in groupby(pins, lambda pin: pin[0]):
+        bucket: _Bucket = {pin[:FILE_KEY_BYTES]: pin[FILE_KEY_BYTES:] for pin in group}
+        transaction.put_record(_BUCKETS, _format_bucket_key(pin_set.id, index), bucket)
+    return pin_set
 
 
 def _get_pin_set_ids(records: RecordReader, job_key: int) -> dict[str, bytes]:

@@ -78,9 +78,7 @@ def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkey
 
 def test_file_that_is_restored_before_it_is_hashed_is_refused(worker, root, monkeypatch):
     rewrite_file(root / "data/read", "v1", "v2")
-    monkeypatch.setattr(
-        large_files, "_hash_blocks", lambda _: rewrite_file(root / "data/read", "v2", "v1") or bytes(16)
-    )
+    monkeypatch.setattr(large_files, "_hash_blocks", lambda _: rewrite_file(root / "data/read", "v2", "v1") or bytes(8))
     with pytest.raises(ExecutionError, match="was written to while the task ran"):
         worker.run(create_pinned_command(worker, root, f"{root}/data/read > out"))
 
@@ -91,7 +89,7 @@ def test_misread_digest_is_replaced(harness, worker, peer, root, monkeypatch):
     for each in (peer, harness.start_worker()):
         each.run(request)
     with monkeypatch.context() as patch, pytest.raises(ExecutionError, match="differs"):
-        patch.setattr(large_files, "_hash_blocks", lambda _: bytes(16))
+        patch.setattr(large_files, "_hash_blocks", lambda _: bytes(8))
         (root / "data/read").touch()
         worker.run(request)
     harness.wait_until(lambda: query_mount(worker, root) == request.mount_fingerprints[str(root)])

@@ -99,9 +99,8 @@ def test_file_that_is_added_and_removed_does_not_restore_the_fingerprint(worker,
 
 
 def test_bytecode_cache_keeps_the_fingerprint(worker, host_root):
-    fingerprint = query_fingerprint(worker)
     (cache := host_root / "usr/lib/a/b/__pycache__").mkdir()
-    assert query_fingerprint(worker) == fingerprint
+    fingerprint = query_fingerprint(worker)
     (cache / "module.pyc").touch()
     assert query_fingerprint(worker) == fingerprint
 

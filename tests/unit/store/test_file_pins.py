@@ -1,11 +1,12 @@
 """The votes by which a job pins the large files of its mounts."""
 
+import pytest
 from msgspec.structs import replace
 
 from forerun.store import commands, file_pins
 from tests.unit.store.job_records import JobRecords
 
-KEY, V1, V2 = b"k" * 16, b"1" * 16, b"2" * 16
+KEY, V1, V2 = b"k" * 8, b"1" * 8, b"2" * 8
 
 
 def cast_vote(records, job, domain_names, digest):
@@ -44,7 +45,9 @@ def test_shared_pins_are_deleted_with_their_last_job(monkeypatch):
     assert [name for (name, _), value in records.transaction.changes.items() if value and "pin" in name] == []
 
 
-def test_restored_job_has_its_pins():
+@pytest.mark.parametrize(("max_count", "expected"), [(1, "pinned"), (0, "refused")])
+def test_restored_job_has_its_pins_or_refuses_every_version(monkeypatch, max_count, expected):
+    monkeypatch.setattr(file_pins, "_MAX_EXPORTED_PIN_COUNT", max_count)
     job = create_pinned_job(records := JobRecords())
     restored = (other := JobRecords()).create_job("first", file_pins.export_pin_sets(records.transaction, job.key))
-    assert [cast_vote(other, restored, "c", digest) for digest in (V2, V1)] == ["refused", "pinned"]
+    assert [cast_vote(other, restored, "c", digest) for digest in (V2, V1)] == ["refused", expected]

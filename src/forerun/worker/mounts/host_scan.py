@@ -5,6 +5,7 @@ import os
 import re
 import stat
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -36,13 +37,10 @@ _IGNORED_PATHS = (
     *(f"{prefix}/lib/{name}" for prefix in ("", "/usr") for name in ("modules", "firmware", "sysimage")),
 )
 _IGNORED_NAMES = ("__pycache__", "*.jsa", ".uuid", ".git")  # Caches that differ between equal installations.
-# A line has what identifies the entry, two NULs, and its ctime. That of a file or a link starts with its path.
-_DIRECTORY_MARK, _IGNORED_MARK = b"d", b"i"
-_LISTING_EXPRESSION = (
-    *("-printf", r"i%h\0\0%f %i\n", "-o"),
+_LISTING_EXPRESSION = (  # A line has what identifies the entry, two NULs, and its ctime.
     *("-type", "f", "-printf", r"%p\0%s %m %T@\0\0%C@\n", "-o"),
     *("-type", "l", "-printf", r"%p\0->%l\0\0%C@\n", "-o"),
-    *("-type", "d", "-printf", r"d%p\0\0%C@\n"),
+    *("-type", "d", "-printf", r"\0\0%C@\n"),
 )
 _FILE_LINE = re.compile(rb"([^\0]*)\0(\d+) \d+ -?\d+\.(\d+)\n")
 
@@ -59,20 +57,8 @@ _MAX_HISTORY_LENGTH = 64
 
 
 class Listing(Struct):
-    """One scan's view of the system directories. Only programs_digest is equal on equal hosts."""
-
-    programs_digest: bytes
-    ctime_digest: bytes  # Of the files and links.
-    # Checksums, by the checksum of a directory's path.
-    directory_ctimes: dict[int, int]
-    ignored_entries: dict[int, int]
-
-    def shows_change(self, earlier: "Listing") -> bool:
-        """Return whether a command may have seen another state since earlier, even one that was undone."""
-        changed_directories = dict(self.directory_ctimes.items() - earlier.directory_ctimes.items())
-        return (self.programs_digest, self.ctime_digest) != (earlier.programs_digest, earlier.ctime_digest) or any(
-            self.ignored_entries.get(key) == earlier.ignored_entries.get(key) for key in changed_directories
-        )
+    programs_digest: bytes  # Equal on equal hosts.
+    ctime_digest: bytes  # Covers directories too, so it shows a file that was added and removed.
 
 
 class Scan(Struct):
@@ -84,7 +70,7 @@ class Scan(Struct):
     change_counts: dict[bytes, int]  # By programs_digest: how often a change has followed that state.
 
 
-_SCAN_FORMAT = StoredFormat("host-programs", 2, Scan)
+_SCAN_FORMAT = StoredFormat("host-programs", 3, Scan)
 
 
 class HostScanner:
@@ -140,7 +126,7 @@ class HostScanner:
         started_at = time.monotonic()
         listing, change_counts = self._read_listing(), dict(previous.change_counts) if previous else {}
         # A state that returns gets a new fingerprint: commands may have seen the undone change before any scan did.
-        if previous and listing.shows_change(previous.listing):
+        if previous and listing != previous.listing:
             change_counts[previous.listing.programs_digest] = change_counts.pop(previous.listing.programs_digest, 0) + 1
             change_counts = dict(list(change_counts.items())[-_MAX_HISTORY_LENGTH:])
         fingerprint = sha256(listing.programs_digest + b"%d" % change_counts.get(listing.programs_digest, 0)).digest()
@@ -149,17 +135,14 @@ class HostScanner:
 
     def _read_listing(self) -> Listing:
         hasher, ctime_hasher = sha256(), sha256()
-        checksums: dict[bytes, dict[int, int]] = {_DIRECTORY_MARK: {}, _IGNORED_MARK: {}}
         program_directories = set(map(os.fsencode, self._program_directories))
         candidates = []
         for entry in self._list_files():
             line, _, ctime = entry.partition(b"\0\0")
-            if (table := checksums.get(line[:1])) is not None:
-                key = crc32(line[1:])
-                table[key] = crc32(ctime, table.get(key, 0))
+            ctime_hasher.update(ctime)
+            if not line:
                 continue
             line += b"\n"
-            ctime_hasher.update(ctime)
             # A package dates its files in whole seconds, equally on every host. Other times are this host's own.
             match = _FILE_LINE.fullmatch(line) if b"bin/" in line or not line.endswith(b".0000000000\n") else None
             if match and ((is_program := os.path.dirname(match[1]) in program_directories) or int(match[3])):
@@ -178,7 +161,7 @@ class HostScanner:
                 ctime_hasher.update(b"%d\n" % status.st_ctime_ns)
         with ThreadPoolExecutor(_CONCURRENCY) as executor:
             hasher.update(b"".join(executor.map(_hash_content, hashed_paths)))
-        return Listing(hasher.digest(), ctime_hasher.digest(), checksums[_DIRECTORY_MARK], checksums[_IGNORED_MARK])
+        return Listing(hasher.digest(), ctime_hasher.digest())
 
     def _list_files(self) -> Iterator[bytes]:
         """Yield a line for each entry, sorted. Other processes do that without holding this one's GIL."""
@@ -187,11 +170,11 @@ class HostScanner:
             *(("-path", glob.escape(path)) for path in ignored_paths),
             *(("-name", each) for each in _IGNORED_NAMES),
         ]
-        pruning = ["(", "-false", *(word for test in tests for word in ("-o", *test)), ")", "-prune"]
+        pruning = ["(", "-false", *(word for test in tests for word in ("-o", *test)), ")", "-prune", "-o"]
         listing = [*pruning, *_LISTING_EXPRESSION]
         top_levels = ["find", *self._roots, "-maxdepth", str(_SPLIT_DEPTH)]
         with ExitStack() as files:
-            (directories,) = _run_programs([[*top_levels, *pruning, "-o", "-type", "d", "-printf", r"%d%p\0"]], files)
+            (directories,) = _run_programs([[*top_levels, *pruning, "-type", "d", "-printf", r"%d%p\0"]], files)
             subtrees = [
                 os.fsdecode(each[1:]) for each in directories.read().split(b"\0") if each[:1] == b"%d" % _SPLIT_DEPTH
             ]
@@ -207,7 +190,7 @@ class HostScanner:
 
 def _run_programs(commands: list[list[str]], files: ExitStack) -> list[BinaryIO]:
     """Run commands concurrently, and return their outputs, which files closes."""
-    outputs: list[BinaryIO] = [files.enter_context(open(os.memfd_create("listing"), "rb")) for _ in commands]  # noqa: SIM115
+    outputs: list[BinaryIO] = [files.enter_context(tempfile.TemporaryFile()) for _ in commands]  # noqa: SIM115
     environment = {"PATH": os.defpath, "LC_ALL": "C"}
     processes = [
         subprocess.Popen(command, env=environment, stdout=output, stderr=subprocess.DEVNULL)

@@ -7,16 +7,16 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun.formats import StoredFormat
+from forerun.sink.file_pins import FILE_DIGEST_BYTES
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.mounts.host_cache import update_cached_value
 from forerun.worker.mounts.snapshot import MountSnapshot
 
 _BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.
-_DIGEST_BYTES = 16
 _CACHE_FILE_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
 _MIN_LOCK_TIMEOUT_S = 5.0
 _MIN_READ_BYTES_PER_S = 50 << 20
-_ENTRY_FORMAT = StoredFormat("file-digest", 1, tuple[bytes, bytes])  # The version, and its digest.
+_ENTRY_FORMAT = StoredFormat("file-digest", 2, tuple[bytes, bytes])  # The version, and its digest.
 
 
 def hash_large_file(path: bytes, status: os.stat_result, image_id: bytes, is_rehash: bool = False) -> bytes:
@@ -65,4 +65,4 @@ def _hash_blocks(path: bytes) -> bytes:
             raise
     finally:
         os.close(fd)
-    return hasher.digest()[:_DIGEST_BYTES]
+    return hasher.digest()[:FILE_DIGEST_BYTES]
