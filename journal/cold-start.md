@@ -14,7 +14,8 @@ Any later cold start hears from every store, and a minority of lost promises lea
 | Question | Answer, and why |
 | --- | --- |
 | Start all members at once, or one and then learners? | One, then learners. It is the path that a restart needs anyway, and a cluster of one elects itself at once. The stores are ready about 0.6 s after the proposal. The other was not built. |
-| Must the holder of the newest copy found the generation? | No. With a full disk it would block the others, so a store whose start failed ranks last and only supplies its copy. |
+| Must the holder of the newest copy start the generation? | No. With a full disk it would block the others, so a store whose start failed ranks last and only supplies its copy. |
+| May the stores' etcd versions differ? | They could not: a generation that 3.5 started refuses members with 3.4, whose failed joins then ranked them last for ever. One store with 3.5 and two with 3.4 were still not ready after 50 s. The proposer now has the least version, and always one that a majority can join. They are ready in 3 s. |
 | Does a promise always bind? | No. An old disk can hold a promise from an interrupted start that is above the running generation, and its store could never rejoin. The promise is void once a majority runs the lower one. |
 | Where do revisions continue? | From the newest copy's, or from the time in microseconds if that is greater. The clock matters only for a new sink or after most disks are lost, when workers may still hold blobs under old job keys. |
 | How is etcd's 6 s stall after a snapshot detected without reading its files? | The leader promotes a learner only once it has caught up. A promoted member that does not serve within 0.3 s is restarted once. |
@@ -25,24 +26,21 @@ Any later cold start hears from every store, and a minority of lost promises lea
 a minority of old, empty or damaged disks needs no fault. It checks that no acknowledged write is lost, that no generation is founded twice,
 that no running voter is removed, and that every state can reach one in which all stores serve.
 
-`python -m tests.unit.store.startup_search STORES FAULTS WRITES [OPTIONS] --processes 8` found no violation within these bounds:
+`python -m tests.unit.store.startup_search STORES FAULTS WRITES [OPTIONS] --processes 4` found no violation within these bounds:
 
 | Stores | Faults | Writes | Options | States | CPU time |
 | --- | --- | --- | --- | --- | --- |
-| 3 | 1 | 1 | | 34,156 | 4 s |
-| 3 | 1 | 1 | `--exclusion` | 11,213 | 4 s |
-| 3 | 2 | 1 | | 945,130 | 3 min |
-| 5 | 0 | 2 | | 19,930 | 8 s |
-| 5 | 1 | 1 | `--max-delayed 0 --exclusion` | 54,208 | 19 s |
-| 5 | 1 | 1 | `--max-delayed 0` | 327,254 | 2 min |
-| 5 | 1 | 1 | `--max-delayed 1` | 2,450,885 | 12 min |
+| 3 | 1 | 1 | | 4,119 | 3 s |
+| 3 | 1 | 1 | `--exclusion` | 4,578 | 3 s |
+| 3 | 2 | 1 | | 181,477 | 98 s |
+| 5 | 1 | 1 | | 137,448 | 92 s |
+| 5 | 1 | 2 | | 331,771 | 208 s |
+| 5 | 1 | 1 | `--stale-promise 3` | 359,697 | 241 s |
+| 5 | 1 | 1 | `--exclusion` | 601,338 | 518 s |
 
 A fault is a crash of one store or of all at any step, a start that fails, or a rival proposal. With `--exclusion`, `recover` excludes every
-store that is down and no disk fails. `--max-delayed` limits how many stores at a time hold a decision that their report does not show yet.
-The test suite runs the first two rows, and five stores without a fault.
-
-Two larger searches of five stores with one fault were stopped while still growing: `--max-delayed 2` at 18 million states, and no limit
-at 28 million. Neither had found a violation of safety. Recovery is checked only when a search ends.
+store that is down and no disk fails. Any number of stores may act on outdated reports. The test suite runs the first two rows, and five
+stores with one fault or with two writes.
 
 ### Making five stores finish
 
@@ -54,12 +52,28 @@ The first search needed 159,755 states for the first row and 7,274,642 for the t
 | Try every order of rival proposers | Not a reduction: their order had depended on the order in which the search met them | 110,378 |
 | After the last fault, merge the copies and promises that an intact, started store outranks. Once every store is up and a generation has a quorum, renumber it and forget the earlier ones. | That store takes part in every later cold start. The search asserts that the quorum then lasts. | 34,156 |
 
-A test runs the search with and without the last row, and requires the same set of representatives. That comparison found both of our mistakes:
-the order of rivals, and a bad disk that is inspected again after a refused join.
+A test that compares the search with and without the last row found both of our mistakes: the order of rivals, and a bad disk that is
+inspected again after a refused join.
 
 We guessed that the bad disks caused the growth. A count by kind of fault, with intact disks, gave 4,563 states for a power loss, 19,408 for a
-rival and over 168,000 for one crash. When a founder dies, each store that had already decided to join it withdraws one later proposal, and every
-withdrawn proposal leaves delayed decisions of its own. `--max-delayed` bounds exactly that.
+rival and over 168,000 for one crash. When a proposer dies, each store that had already decided to join it withdraws one later proposal, and every
+withdrawn proposal leaves delayed decisions of its own. Five stores finished only if one store at a time could delay a decision
+(2,450,885 states). Without that bound the search was stopped at 28 million states. Two more steps removed the bound:
+
+| Reduction | Why it is sound | First row | Five stores |
+| --- | --- | --- | --- |
+| A store collects every decision that it could have made since its last step, and selects one when it acts | Nobody can observe when a decision was made. Recovery must succeed without outdated decisions. A test requires the same observable states as with explicit delays. | 24,167 | Still growing at 441,442 |
+| After the last fault, once every store is stopped, make all copies equal and renumber the generations. Replace the joins that must fail by letting a proposer withdraw at any time. | The reports can no longer change, so the real decision function is asked once which copy wins, who may propose and which generation. A state is merged only if that copy has every acknowledged write and the generation is new. | 4,119 | 137,448 |
+
+We expected the first to suffice. A count of the partial search under projections showed why not: ignoring the options left 59% of the states,
+the promises 39%, and the copies 19%. These factors multiply in every withdrawn round. The second step explores the rounds once, as a cycle.
+
+It needed one correction to the model. A refused join now restores the store's report, as `StartPlanner` does. Before, the model inspected the
+disk again, which the stores never do there.
+
+Its first version was wrong twice, and the tests caught both. It computed the next generation itself, which hid two seeded bugs. And a store whose
+outdated promise it dropped did not collect its new options, which lost 10 states. The comparison with the unreduced search is exact for stopped
+and converging states. For the states between them, whose generations have other numbers, it compares only phases and steps.
 
 The count depends neither on the hash seed nor on the number of processes, which a test checks.
 

@@ -62,8 +62,7 @@ The first release read everything to hash it, then read and sent it once for eac
 can overlap, which gives 640 s.
 
 - A thread uploads a file when it has hashed it, and waits for that, so the upload reads from the page cache.
-- The two stores of the majority take turns to receive a file, and the other copies it. A file above 256 MiB goes to both at once,
-  because a store serves only complete blobs. The third store copies once the job is submitted.
+- The two stores of the majority take turns to receive a file, and the other copies it. The third store copies once the job is submitted.
 - A store hashes an upload while it arrives, not afterwards. The gain of this was not measured separately.
 
 A store's group of blobs was named after the manifest's digest, which is unknown until the last file is hashed. Uploading to a
@@ -90,6 +89,34 @@ Overlap gains nothing here, where reading costs nothing. Its gain with a file se
 The first three rows are from a separate machine, and are the one run in three of each version in which its host was idle. The
 others took 16-21 s before and 19-20 s after, with two to four times as much steal time in the latter.
 
-**Stored files remain far from the roofline**: 240 MB/s, or about an hour for the whole night. Hashing is not the limit. The client
-and each store move all bytes through one event loop, and sending costs about 2.5 CPU-seconds per GB. A profile shows `send` and `recv`
-calls of 64 KiB, and a wait for the GIL after each 16 KiB TLS record. Several processes for each store are the untried next step.
+## Upload streams
+
+That left stored files at 240 MB/s, or about an hour for the whole night. The client and each store moved all bytes through one event loop.
+On this CPU, OpenSSL encrypts 1.9 GB/s and hashes 1.16 GB/s on one core. With its system calls and copies, an event loop needs 1.4 s for each GB
+that it sends or receives, and a store did both. We tried these with 1 GB between two processes, at a raised priority and a load average of 60 to 100:
+
+| Option | Time | Receiver's event loop, CPU |
+| --- | --- | --- |
+| RPCs of 1 MiB | 1.6-2.1 s | 1.2-1.5 s |
+| A thread takes over the connection for each large frame | 2.3-2.9 s | 0.4-0.5 s |
+| Blocking TLS sockets in 1, 2, 4 and 8 threads | 1.6, 1.5, 1.9 and 2.4 s | |
+
+We had expected threads to scale, because OpenSSL runs without the GIL. But a read returns one record of 16 KiB, so receiving threads spend their time
+passing the GIL around. Sending has no such limit: one call encrypts any number of records. Segments of 256 KiB instead of 64 KiB changed nothing.
+
+So the client sends from threads, and a store receives in one child process for each stream. A receiver decrypts in its main thread, and hashes, writes and forwards
+blocks of 2 MiB in three others. Forwarding also lets the client send a large reference only once. Streams share the store's port: the first byte tells them from TLS, and a
+token from an authenticated request keeps strangers from starting processes. The store installs each checked file, so it remains the only writer of its index.
+
+`benchmarks/external_files.py samples` stores a 1 GB reference and 70 samples. Three alternating runs on a dedicated 32-core machine, whose disk writes 1.5-2.9 GB/s:
+
+| | a244b26, RPC | fb7ef22, streams |
+| --- | --- | --- |
+| Submission | 8.5-10.3 s | 2.78-2.80 s |
+| To the checked results | 15.7-23.4 s | 10.5-11.2 s |
+| CPU of the stores' event loops | 11.3-11.7 s | 0.9-1.0 s |
+| CPU of the stores in all | 19.6-32.5 s | 15.5-16.1 s |
+| CPU of the client | 9.7-10.1 s | 5.4-5.5 s |
+
+That is 860 MB/s. Two copies on that one disk allow 750 to 1,450 MB/s, and the reference alone needs 1.7 s, because the client and then the stores each hash it on one core.
+The third store and the workers still read through the stores' event loops, at up to about 700 MB/s from each.

@@ -18,7 +18,7 @@ All three have one root: a store could not check what etcd told it.
 | --- | --- |
 | Checksums inside etcd's values, and etcd's `hashkv` between members | Not built. It finds an altered record but not a missing one until two members compare, and it leaves the cold start reading etcd's files. |
 | Keep the fenced transactions in etcd, and mirror the keys into SQLite through a watch | The first design; not built. A member with a damaged database evaluates fences differently, so the mirror would also have to check each outcome. A cold start must load every key into the new cluster, which adds a half-loaded state. Job keys were etcd's create revisions, which a reload changes. |
-| Use etcd only to order commands, and execute them on each store | Chosen. etcd holds one key. A new cluster starts empty, so a generation is complete as soon as its founder has renamed one file. The fences are plain Python without I/O. |
+| Use etcd only to order commands, and execute them on each store | Chosen. etcd holds one key. A new cluster starts empty, so a generation is complete as soon as its proposer has renamed one file. The fences are plain Python without I/O. |
 | Replace etcd with a consensus protocol of our own | Not built. Elections and log repair are the part that etcd does well. |
 
 The copy is an append-only file and not SQLite. All records fit in memory, so the file needs no index. Scrubbing it is one hash of
@@ -57,9 +57,25 @@ and 11% to handing work to threads. Small writes to one group now share a thread
 It does nothing for `benchmarks/run.py nightly --time-scale 0 --workers 16 --slots 64`, where the stores took 6.5 us for each task before and
 6.4 us after, in one run each.
 
+### On the main job
+
+The stores' CPU follows the number of log entries, not of tasks: about 12 ms for each entry in the three stores and 8 ms in the three etcd members.
+Eight schedulers append about 35 entries a second, so the sink uses one core or less in all. A profile under the GIL has no hot spot; the largest item is handing
+work to threads, at 15%. We tried etcd's settings with 600 appends of 40 kB at that rate, all variants at once, twice, at a load average above 130:
+
+| Setting | CPU of the three members, s | Adopted |
+| --- | --- | --- |
+| `GOMAXPROCS=2` | 5.15, 4.67 | |
+| `GOMAXPROCS=1` | 4.38, 3.98 | Yes |
+| `GOGC=400` | 5.06, 4.82 | No gain |
+| `--backend-batch-interval=2s` | 5.17, 4.29 | No clear gain |
+| `--unsafe-no-fsync` | 3.77, 3.91 | No: 8% of the sink's CPU is too little to give up a flush |
+
+Only fewer entries would change the total much; [commit-batching.md](commit-batching.md) has that trade-off.
+
 ## Details that were not obvious
 
-- **Which copy a joining store takes.** Not the sponsor's latest: if that is wrong, copying it makes a majority of two. It takes the
+- **Which copy a joining store takes.** Not another store's latest: if that is wrong, copying it makes a majority of two. It takes the
   durable one, and replays the rest from etcd. That may be older than its own file, so it keeps the file until it has applied an entry
   that it wrote itself after loading.
 - **A member can number entries wrongly** after it receives a damaged database, with no gap to show it. Each watch therefore starts at
@@ -74,10 +90,25 @@ It does nothing for `benchmarks/run.py nightly --time-scale 0 --workers 16 --slo
   Each frame now holds the revisions that the store saw the others flush. A command would have needed a further one to record its own flush.
 - **Stopping a member is safe, but not always useful.** With one of three stores paused, a member whose probes timed out for 15 s stopped in order to
   rejoin through the third, whose quorum was that very vote. Both then waited for the paused store. We found this by reading the code after one
-  unexplained 60 s stall with a paused store. It may not have been the cause: 30 runs of that test without the fix passed, at load averages up to 220.
+  unexplained 60 s stall with a paused store. See [Paused stores](#paused-stores).
 - **Reads do not use etcd.** They ask a majority of stores for their revisions, which also removed the workaround for etcd 3.4's blocked reads.
 - **The scrub interval followed the last scrub's duration** at first. Under a load average of about 100, one slow scrub delayed the next
   by 34 s, and a paused process would have delayed it for hours. It now follows the file's size.
+
+## Paused stores
+
+A test once stalled for 60 s while a store was paused. It has not recurred, so its cause is unknown. 30 runs of that test
+without the fix above passed, at load averages up to 220.
+
+We then paused stores 2,280 times under load averages of 30 to 170, one directly after another, for up to 22 s and sometimes two at once, and dumped every
+coroutine's stack when an operation was late. `python -m benchmarks.store_pauses` is that load. The longest delay was 7.2 s. It and a second reading gave two findings:
+
+- **A read waited 5 s for the paused store** in 2% of the pauses, often in several in a row. We first blamed the order of the other sources, and changing it gained nothing.
+  The blob client ranks a source last for 30 s after a failure. With both healthy stores ranked last from earlier pauses, every attempt to fail over began at the paused one.
+  A failover now ranks the stores that it leaves last too.
+- **A blob could stay unavailable for as long as the pause lasted.** A copy that fails one read leaves the index, and the store read it again only after every other store had
+  confirmed that it lacked the blob. If the second copy was on the paused store, that never happened. A read that spans a 10 s pause of the store itself can count as such a failure.
+  The store now reads its copy again first. `test_copy_that_was_misread_once_is_served_while_a_store_is_paused` hung before that.
 
 ## Sealing
 
