@@ -216,6 +216,8 @@ class TaskTable:
         states, unverified_counts, missing_counts = self.states, self.unverified_counts, self.missing_counts
         for hubs in set(map(self.hubs.pop, vertices, repeat(b""))) if self.hubs else ():
             self.hub_table.mark_verified(hubs)
+        if not self.hubs:
+            self.hubs.clear()  # Frees the hash table.
         frontier = []
         for vertex in vertices:
             states[vertex] = new_state

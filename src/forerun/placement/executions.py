@@ -244,6 +244,12 @@ class ExecutionTable:
                 [each for each in running if now - each.changed_at < progress_s or not execution.cpus]
             )
 
+    def compact_tables(self) -> None:
+        """Free the tables of the workers that have left the share. A dict does not shrink when keys are deleted."""
+        for assigned in self.by_worker.values():
+            if not assigned:
+                assigned.clear()
+
     def remove_worker(self, worker: str) -> None:
         self.reissue_executions(worker, list(self.by_worker.get(worker, ())))
         self.by_worker.pop(worker, None)

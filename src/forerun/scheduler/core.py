@@ -375,6 +375,7 @@ class Scheduler:
         loads, is_busy = tables.loads.by_name, tables.executions.is_busy
         tables.registry.check_liveness(lambda name: is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE)
         self._disks.reduce_usage(now)
+        tables.executions.compact_tables()
         for worker in tables.registry.expire_workers():
             tables.executions.remove_worker(worker.name)
             tables.loads.remove_worker(worker.name)
