@@ -61,6 +61,9 @@ The first version skipped hosts with an equal fingerprint, and stopped probing a
 everywhere, to make a typo cheap. The simulator passed. A real cluster with 6 of 8 hosts broken omitted two good samples
 together with a truly bad one. Both shortcuts are gone, and a typo now costs 16 executions a task instead of 6.
 
+In 188 simulated jobs on 3 to 40 hosts, with from two to all but one of them broken and no fingerprints, every bad sample was
+omitted. Good ones were omitted in 6 jobs, all with more than 16 hosts of which over 90% were broken.
+
 A fault that every reachable host shares, in a task without siblings, remains indistinguishable from bad data.
 
 ## Retry
