@@ -18,7 +18,7 @@ const POLL_INTERVAL_MS = 1000;
 const LIVENESS_INTERVAL_MS = 250;
 const POLLS_PER_LOOKUP = 3;
 
-let followedJobId = null; // Shown while the URL names no job.
+let followedJob = null; // Shown while the URL names no job. Its report as of when it was chosen.
 let pollCount = 0;
 
 const cluster = new Resource("cluster", () => ({}), updatePage);
@@ -33,7 +33,7 @@ function getFragmentValue(name) {
 }
 
 function getJobId() {
-  return getFragmentValue("job") ?? followedJobId;
+  return getFragmentValue("job") ?? followedJob?.job_id ?? null;
 }
 
 function getLookupParameters() {
@@ -41,13 +41,12 @@ function getLookupParameters() {
   return text && getJobId() && { job: getJobId(), text };
 }
 
-/** Move on to the newest job only from one that has succeeded, so that the page never leaves a failure. */
+/** Show the newest job, but never leave one that runs, or that has failed or was cancelled while it was shown. */
 function updateFollowedJob() {
   const jobs = sortJobs(cluster.value?.jobs ?? []);
-  const followed = jobs.find((report) => report.job_id === followedJobId) ?? details.value?.report;
-  if (!followedJobId || followed?.state === "succeeded" || details.isMissing) {
-    followedJobId = jobs[0]?.job_id ?? followedJobId;
-  }
+  const report = details.value?.report;
+  const hasSucceeded = report?.state === "succeeded" && report.job_id === followedJob?.job_id;
+  if (followedJob?.state !== "running" || hasSucceeded || details.isMissing) followedJob = jobs[0] ?? followedJob;
 }
 
 function updatePage() {

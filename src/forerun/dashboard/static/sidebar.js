@@ -36,10 +36,12 @@ export function renderJobList(recentJobs, endedJobs, selectedId) {
   if (!recentJobs) return;
   const { reports = [], match_count = 0 } = endedJobs ?? {};
   const runningJobs = sortJobs(recentJobs.filter((report) => report.state === "running"));
+  // The two replies can differ in age, so a job can be in both.
+  const jobsById = new Map([...runningJobs, ...reports].map((report) => [report.job_id, report]));
   const hiddenCount = match_count - reports.length;
   renderChildren(
     "jobs",
-    [...runningJobs, ...reports].map((report) => createJobLink(report, report.job_id === selectedId)),
+    [...jobsById.values()].map((report) => createJobLink(report, report.job_id === selectedId)),
     hiddenCount > 0 && createButton("more", "", null, `Show more of ${formatCount(hiddenCount)} older jobs`),
   );
 }
