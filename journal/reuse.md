@@ -91,15 +91,34 @@ With 600 workers of one slot, the night took 88.1 s and three resubmissions 23.0
 | A result on verified inputs goes from waiting to verified in one transition, unless it is exported or may be held. It had needed five transitions, two hashes of its input digests and repeated offers of each consumer. A tick now covers more tasks, so the other partitions' share fell to a sixteenth. | `makespan_s` from 15.5 to 15.9 s to 14.2 to 14.6 s. The load also fell, to about 20; at 24 to 32 it was 15.0 to 16.1 s. |
 | Outputs of 32 bytes reach the client as one column, because unpickling 2 million objects held the GIL against the compiler. Partitions with equal ids are matched by digest, and four threads encode the plans. These were timed together. | `preview_reuse` from a median of 7.1 s to 4.9 s in six alternating runs each: 1.3 s in compilation, 0.4 s in comparison and 0.5 s in encoding. |
 
-Starting the changed tasks still earlier was not tried. They wait for no commit of their own partition, and the 5,000 reports
-that run again descend from nearly all 250,000 tasks of their panel, so those must be matched first.
-
 With both changes, `benchmarks/reuse.py nightly --workers 600 --slots 1` gave 23.4, 20.7 and 21.3 s against a night of
 109.6 s, while the load average fell from 107 to 52.
 
 A job without reuse pays nothing measurable: `benchmarks/state_machines.py nightly --samples 2000 --time-scale 0` gave
 23.0 to 26.4 µs of scheduler time per task before and 17.9 to 24.3 µs after, in three alternating runs on the loaded
 machine, and 141 log bytes per task in both.
+
+## Starting the changed tasks first
+
+The 5,000 reports that run again descend from nearly all 250,000 tasks of their panel, so they waited until those had been
+matched one by one and given an attempt each. They need only their inputs' values.
+
+| Option | Outcome |
+| --- | --- |
+| Let the client mark unchanged ancestors as verified | Rejected unbuilt: it drops the check of input digests before a commit. |
+| Leave the digests of short outputs out of the plan | Rejected unbuilt: it saves a third of the upload, but a flipped bit in the client would go unseen. |
+| Verify each wave of tasks with numpy, and queue only their vertices for the commit | Chosen. One SHA-256 per task remains. Attempts are created for one log entry at a time, and entries are paced while a primary runs. |
+
+Every partition reads a reference from another one, which is announced before it commits. Its descendants would then all be
+speculative, and take the slow path. The readers of an unchanged reference therefore wait for its commit.
+
+Jobs of commands had two further costs in the client. CPU seconds for 200,000 commands with fabricated records, one run each:
+
+| Step | Before | After | Change |
+| --- | --- | --- | --- |
+| Sending a reader process's records, and receiving them | 2.6 and 1.6 | 0.15 and 1.2 | MessagePack instead of pickle |
+| Comparing identical jobs | 0.8 | 0.3 | Mounts are compared once for each batch |
+| Comparing jobs whose files have moved | 4.8 | 2.0 | Fields are compared as tuples |
 
 ## Checks
 
