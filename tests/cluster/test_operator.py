@@ -158,13 +158,13 @@ def test_faults_raise_notices_and_stay_in_the_history_after_a_restart(start_clus
 
 
 def test_history_and_failures_outlast_a_retry_and_a_restore(start_cluster, tmp_path):
-    source, target = start_cluster(schedulers=1), start_cluster(schedulers=1, workers=2)
+    source, target = start_cluster(schedulers=1, workers=4), start_cluster(schedulers=1, workers=2)
     tasks = [
         {"id": "slow", "group": "a", "synthetic": {"sleep_ms": 3_600_000}},
         {"id": "broken", "group": "b", "command": "exit 3", "outputs": ["out"]},
         {"id": "good", "group": "c", "synthetic": {}},
     ]
-    source.kill_node("worker-2")
+    source.kill_node("worker-3")
     with Client(source.directory) as client:
         client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id="night")
         wait_until(lambda: len(client.get_report("night").timeline) > 2)  # The ends of a timeline are not stored.
