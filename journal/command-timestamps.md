@@ -26,6 +26,6 @@ sets today's date. This also replaced the second file that every executable blob
 Times count from the task's largest stored file. Counting from the oldest or newest would shift a reference whenever a
 sample's file is on the other side of it, and concurrent samples would then need copies.
 
-In-place files keep their real times. Stored files that were newer than one are dated after it, up to 64 MiB in all. (The first
-limit, 64 KiB, made a stored `.bai` older than its BAM.) A larger one is not,
-since each sample would need its own copy of it. This is the remaining difference from a plain directory.
+In-place files keep their real times. Stored files that were newer than one are dated after it, in a private copy. At first only
+files up to 64 KiB were, which made a stored `.bai` older than its BAM. A reference cannot be copied for each sample, and any shared
+invented time might lie in the future. So from 4 MiB on such a file keeps its real time, and does not differ from a plain directory.

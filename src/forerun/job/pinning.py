@@ -1,5 +1,6 @@
 """Pins the external files of command tasks by digest, and writes them into the tasks' specs."""
 
+import math
 import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
@@ -19,7 +20,7 @@ from forerun.job.parser import FileItems
 from forerun.job.paths import find_path_violation
 from forerun.job.schema import FileSource, LineError, quote_value
 from forerun.job.sources import FileContent, SourceEntry, UnreadableFileError, hash_files, list_source
-from forerun.job.spec import CommandSpec, DeclaredFile, ExternalFile
+from forerun.job.spec import CommandSpec, DeclaredFile, ExternalFile, RealMtimes
 from forerun.job.splicing import SpecSplicer
 from forerun.job.table import TaskTable
 
@@ -27,6 +28,9 @@ from forerun.job.table import TaskTable
 FileListener = Callable[[bytes, Path, int], Future[None]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
+
+# A smaller stored file is dated by its rank among a task's in-place files, which takes a copy for each execution.
+MIN_REAL_MTIME_BYTES = 4 << 20
 
 
 class FilePinner:
@@ -40,7 +44,7 @@ class FilePinner:
         self._listings: dict[str, list[SourceEntry]] = {}
         self._contents: dict[str, FileContent] = {}
         self._directories: dict[FileSource, PinnedDirectory] = {}
-        self._mtime_checksums: dict[FileSource, int] = {}
+        self._mtime_summaries: dict[FileSource, tuple[int, float]] = {}
         self._unpinned_specs = table.specs
 
     def pin_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
@@ -159,7 +163,13 @@ class FilePinner:
         entries.sort(key=lambda entry: entry[0].name)
         spec = structs.replace(spec, files=[file for file, _ in entries], declared_files=declared_files)
         if in_place := [source for _, source in sorted(items) if source.in_place]:
-            spec.in_place_mtimes = _compute_checksum(list(map(self._get_mtime_checksum, in_place)))
+            checksums, earliest_mtimes = zip(*map(self._summarize_mtimes, in_place), strict=True)
+            stored_files = tuple(
+                (file.name, mtime)
+                for file, mtime in entries
+                if file.size >= MIN_REAL_MTIME_BYTES and file.is_stored and mtime and mtime >= min(earliest_mtimes)
+            )
+            spec.real_mtimes = RealMtimes(_compute_checksum(list(checksums)), stored_files)
         mtimes = [mtime for _, mtime in entries]
         if directories := self._list_large_directories(items):
             spec.directories, directory_mtimes = self.manifests.describe_directories(directories)
@@ -168,11 +178,13 @@ class FilePinner:
             spec.mtime_ranks = _rank_mtimes(mtimes, np.empty(0))
         return spec
 
-    def _get_mtime_checksum(self, source: FileSource) -> int:
-        if source not in self._mtime_checksums:
+    def _summarize_mtimes(self, source: FileSource) -> tuple[int, float]:
+        """Return the checksum of the modification times of the files of source, and the earliest one."""
+        if source not in self._mtime_summaries:
             paths = [path for suffix, path, _ in self._listings[source.path] if not suffix.endswith("/")]
-            self._mtime_checksums[source] = _compute_checksum([self._contents[path].mtime_ns for path in paths])
-        return self._mtime_checksums[source]
+            mtimes = [self._contents[path].mtime_ns for path in paths]
+            self._mtime_summaries[source] = _compute_checksum(mtimes), min(mtimes, default=math.inf)
+        return self._mtime_summaries[source]
 
     def _create_read_error(self, row: int, path: str, error: Exception) -> LineError:
         return self._table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")

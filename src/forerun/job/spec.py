@@ -83,6 +83,13 @@ def list_output_rules(outputs: Iterable[str | OutputRule]) -> list[OutputRule]:
     return [OutputRule(output) if isinstance(output, str) else output for output in outputs]
 
 
+class RealMtimes(Struct, array_like=True, frozen=True):
+    """The real modification times that a command with in-place files sees."""
+
+    in_place_checksum: int = 0
+    stored_files: tuple[tuple[str, int], ...] = ()  # Name and time of each large one that is not older than those.
+
+
 class CommandSpec(Struct, array_like=True, tag=1):
     """A bash script and the files that it reads and writes."""
 
@@ -101,7 +108,8 @@ class CommandSpec(Struct, array_like=True, tag=1):
     image: ExternalFile | None = None  # Overrides the job's.
     directories: list[ExternalDirectory] = []  # Those that are too large for files, sorted by name.
     declared_files: list[DeclaredFile] = []  # Sorted by name. Empty in partition-graph 2.
-    in_place_mtimes: int = 0  # A checksum of the in-place files' modification times, which the command sees.
+    real_mtimes: RealMtimes = RealMtimes()
+    # No further field fits: the compiler replaces the array's header, which has one byte for up to 15 items.
 
     def list_declared_files(self) -> list[tuple[str, str, bytes]]:
         """Return the name, the path as submitted and the digest of each of declared_files."""

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from forerun.job.directories import DIRECTORY_FORMAT, DirectoryManifest
-from forerun.job.spec import ExternalDirectory, ExternalFile
+from forerun.job.spec import ExternalDirectory, ExternalFile, RealMtimes
 from forerun.net.messages import ErrorKind
 from forerun.worker import manifests
 from forerun.worker.command import external_files, staging
@@ -248,3 +248,24 @@ def test_colliding_or_invalid_input_paths_are_refused(worker, paths, expected):
     error = worker.get_error("touch out", inputs=[create_inline_input(*path, b"") for path in paths])
     assert error.kind == ErrorKind.PERMANENT
     assert expected in str(error)
+
+
+@pytest.mark.parametrize("in_place_name", ["few", "many"])
+def test_stored_and_in_place_files_keep_their_order_by_age(harness, worker, in_place_name):
+    names = ["oldest", "few/0", *(f"many/{index:03}" for index in range(300)), "large", "newest"]
+    files = {
+        name: (harness.share_file if name.startswith(in_place_name) else harness.store_file)(
+            name, LARGE_DATA if name == "large" else b"x"
+        )
+        for name in names
+    }
+    for index, file in enumerate(files.values()):
+        if file.shared_path:
+            os.utime(file.shared_path, (10**9 + index, 10**9 + index))
+    listed = ["oldest", "few/0", "many/007", "large", "newest"]
+    ranks = [names.index(name) + 1 for name in sorted(names)]
+    request = create_command(
+        f"(ls -rt {' '.join(listed)}; stat -c %Y large) > out", files=files.values(), mtime_ranks=ranks
+    )
+    request.spec.real_mtimes = RealMtimes(0, (("large", 15 * 10**17),))
+    assert worker.run(request).output.files[0].data.decode().split() == [*listed, "1500000000"]

@@ -26,7 +26,7 @@ FIELD_REASONS = {
     "declared_files": Reason.NONE,  # The paths as submitted.
     "as_file": Reason.NONE,  # The plan converts the output.
     "mtime_ranks": Reason.FILE_ORDER,
-    "in_place_mtimes": Reason.FILE_TIME,
+    "real_mtimes": Reason.FILE_TIME,
     "outputs": Reason.OUTPUTS,
     "timeout_s": Reason.RESOURCES,
     "environment": Reason.ENVIRONMENT,

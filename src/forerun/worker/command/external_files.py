@@ -1,6 +1,8 @@
 """Divides a task's external files into large directories, each of which is one mount, and single files."""
 
+import math
 from bisect import bisect_left
+from collections import ChainMap
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -40,6 +42,7 @@ class ExternalLayout:
     stored_directories: dict[str, FileList] = field(default_factory=dict)
     stored_trees: dict[str, StoredTree] = field(default_factory=dict)  # Staging builds one for each of the former.
     anchor_rank: int = 0  # The mtime rank from which the times of all stored files count, if there are trees.
+    real_times: dict[int, int] = field(default_factory=dict)  # By mtime rank: in-place files, and spec.real_mtimes.
 
     def copy_trees(self, files: tuple[ExternalFile, ...]) -> "ExternalLayout":
         """Return the layout of a task with the same trees, and with other single files of the same ranks."""
@@ -71,11 +74,19 @@ class ExternalFileResolver:
             if not mounts_directories:
                 raise ExpansionRequiredError
             layout = spec.earlier_layout.copy_trees(tuple(spec.files))
+            all_files = layout.single_files
         else:
-            layout = ExternalLayout(FileList(tuple(spec.files), tuple(spec.mtime_ranks) or (0,) * len(spec.files)))
+            all_files = FileList(tuple(spec.files), tuple(spec.mtime_ranks) or (0,) * len(spec.files))
+            layout = ExternalLayout(all_files)
             if mounts_directories and len(spec.files) > MAX_SEPARATE_FILE_COUNT:
                 await self._extract_directories(layout, spec)
         layout.in_place_files = await self._file_verifier.verify_files(layout.single_files.files)
+        in_place_files = ChainMap(layout.in_place_files, *(each.files for each in layout.in_place_directories.values()))
+        times = {name: file.version.mtime_ns for name, file in in_place_files.items()}
+        times.update(spec.real_mtimes.stored_files)
+        layout.real_times = {
+            rank: times[file.name] for file, rank in zip(*all_files, strict=True) if rank and file.name in times
+        }
         if isinstance(spec, SpecWithLayout):
             spec.layout = layout
         return layout
@@ -91,6 +102,8 @@ class ExternalFileResolver:
         files, ranks = layout.single_files
         # A parent of a declared directory, such as the builder's files/, may have other entries in each task.
         inner_paths = [each.name for each in spec.directories] + [rule.path for rule in list_output_rules(spec.outputs)]
+        in_place_ranks = (rank for file, rank in zip(files, ranks, strict=True) if rank and file.shared_path)
+        first_real_rank = min(in_place_ranks, default=math.inf)
         single_indices = []
         inspected_prefixes = set()
         start = 0
@@ -104,6 +117,9 @@ class ExternalFileResolver:
             inspected_prefixes.add(prefix)
             end = bisect_left(files, f"{prefix[:-1]}0", start, key=lambda file: file.name)  # "0" follows "/".
             if end - start <= MAX_SEPARATE_FILE_COUNT or any(path.startswith(prefix) for path in inner_paths):
+                continue
+            # A shared tree cannot be dated after the in-place files of each task.
+            if any(files[index].is_stored and ranks[index] >= first_real_rank for index in range(start, end)):
                 continue
             if await self._add_directory(layout, prefix[:-1], FileList(files[start:end], ranks[start:end])):
                 start = end

@@ -13,10 +13,10 @@ from pathlib import Path
 
 from forerun.blocking import raise_if_cancelled
 from forerun.net.messages import ErrorKind
-from forerun.worker.blob_files import BlobFiles
+from forerun.worker.blob_files import MAX_MTIME_OFFSET_S, STAGED_MTIME_S, BlobFiles
 from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.files import write_file
-from forerun.worker.command.timestamps import StagedFile
+from forerun.worker.command.timestamps import NS_PER_S, StagedFile
 from forerun.worker.request import ExecutionError
 
 IDLE_TIMEOUT_S = 60.0
@@ -58,7 +58,7 @@ class SharedFiles:
     def hold_blob(self, file: StagedFile) -> Iterator[str]:
         """Yield a path with the content, mode and mtime of file, whose blob the caller holds in the cache.
 
-        It is the blob itself, unless another execution uses that with other metadata.
+        It is the blob itself, unless file has its real mtime or another execution uses the blob with other metadata.
         """
         if not self._claim_blob(file):
             with self._hold_copy(file) as path:
@@ -132,7 +132,9 @@ class SharedFiles:
         path = str(file.content)
         with self._metadata_lock:
             if not has_metadata(path, file):
-                if file.digest in self._mount_counts:
+                # The cache takes an mtime outside this range for a write.
+                is_in_range = abs(file.mtime_ns / NS_PER_S - STAGED_MTIME_S) <= MAX_MTIME_OFFSET_S
+                if file.digest in self._mount_counts or not is_in_range:
                     return False
                 copy = self.blobs.get_copies([file.digest]).get(file.digest)
                 if copy is None or not self.blobs.is_unchanged(file.digest, copy):  # A new mtime would hide the write.

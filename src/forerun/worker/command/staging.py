@@ -130,7 +130,7 @@ class Stager:
         try:
             files = [file for file_set in inputs for file in self._tree.add_input(file_set)]
             files += self._tree.add_external_files(layout.single_files, layout.in_place_files)
-            assign_modification_times(files, layout.anchor_rank)
+            assign_modification_times(files, layout.anchor_rank, layout.real_times)
             for index, file in enumerate(sorted(files, key=lambda file: file.size, reverse=True)):
                 if index < MAX_FILE_MOUNT_COUNT and self._policy.mounts_file(file):
                     self._mount_file(file)
@@ -149,7 +149,7 @@ class Stager:
         def copy_files(root: Path) -> None:
             tree = _TreeBuilder(str(root), self._shared_files)
             files = list(tree.add_external_files(entries, {}))
-            assign_modification_times(files, anchor_rank)
+            assign_modification_times(files, anchor_rank, {})
             for file in files:
                 tree.copy_file(file)
             tree.date_directories()

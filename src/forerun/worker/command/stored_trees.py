@@ -31,7 +31,8 @@ class StoredTreeCache:
         """Execute a request whose spec has directories, and expand them only if necessary."""
         spec = request.spec
         assert isinstance(spec, CommandSpec)
-        key = tuple(spec.directories), tuple(spec.mtime_ranks), len(spec.files), request.settings.confined
+        stored_flags = tuple(file.is_stored for file in spec.files)
+        key = tuple(spec.directories), tuple(spec.mtime_ranks), stored_flags, request.settings.confined
         with ExitStack() as holds, suppress(ExpansionRequiredError):
             if (layout := self._layouts.get(key)) and not _has_inner_outputs(spec) and self._hold_trees(layout, holds):
                 self._layouts.move_to_end(key)

@@ -10,7 +10,6 @@ NS_PER_S = 10**9
 STAGED_MTIME_NS = STAGED_MTIME_S * NS_PER_S
 
 _RANKED_MTIME_NS = STAGED_MTIME_NS - 14 * 86_400 * NS_PER_S  # Leaves room for a million files before the inputs.
-_MAX_INTERLEAVED_BYTES = 64 << 20  # They are copied for each execution.
 _INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
 
 
@@ -35,15 +34,18 @@ class StagedFile:
         return 0o755 if self.is_executable else 0o644  # Writable, so that a copy made with cp is too.
 
 
-def assign_modification_times(files: list[StagedFile], anchor_rank: int) -> None:
-    """Set the mtime_ns of each of files that is not in place. anchor_rank, if not 0, is that of a shared directory."""
+def assign_modification_times(files: list[StagedFile], anchor_rank: int, real_times: dict[int, int]) -> None:
+    """Set the mtime_ns of each of files that is not in place.
+
+    anchor_rank, if not 0, is that of a shared directory. real_times, by rank, are the times that the command must see.
+    """
     _separate_equal_sizes([file for file in files if not (file.mtime_rank or file.is_in_place)])
     if ranked_files := [file for file in files if file.mtime_rank and not file.is_in_place]:
         # Executions share a mounted file only if they date it alike, so the times start from the largest one.
         anchor_rank = anchor_rank or max(ranked_files, key=lambda file: file.size).mtime_rank
         for file in ranked_files:
             file.mtime_ns = _RANKED_MTIME_NS + (file.mtime_rank - anchor_rank) * NS_PER_S
-        if real_times := {file.mtime_rank: file.mtime_ns for file in files if file.is_in_place}:
+        if real_times:
             _interleave_with_real_times(ranked_files, real_times)
 
 
@@ -75,7 +77,7 @@ def _interleave_with_real_times(files: list[StagedFile], real_times: dict[int, i
     """Date the stored files that were newer than an in-place file after it. real_times are by rank."""
     first_rank = min(real_times)
     newer_files = [file for file in files if file.mtime_rank >= first_rank]
-    if not newer_files or sum(file.size for file in newer_files) > _MAX_INTERLEAVED_BYTES:
+    if not newer_files:
         return
     times: dict[int, int] = {}
     end_rank, end_ns = max(file.mtime_rank for file in newer_files) + 1, None
@@ -84,4 +86,4 @@ def _interleave_with_real_times(files: list[StagedFile], real_times: dict[int, i
         times |= {rank: start_ns + (rank - start_rank) * step_ns for rank in range(start_rank, end_rank)}
         end_rank, end_ns = start_rank, start_ns
     for file in newer_files:
-        file.mtime_ns, file.has_unique_mtime = times[file.mtime_rank], True
+        file.mtime_ns, file.has_unique_mtime = times[file.mtime_rank], file.mtime_rank not in real_times
