@@ -11,8 +11,9 @@ from forerun.worker.cache import BlobCache
 from forerun.worker.swarm import Holder, SwarmDownload
 
 MIN_SWARM_BYTES = CHUNK_BYTES + 1
-# A recalled execution is often followed by another with the same reference, and peers rely on the pieces.
-ABANDON_DELAY_S = 2.0
+# A recalled execution is often followed by another with the same reference. After a rollback, a download that
+# continues only slows the retry.
+ABANDON_DELAY_S = 0.3
 
 _MAX_CONCURRENT_DOWNLOADS = 8
 

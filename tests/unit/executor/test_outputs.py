@@ -154,12 +154,15 @@ def test_streamed_synthetic_output_follows_the_definition(worker, peer, size, co
     assert result.input_digest == combine_input_digests(map(compute_output_digest, inputs))
 
 
-def test_full_disk_during_a_fetch_is_a_worker_fault(worker, peer, monkeypatch):
+@pytest.mark.parametrize("min_swarm_bytes", [2 << 20, 1 << 30])
+def test_full_disk_during_a_fetch_is_a_worker_fault(min_swarm_bytes, worker, peer, monkeypatch):
     def fail_to_append(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     output = peer.run_command("seq 400000 > out")
+    monkeypatch.setattr("forerun.worker.inputs.MIN_SWARM_BYTES", min_swarm_bytes)
     monkeypatch.setattr("forerun.blobs.files.PartialFile.append_chunk", fail_to_append)
+    monkeypatch.setattr("forerun.worker.swarm.SwarmDownload._write_piece", lambda *_: fail_to_append(None, b""))
     with pytest.raises(ExecutionError, match="No space left") as caught:
         worker.run(create_request(SyntheticSpec("t"), [output]))
     assert caught.value.kind == ErrorKind.WORKER_FAULT
