@@ -180,3 +180,14 @@ CPU samples from `perf record`, in ms per execution with one mounted input, at l
 A sandbox without mounted inputs keeps `pivot_root`, so that its commands can create user namespaces. The launcher and the
 supervisor still take 8.8: page faults after the fork 2.2, Python 2.0, new namespaces 1.2. A supervisor that served many
 commands would avoid most of that, but would keep its capabilities while they run. It was not built.
+
+## One core
+
+`python -m benchmarks.executor slot` runs commands with a mounted input on one slot and one core. A supervisor's exit, the
+collection of its outputs and the next sandbox all ran just when the next script started its processes. They now wait about 20 ms.
+For a script that sleeps 80 ms, the slot time beyond bare bash fell from 21.0-21.5 ms to 0.6-2.5 ms (three alternating runs at a
+load average of 80; the delays were not timed separately here).
+
+That moves CPU time and saves none: about 6 ms in the worker, 3 in the launcher and 12 in the supervisor per execution, under
+`perf`. The thread that detects lost calls added 0.3-0.6 ms, and `LD_BIND_NOW` with a single malloc arena took back 0.1-0.3. A
+supervisor that served many commands was rejected again: a command could lower its limits for the next one.

@@ -109,6 +109,21 @@ def test_version_of_a_single_domain_is_not_pinned(hosts, differing_file):
     assert job.read_outputs() == dict.fromkeys(TASK_IDS, "v1")
 
 
+def test_outvoted_first_reader_of_a_large_file_is_not_blamed(hosts):
+    hosts.has_large_file = True
+    (first_reader,) = hosts.add_host("a", "v2")
+    hosts.add_host("b", "v1")
+    job = hosts.submit_job(["task"])
+    executions = job.wait_for_blocked_executions(2)
+    release_executions(job.list_blocked_executions(first_reader))
+    hosts.add_host("c", "v1")
+    hosts.cluster.wait_until_ready()
+    release_executions(executions)
+    job.run_to_end()
+    assert job.read_outputs() == {"task": "v1"}
+    assert list_suspected_workers(hosts.cluster) == []
+
+
 @pytest.mark.parametrize("repaired_host", "ab")
 def test_job_resumes_when_either_of_two_large_files_is_repaired(hosts, repaired_host):
     hosts.has_large_file = True

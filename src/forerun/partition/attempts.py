@@ -188,6 +188,8 @@ class AttemptTable:
                 # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
                 if not isinstance(output, bytes):
                     attempt.audit_digest, attempt.audit_files = compute_output_digest(output), output
+                    if result.command and result.command.file_checksums:
+                        attempt.audit_command = result.command
                 elif partner is None:
                     attempt.unhashed_audit = output
                 elif output == primary_outputs[attempt.vertex]:
