@@ -112,6 +112,13 @@ matched one by one and given an attempt each. They need only their inputs' value
 Every partition reads a reference from another one, which is announced before it commits. Its descendants would then all be
 speculative, and take the slow path. The readers of an unchanged reference therefore wait for its commit.
 
+With 600 workers of one slot on an otherwise idle machine, three resubmissions then took 18.9 to 19.5 s against a night of
+82.8 s: 3.1 s of compilation, 0.9 s of planning, 1.0 s of upload, about 2.2 s until the reports started, and two audit rounds.
+
+They also had 16,408 executions, against 13,562 after a night on 12 large workers. A value that committed in one entry with all
+its consumers was not logged, so 1,400 unchanged tasks ran again to produce it. Short values are now always logged, up to
+128 MiB a job. That adds at most 33 bytes a task to the main job's log.
+
 Jobs of commands had two further costs in the client. CPU seconds for 200,000 commands with fabricated records, one run each:
 
 | Step | Before | After | Change |

@@ -91,6 +91,17 @@ def test_many_consumers_of_a_changed_and_verified_input_all_run():
     assert len(list_executed(job)) == 41
 
 
+@pytest.mark.parametrize(("budget_bytes", "expected"), [(64, {"late"}), (63, {"a", "late"})])
+def test_value_that_commits_with_its_consumer_is_kept_within_a_budget(monkeypatch, budget_bytes, expected):
+    monkeypatch.setattr("forerun.partition.commits.MAX_REUSABLE_VALUE_BYTES", budget_bytes)
+    lines = [make_synthetic("a", audit_delay_ms=1000), make_synthetic("b", ["a"])]
+    cluster, first = run_first_night(lines)
+
+    job, _ = run_next_night(cluster, [first], [*lines, make_synthetic("late", ["a"])])
+
+    assert list_executed(job) == expected
+
+
 def test_changed_last_step_stores_only_what_it_reads():
     cluster, first = run_first_night(make_lines())
 

@@ -24,6 +24,7 @@ MAX_BATCH_TASKS = 8192
 MAX_BATCH_FILES = 32_768
 MAX_BITMAP_BYTES = 16_384  # Of PartitionSummary.committed_tasks.
 BYTES_PER_FILE = 128  # This much of a command's stdout and stderr counts as one file.
+MAX_REUSABLE_VALUE_BYTES = 128 << 20  # Per job: inline values that are logged only so that a later job can reuse them.
 MAX_UNCOMMITTED_TASKS = 200_000  # Launches pause above this, which bounds memory while the stores are unavailable.
 
 # Between two entries a partition waits for a fraction of the audit turnaround, which the release has already taken.
@@ -244,17 +245,18 @@ class CommitPipeline:
     def _select_logged_values(
         self, attempts: list[Attempt], vertices: NDArray[np.int32]
     ) -> tuple[list[Output | None], PublishedBlobs]:
-        """Return the values that the sink or a new owner needs, and the blobs of the published ones."""
+        """Return the values that the sink, a new owner or a later job needs, and the blobs of the published ones."""
         outputs = self._outputs
         is_published = np.frombuffer(self._tasks.flags, np.uint8)[vertices] & PUBLISH_FLAG > 0
         values: list[Any] = list(map(outputs.values.__getitem__, vertices.tolist()))
         published: PublishedBlobs = {}
+        max_kept_bytes = MAX_REUSABLE_VALUE_BYTES // self._claim.job.task_count
         for row, is_needed in enumerate((is_published | (outputs.reference_counts[vertices] > 0)).tolist()):
             if type(values[row]) is not bytes:
                 values[row] = outputs.get_output(vertex := attempts[row].vertex)
                 if is_published[row] or outputs.is_published(vertex):
                     published |= outputs.locate_blobs(vertex)
-            elif not (is_needed or attempts[row].reused_from):
+            elif len(values[row]) > max_kept_bytes and not (is_needed or attempts[row].reused_from):
                 values[row] = None
         return values, published
 

@@ -31,12 +31,17 @@ async def _read_submission(
 ) -> tuple[JobManifest, PartitionGraph, ReusePlan | None]:
     loop = asyncio.get_running_loop()
     manifest = decode_manifest(await sink.read_blob(claim.job.manifest_digest))
-    blob = await sink.read_blob(manifest.graph_digests[claim.partition])
-    graph = await loop.run_in_executor(executor, decode_graph, blob)
-    if not manifest.reuse_digests:
-        return manifest, graph, None
-    blob = await sink.read_blob(manifest.reuse_digests[claim.partition])
-    return manifest, graph, await loop.run_in_executor(executor, REUSE_PLAN_FORMAT.decode, blob)
+
+    async def read_graph() -> PartitionGraph:
+        blob = await sink.read_blob(manifest.graph_digests[claim.partition])
+        return await loop.run_in_executor(executor, decode_graph, blob)
+
+    async def read_plan() -> ReusePlan | None:
+        digests = manifest.reuse_digests
+        return REUSE_PLAN_FORMAT.decode(await sink.read_blob(digests[claim.partition])) if digests else None
+
+    graph, plan = await asyncio.gather(read_graph(), read_plan())
+    return manifest, graph, plan
 
 
 async def _read_logs(sink: SinkClient, claim: Claim) -> tuple[list[CommitBatch], Counters, frozenset[int]]:

@@ -87,7 +87,7 @@ class CommitBatch(Struct):
     input_digests: bytes = b""  # DIGEST_BYTES per task: what both executions read (combine_input_digests).
     workers: list[str] = []
     auditors: list[str] = []
-    outputs: list[Output | None] = []  # Set if published, a FileSet, or still needed by a consumer.
+    outputs: list[Output | None] = []  # Set if published, a FileSet, short, or still needed by a consumer.
     failures: list[TaskFailure] = []
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
