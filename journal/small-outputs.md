@@ -34,3 +34,91 @@ worker CPU for each execution and a transfer for one in five. At that cost, 600 
 
 A fetch of one 16 KiB blob costs its two workers 430-457 µs. Starting the liveness probes from a timer, instead of two
 asyncio tasks for each request, made that 386-413 µs.
+
+## The main job with outputs of 16 KiB
+
+### Roofline
+
+The target is 108 s on 32 cores. About 17 s are the start and the tail, so a task may cost 1.4 ms of CPU in all. These
+times are for 16 KiB with every core busy:
+
+| Work | µs | Times per execution |
+| --- | --- | --- |
+| SHAKE-256, absorbing or squeezing. This is the task itself. | 75 | 2.5 |
+| SHA-256 | 12.5 | 2.5 |
+| Write to the page cache | 5 to 8 | 1 |
+| Read from it | 1.4 | 1.5 |
+
+That is 230 µs per execution and 490 µs per task. The job also writes 70 GB at 860 MB/s, and the disk takes about 600 MB/s.
+
+### The first limit was the disk
+
+The guess was that CPU would be the limit, because 60 workers had used 3.2 ms per task. But 4 workers per scheduler already
+used only 1.25 ms: a sample's pair is then half of the scheduler's share, and few inputs move.
+
+The first full run (2ffb7e7 before its rebase, 24 workers of 25 slots, dedicated machine) did 52,000 executions/s for 44 s.
+Then the kernel throttled the writers, up to 51 processes waited for the disk, and the job was not done after 118 s. An output is
+needed for only about 10 s. It reached the disk because released blobs were kept for a later `--reuse`.
+
+| Option | Verdict |
+| --- | --- |
+| Keep needed outputs only in memory | Not built. A killed worker would lose 10 s of work instead of 0.5 s, and the page cache does the same job. |
+| Limit each worker's rate of retained bytes | Not built. 600 workers on one disk would each stay below any useful limit. |
+| Delete young packed outputs on release while the kernel's dirty pages exceed 2 GiB (chosen, f3b5bbe) | 99.2 s at e769a49, which includes the first four changes below. |
+
+The outputs in one pack are released within a few seconds of each other. Compaction would copy the last ones just before
+their release, so up to 64 MiB of deleted blobs may stay while the budget has room.
+
+### Each change's own gain
+
+Commits side by side on a machine at load 120, one run each: `nightly --samples 800 --output-bytes 16384 --workers 4 --slots 8
+--schedulers 1`. Memory includes fixed costs at this size.
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Encoded listings, shared replica states, no index of pins by worker (7e995e9) | Scheduler bytes and µs per task | 1,079, 339 | 665, 301 |
+| Placement in batches by the bytes that each worker holds (cdb6a9f) | Scheduler µs per task; fetches per execution | 301, 0.09 | 232, 0.06 |
+| Pin records encoded in batches and compacted from memory, open packs, `writev`, fewer garbage collections (2ffb7e7) | Worker µs per execution | 462 | 403 |
+| A cached reply without an asyncio task (462590b) | µs of both workers for one fetch, in one process | 332-388 | 266-326 |
+| One byte string per output, and replicas in flat arrays (c89da66) | Scheduler bytes and µs per task, full job, dedicated. Other changes lie between the two runs. | 498, 182 | 334, 207 |
+| A wide join keeps its pack open, and skips a check of 5 s ago (56c5206) | Worker µs per input, 300 joins over 1,000 outputs of 6 kB | 79 | 42 |
+
+The first estimate of the live outputs was a fifth of the tasks, at 400 B each. Both numbers were too low: the job runs
+as one wave, and 345,000 tasks are ready at its widest level. That required the second round on memory, which costs 8% of the
+scheduler's CPU side by side (145 against 157 µs).
+
+At 6a858fe the job took 101.3 s, with 880 µs of worker CPU and 207 µs of scheduler CPU per task. A worker's time is 44% hashing,
+31% interpreter and 17% kernel. A run on 30 workers of 20 slots, during which the host withheld the CPUs for 1,964 s, had not
+finished the job and its ledger's export after 200 s. The job needs about 26 real cores.
+
+### The inline limit
+
+With 4 KiB outputs the schedulers held every value, and the log got every value that a consumer still needed. A lower limit for
+all would slow small jobs, and the main job, whose 4 KiB references are sent once per connection. So the limit follows the
+job's size down to 1 KiB, and hubs and published outputs keep 4 KiB.
+
+| `nightly --samples 4000 --output-bytes 4096 --workers 6 --slots 100 --schedulers 2`, loaded | Schedulers | Stores, without etcd |
+| --- | --- | --- |
+| 47ad5d8 | 1,414 MB | 1,283 MB |
+| 46f42fa, two runs | 396 and 213 MB | 200 MB |
+| The same with outputs of 32 B | 170 MB | |
+
+An audit compares which files are inline, and so does a recomputation, which may belong to a job with another limit. Files are
+chosen greedily, so the original's total inline size, used as the limit, selects the same files again.
+
+### Other sizes
+
+Worker µs per execution, `--samples 40 --time-scale 0 --workers 2 --slots 4`, one run each at load 45:
+
+| Output | 32 B | 4 KiB | 5 KiB | 16 KiB | 64 KiB | 66 kB | 256 KiB | 263 kB | 1 MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 47ad5d8 | 27 | 93 | 169 | 327 | 1,344 | 4,643 | 7,184 | 8,238 | 17,412 |
+| 76cf1a2, which packs up to 256 KiB | 24 | 83 | 164 | 274 | 1,129 | 1,126 | 4,508 | 7,438 | 17,840 |
+
+The largest step fell from 3.5 to 2 times. Packing up to 1 MiB would block the event loop for over 10 ms per execution.
+
+On 75 one-slot workers, which is one scheduler's share of 600, an execution with 5 KiB outputs fell from 1,477 to 957 µs (47ad5d8
+against 46f42fa, side by side). A worker now keeps 160 idle peer connections instead of 32. One execution in five still fetches.
+
+A command's output above the inline limit is still a file. In the worker's own process it costs about 1 ms more than an inline
+one, on top of 4 to 7 ms, both before and after these changes. A fetch of it needs one thread fewer.

@@ -1,7 +1,7 @@
 """Places executions with small inputs in batches, on the workers that hold most of them (journal/small-outputs.md).
 
-This applies only while there is more work than room. A queue then wastes no slot, whereas a transfer costs two workers
-more CPU time than the execution's other overhead.
+This applies only while there is more work than room. A queue then wastes no slot, whereas a transfer costs CPU time on
+two workers.
 """
 
 from itertools import chain
