@@ -26,7 +26,7 @@ class CommandTaskRunner:
     """Implements TaskRunner, with scratch directories below root."""
 
     def __init__(self, cache: BlobCache, host_programs: HostPrograms, private_paths: list[Path], root: Path) -> None:
-        self._shared_files = SharedFiles(cache.directory, root)
+        self._shared_files = SharedFiles(cache.directory, cache.packs, root)
         self._runner = CommandRunner(self._shared_files, host_programs, private_paths)
         self.startup_window = self._runner.startup_window
         self.stored_trees = StoredTreeCache(self._shared_files)

@@ -1,6 +1,7 @@
 """Executes the tasks that read or write files, and serves their outputs to other workers and to stores."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
@@ -14,7 +15,7 @@ from forerun.blobs.server import register_blob_handlers
 from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
-from forerun.job.spec import CommandSpec, ExternalFile, SyntheticSpec, get_task_settings
+from forerun.job.spec import CommandSpec, ExternalFile, get_task_settings
 from forerun.net.listener import Listener
 from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.rpc import RpcServer
@@ -22,6 +23,7 @@ from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.worker.cache import BlobCache
 from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.timestamps import MAX_SMALL_FILE_BYTES
 from forerun.worker.command_task import CommandTaskRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
 from forerun.worker.disk import DiskSpaceError
@@ -104,7 +106,7 @@ class Executor:
             settings = request.settings = get_task_settings(request.settings, spec)
             files = [file for file in (*spec.files, *other_files, settings.image) if file and file.is_stored]
         plan = await self._pin_inputs(request, files)
-        plan.accepts_packs = isinstance(spec, SyntheticSpec)
+        plan.allow_packs(MAX_SMALL_FILE_BYTES if isinstance(spec, CommandSpec) else math.inf)
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,

@@ -21,10 +21,9 @@ from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, compute_output_digest
 from forerun.worker.admission import SpaceAdmission
-from forerun.worker.blob_files import BlobCopy, BlobFiles
+from forerun.worker.blob_files import BlobCopy
 from forerun.worker.cache import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.downloads import MIN_SWARM_BYTES, DownloadTable
-from forerun.worker.local_blobs import LocalBlobs
 from forerun.worker.request import ExecutionError
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
@@ -47,7 +46,12 @@ class InputPlan:
     files: dict[bytes, OutputFile | ExternalFile]  # One file for each blob digest.
     groups: dict[tuple[str, ...], dict[int, list[bytes]]] = field(default_factory=dict)
     inline_failures: _Failures = field(default_factory=dict)
-    accepts_packs: bool = False  # Otherwise each blob needs a file of its own.
+    packable_digests: set[bytes] = field(default_factory=set)  # Each other blob needs a file of its own.
+
+    def allow_packs(self, max_bytes: float) -> None:
+        """External files stay unpacked, because the trees that are built from them expire with their files."""
+        self.packable_digests = {digest for digest, file in self.files.items() if file.size <= max_bytes}
+        self.packable_digests.difference_update(self.external_digests)
 
 
 def list_output_files(output: Output) -> list[OutputFile]:
@@ -97,10 +101,11 @@ class InputFetcher:
             if plan.inline_failures or not cache.contains_blobs(plan.files):
                 await self._fetch_missing_blobs(plan)
             end_fetch()
-            if not plan.accepts_packs:
-                await cache.unpack_blobs(plan.files)
+            if unpacked_digests := plan.files.keys() - plan.packable_digests:
+                await cache.unpack_blobs(unpacked_digests)
             copies = cache.directory.get_copies(plan.files)
-            _raise_if_damaged(plan, self._get_target(plan).select_missing(plan.files))
+            _raise_if_damaged(plan, cache.directory.select_missing(unpacked_digests))
+            _raise_if_damaged(plan, cache.blobs.select_missing(plan.packable_digests))
             try:
                 yield copies
             except (ExecutionError, OSError):
@@ -128,9 +133,6 @@ class InputFetcher:
 
         async with self._cache.hold_blobs(keys):
             await self._cache.fetch_blobs(keys, copy_blobs)
-
-    def _get_target(self, plan: InputPlan) -> LocalBlobs | BlobFiles:
-        return self._cache.blobs if plan.accepts_packs else self._cache.directory
 
     async def close(self) -> None:
         await self._downloads.close()
@@ -198,7 +200,7 @@ class InputFetcher:
         return tuple(errors)
 
     async def _copy_blobs(self, plan: InputPlan, sources: list[str], client: BlobClient, digests: list[bytes]) -> None:
-        target = self._get_target(plan)
+        target = self._cache.directory if plan.packable_digests.isdisjoint(digests) else self._cache.blobs
 
         def count_bytes(byte_count: int) -> None:
             self.transferred_bytes[plan.partition_key] += byte_count

@@ -15,7 +15,7 @@ from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_cached_f
 
 
 class LocalBlobs:
-    """A blob may be in both. Commands read only files."""
+    """A blob may be in both."""
 
     def __init__(self, files: BlobFiles, packs: PackStore) -> None:
         self.temporary_directory = files.temporary_directory

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+from contextlib import suppress
 from hashlib import sha256
 
 import pytest
@@ -13,6 +14,7 @@ from forerun.net.messages import ErrorKind
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
+from tests.unit.executor.test_small_tasks import write_packs
 
 PRODUCER = "seq 400000 > out"
 CONSUMER = "tail -n 1 inputs/task/out"
@@ -131,3 +133,17 @@ def test_external_file_is_cached_until_it_is_evicted(harness, confined):
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
     harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new pin.
     harness.wait_until(lambda: worker.list_files() == [])
+
+
+def test_small_inputs_are_staged_from_a_pack_and_fetched_again_if_it_is_damaged(harness, worker, peer):
+    output = peer.run_command("mkdir out; seq 3000 > out/a; seq 30000 > out/b")
+    consumer = "tail -qn 1 inputs/task/out/*"
+    assert worker.read_stdout(consumer, inputs=[output]) == "3000\n30000\n"
+    small_path, large_path = (worker.get_blob_path(file.digest) for file in output.files)
+    assert (small_path.exists(), large_path.exists()) == (False, True)
+
+    (pack,) = write_packs(harness, worker)
+    pack.write_bytes(pack.read_bytes().replace(b"\n3000\n", b"\n3999\n"))
+    with suppress(ExecutionError):  # A recently checked pack is found damaged only while it is staged.
+        assert worker.read_stdout(consumer, inputs=[output]) == "3000\n30000\n"
+    assert worker.read_stdout(consumer, inputs=[output]) == "3000\n30000\n"

@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -10,6 +11,8 @@ from forerun.blocking import raise_if_cancelled
 # Two writes this close together may leave equal timestamps. Lustre's resolution, the coarsest in use, is 1 s.
 TIMESTAMP_RESOLUTION_S = 1.0
 _COPY_CHUNK_BYTES = 8 << 20
+
+FileContent = bytes | str | Callable[[], bytes]  # A string is the path of a file that has the bytes.
 
 
 class FileVersion(NamedTuple):
@@ -45,8 +48,8 @@ def copy_content(source: str, destination_fd: int) -> None:
             raise_if_cancelled()
 
 
-def write_file(path: str, content: bytes | str, mode: int, mtime_ns: int) -> None:
-    """Create path with content, which is bytes or the path of a file that has them."""
+def write_file(path: str, content: FileContent, mode: int, mtime_ns: int) -> None:
+    content = content() if callable(content) else content
     fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
     try:
         if isinstance(content, str):

@@ -17,6 +17,7 @@ from forerun.worker.blob_files import MAX_MTIME_OFFSET_S, STAGED_MTIME_S, BlobFi
 from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.files import write_file
 from forerun.worker.command.timestamps import NS_PER_S, StagedFile
+from forerun.worker.packs import PackStore
 from forerun.worker.request import ExecutionError
 
 IDLE_TIMEOUT_S = 60.0
@@ -38,8 +39,9 @@ class _Entry:
 class SharedFiles:
     """Thread-safe. Entering a context blocks, within a run_blocking call; leaving one does not."""
 
-    def __init__(self, blobs: BlobFiles, root: Path) -> None:
+    def __init__(self, blobs: BlobFiles, packs: PackStore, root: Path) -> None:
         self.blobs = blobs
+        self.packs = packs
         self._root = root
         self._lock = threading.Lock()
         self._metadata_lock = threading.Lock()  # Held during I/O, so leaving a context must not take it.

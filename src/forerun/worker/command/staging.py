@@ -25,7 +25,12 @@ from forerun.worker.command.files import FileVersion, create_directory, read_ver
 from forerun.worker.command.in_place import InPlaceFile
 from forerun.worker.command.launcher.protocol import FileIdentity, InterceptionLevel
 from forerun.worker.command.shared_files import SharedFiles, build_change_error, has_metadata
-from forerun.worker.command.timestamps import STAGED_MTIME_NS, StagedFile, assign_modification_times
+from forerun.worker.command.timestamps import (
+    MAX_SMALL_FILE_BYTES,
+    STAGED_MTIME_NS,
+    StagedFile,
+    assign_modification_times,
+)
 from forerun.worker.request import ExecutionError
 
 MAX_FILE_MOUNT_COUNT = 50_000  # Further files are copies. Linux allows 100,000 mounts in a namespace.
@@ -196,6 +201,7 @@ class _TreeBuilder:
     def __init__(self, root: str, shared_files: SharedFiles) -> None:
         self._root = root
         self._blobs = shared_files.blobs
+        self._packs = shared_files.packs
         self._directory_names = {""}
 
     def add_input(self, file_set: FileSet) -> Iterator[StagedFile]:
@@ -249,6 +255,13 @@ class _TreeBuilder:
         os.utime(path, ns=(STAGED_MTIME_NS, STAGED_MTIME_NS), follow_symlinks=False)
 
     def _describe_blob(self, name: str, digest: bytes, is_executable: bool, mtime_rank: int = 0) -> StagedFile:
+        def read_packed_blob() -> bytes:
+            if (data := self._packs.read_blob(digest)) is None:
+                raise ExecutionError(ErrorKind.WORKER_FAULT, f"the worker's packed copy of {name!r} is damaged")
+            return data
+
+        if not self._blobs.contains_blobs([digest]) and (size := self._packs.get_size(digest)) <= MAX_SMALL_FILE_BYTES:
+            return StagedFile(name, read_packed_blob, digest, size, is_executable, mtime_rank)
         path = str(self._blobs.get_path(digest))
         return StagedFile(name, path, digest, os.stat(path).st_size, is_executable, mtime_rank)
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from itertools import groupby
 
 from forerun.worker.blob_files import STAGED_MTIME_S
+from forerun.worker.command.files import FileContent
 
 MAX_SMALL_FILE_BYTES = 64 << 10  # Copying a small file costs less than mounting it.
 NS_PER_S = 10**9
@@ -16,7 +17,7 @@ _INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
 @dataclass(slots=True)
 class StagedFile:
     name: str  # In the working directory.
-    content: bytes | str  # The bytes, or the path of a file that has them.
+    content: FileContent
     digest: bytes
     size: int
     is_executable: bool
