@@ -24,7 +24,7 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import run_for_each, split_batches
+from forerun.sink.tasks import run_for_each, run_until_first, split_batches
 from forerun.sink.upload_chains import UploadChains
 from forerun.sink.uploads import EarlyUploader
 
@@ -56,15 +56,9 @@ class SinkBlobs:
 
     async def read_blobs(self, digests: Iterable[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of each digest. The caller bounds their total size."""
-
-        async def read_batch(batch: list[bytes], tried: set[str], link: StoreLink) -> dict[bytes, bytes]:
-            sources = dict.fromkeys([link.address, *sorted(self._list_sources(), key=tried.__contains__)])
-            tried.add(link.address)
-            return await self._blob_client.read_blobs(batch, list(sources))
-
         blobs: dict[bytes, bytes] = {}
         for batch in split_batches(digests, MAX_BATCH_BLOBS):  # A failover repeats one batch at most.
-            blobs |= await self._pool.run_on_any(partial(read_batch, batch, set()))
+            blobs |= await self._pool.run_on_any(partial(self._read_batch, batch))
         return blobs
 
     async def download_blob(self, digest: bytes, path: Path) -> None:
@@ -131,6 +125,28 @@ class SinkBlobs:
                     sources = {digest: sources[digest] for digest in sources.keys() - error.digests}
                     await asyncio.sleep(0 if error.digests else RETRY_INTERVAL_S)
         return unavailable
+
+    async def _read_batch(self, digests: list[bytes], first_link: StoreLink) -> dict[bytes, bytes]:
+        """The read may turn to any store, so it is repeated without those that become suspected meanwhile."""
+        links = []
+        for link in dict.fromkeys([first_link, *self._pool.rank_links()]):
+            if link.is_suspected:
+                self._blob_client.demote_source(link.address)
+            else:
+                links.append(link)
+
+        async def repeat_after_suspicion() -> dict[bytes, bytes]:
+            await asyncio.sleep(RETRY_INTERVAL_S)
+            if links:
+                await run_until_first(*(link.wait_for_suspicion() for link in links))
+                suspected = {link.address for link in links if link.is_suspected}
+                with suppress(BlobUnavailableError):
+                    others = [address for address in self._list_sources() if address not in suspected]
+                    return await self._blob_client.read_blobs(digests, others)
+            return await asyncio.Future()
+
+        sources = list(dict.fromkeys([first_link.address, *self._list_sources()]))
+        return await run_until_first(self._blob_client.read_blobs(digests, sources), repeat_after_suspicion())
 
     async def _publish_batch(self, request: PublishBlobs) -> None:
         """Send request once to every store. A BlobUnavailableError lists the digests that a majority could not get."""

@@ -62,6 +62,10 @@ class StoreLink:
         finally:
             self._operation_count -= 1
 
+    async def wait_for_suspicion(self) -> None:
+        while not self.is_suspected:
+            await self.monitor_operation(asyncio.sleep(RETRY_INTERVAL_S))
+
     def close(self) -> None:
         if self._monitor is not None:
             self._monitor.cancel()
