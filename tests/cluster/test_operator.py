@@ -158,13 +158,13 @@ def test_faults_raise_notices_and_stay_in_the_history_after_a_restart(start_clus
 
 
 def test_history_and_failures_outlast_a_retry_and_a_restore(start_cluster, tmp_path):
-    source, target = start_cluster(schedulers=1, workers=4), start_cluster(schedulers=1, workers=2)
+    source, target = start_cluster(), start_cluster(schedulers=1, workers=2)
     tasks = [
         {"id": "slow", "group": "a", "synthetic": {"sleep_ms": 3_600_000}},
         {"id": "broken", "group": "b", "command": "exit 3", "outputs": ["out"]},
         {"id": "good", "group": "c", "synthetic": {}},
     ]
-    source.kill_node("worker-3")
+    source.kill_node("scheduler-1")
     with Client(source.directory) as client:
         client.submit(write_job_file(tmp_path / "job.jsonl", tasks), job_id="night")
         wait_until(lambda: len(client.get_report("night").timeline) > 2)  # The ends of a timeline are not stored.
@@ -179,6 +179,6 @@ def test_history_and_failures_outlast_a_retry_and_a_restore(start_cluster, tmp_p
     with Client(target.directory) as client:
         report = client.get_report("night")
         assert [client.get_group_status("night", group).state for group in "abc"] == ["cancelled", "failed", "released"]
-    assert {each.kind for each in report.incidents} >= {"worker", "retry"}
+    assert {each.kind for each in report.incidents} >= {"scheduler", "retry"}
     assert [each.cause for each in report.failure_causes] == ["the command failed (exit status 3)"]
     assert (report.released_group_count, report.group_count) == (1, 3)
