@@ -16,12 +16,14 @@ and the programs are hashed, smallest first, up to 64 MiB. Equality was tested o
 separately installed machines. An error in that direction only prevents reuse.
 
 `find` and `sort` list the files, so the worker's GIL stays free. A scan takes 0.88 s with warm caches.
-On a freshly booted VM one `find` took about 8 s, which was the slow one of three runs of `benchmarks/commands.py overhead`
-(23.5 ms per command instead of 4.5). With 16 processes that run took 12.3 ms. The content is now read by 16 threads too.
- `forerun worker` starts it at once. In a local cluster it starts
+On a freshly booted VM one `find` took about 8 s, so `forerun worker` starts it at once. In a local cluster it starts
 with the first command, whose result waits. The workers of a host share a
 scan through a file; checking that it still applies takes 30 ms. At first no scan was ever shared, because that check followed
 `/etc/mtab` into `/proc/self`. Workers queued for the lock, and a cluster's first command took 6 s.
+
+That wait would explain the one slow run of `benchmarks/commands.py overhead`: 19 ms too much for each of a slot's 400 executions is
+7.6 s. With 16 `find` processes, the first run on a fresh machine took 12.3 ms per command instead of 23.5, and the next five 4.3-4.8.
+The content is now read by 16 threads too, which was not timed with cold caches.
 
 inotify on every directory would use this machine's whole limit with 66 workers. Only `/etc`, the `bin` directories and
 those in which package managers install are watched. Elsewhere a change is found by the next scan, after 60 s or 100 times
