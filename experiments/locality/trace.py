@@ -59,7 +59,7 @@ def install_tracing(path):
     async def record_download(self, digest, *arguments):
         started_at = time.time()
         try:
-            await download_blob(self, digest, *arguments)
+            return await download_blob(self, digest, *arguments)
         finally:
             fields = {"digest": digest[:4].hex(), "size": self._cache.blobs.get_size(digest)}
             records.append({"kind": "download", "started": started_at, "finished": time.time(), **fields})

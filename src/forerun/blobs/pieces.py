@@ -26,7 +26,7 @@ from forerun.net.tls import Role
 MAX_CANDIDATE_COUNT = 16
 INTRODUCED_PEER_COUNT = 3
 MAX_INTRODUCTIONS = 5  # Of one downloader. Otherwise the first ones, which feed the others, are busy with uploads.
-MAX_DIRECT_DOWNLOADERS = 4  # Of one source and blob. Further downloaders are told to prefer their peers.
+MAX_DIRECT_DOWNLOADERS = 8  # Of one source and blob. Further downloaders are told to prefer their peers.
 
 _DIRECT_EXPIRY_S = 1.0
 _POLL_TIMEOUT_S = 5.0

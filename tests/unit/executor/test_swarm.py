@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from forerun.blobs.pieces import MAX_DIRECT_DOWNLOADERS, ReadPiece
+from forerun.blobs.pieces import ReadPiece
 from forerun.blobs.protocol import CHUNK_BYTES, ReadChunk
 from forerun.job.spec import SyntheticSpec
 from forerun.net.messages import ErrorKind, PartitionKey
@@ -61,17 +61,19 @@ def is_intact(worker, peer, output):
     return worker.read_file(output.files[0]) == peer.read_file(output.files[0])
 
 
-def test_stored_file_reaches_most_workers_from_their_peers(harness, network, monkeypatch):
+@pytest.mark.parametrize("size", [SIZE, 2 * CHUNK_BYTES])
+def test_stored_file_reaches_most_workers_from_their_peers(harness, network, monkeypatch, size):
     monkeypatch.setattr(swarm, "PEER_TIMEOUT_S", 60)
     monkeypatch.setattr(swarm, "CLAIM_TIMEOUT_S", 60)
     monkeypatch.setattr("forerun.blobs.pieces._DIRECT_EXPIRY_S", 60)
-    file = harness.store_file("reference", data := os.urandom(SIZE))
+    monkeypatch.setattr("forerun.blobs.pieces.MAX_DIRECT_DOWNLOADERS", 4)
+    file = harness.store_file("reference", data := os.urandom(size))
     workers = [harness.start_worker(disk_mb=None) for _ in range(10)]
     requests = (worker.executor.run(create_command("touch out", files=[file], confined=False)) for worker in workers)
     wait_for_tasks(harness, *map(harness.start_task, requests))
     assert all(worker.get_blob_path(file.digest).read_bytes() == data for worker in workers)
-    assert {worker.executor.take_transferred_bytes(PartitionKey(JOB_KEY, 0)) for worker in workers} == {SIZE}
-    assert network.sent_counts[harness.config.stores[0].address] <= MAX_DIRECT_DOWNLOADERS * PIECE_COUNT
+    assert {worker.executor.take_transferred_bytes(PartitionKey(JOB_KEY, 0)) for worker in workers} == {size}
+    assert network.sent_counts[harness.config.stores[0].address] <= 4 * -(-size // CHUNK_BYTES)
 
 
 def test_partial_holder_serves_its_pieces(harness, worker, peer, output, network):
