@@ -83,3 +83,23 @@ from 310 to 350 B per task. It now needs 20% and 2 s.
 With 60 workers and instant tasks, one scheduler verified 24,300 and 27,800 tasks/s, and 16 unequal ones 338,000 and 365,000:
 76 to 94% efficiency, against 50 to 63% with fixed owners at db27b0b. Handovers adopted 108,000 and 119,000 of the 6 million
 attempts. Two runs per side on machines whose speeds vary do not separate handover's gain from the draw of machines.
+
+## Loading before the claim
+
+The full main job (`run.py nightly --seed 31`) ran on 60 one-core machines with 10 slots each and 8 one-core schedulers.
+Machines were cut off after about 35 s, with no connection closed. One run each; every ledger was correct, and no worker was
+quarantined, although the first three faults were followed by 2 to 4 handovers each.
+
+| Commit | Lost | Makespan | With submission | Longest commit gap |
+| --- | --- | --- | --- | --- |
+| 47ad5d8 | Nothing | 81.8 s | 87.2 s | 0.22 s |
+| 47ad5d8 | etcd's leader | 84.6 s | 88.7 s | 1.09 s |
+| 47ad5d8 | 6 workers | 84.3 s | 88.4 s | 0.23 s |
+| 47ad5d8 | A scheduler | 82.0 s | 86.6 s | 2.67 and 3.64 s for its two partitions |
+| a7f711e | A scheduler | 75.3 s | 81.7 s | 2.61 and 2.89 s |
+
+A tenth of the job had shown 2.0 s. The miss consisted of about 1.9 s of timeout, 1.2 s of loading 125,000 tasks in a thread
+that shares one core with a busy event loop, and 0.6 s of adoption. A timeout of 5 heartbeats would have saved only 0.5 s and
+caused more false takeovers. So the successor now loads while the timeout runs. It reads the log's length before the load and
+again after the claim, and loads anew if they differ. The partitions were then ready 2.1 s after the fault instead of 2.5 and
+3.1 s. The margin is small, and the rest is adoption. The shorter makespan of the last row is due to other changes.

@@ -69,3 +69,21 @@ Two processes, on a 32-core VM at load average 20-90.
 The thread for hashing gained nothing until the page faults were gone. The last row is not comparable with the others: in
 slow periods `perf` showed 28% of the time in the kernel's first touch of fresh pages, and 9% in writers spinning on the
 inode's lock, and some runs then missed their timeout at under 250 MB/s. Peak RSS is 48 MB.
+
+## A second cluster
+
+One source and 60 receivers again, at adfd600, with the variants alternating. Raw TCP copies took 1.33 s (the first), 0.69, 0.74
+and 1.11 s.
+
+| Variant | Last receiver, s | Median receiver, s |
+| --- | --- | --- |
+| The source serves 4 | 3.89 (the first), 3.34, 3.23, 3.25 | 3.63, 3.05, 3.03, 3.00 |
+| The source serves 8 (chosen) | 3.25, 3.11, 3.13 | 2.82, 2.78, 2.75 |
+| 4 peers instead of 8 | 3.09, 3.40, 3.37 | 2.80, 2.90, 2.83 |
+| 2 requests in flight instead of 4 | 3.45, 3.44, 3.48 | 2.98, 2.98, 3.08 |
+
+The swarm is as fast as before, but the raw copy was faster, so this is 3.4 times its median and misses the target. The shape of
+the swarm hardly matters, because the one core is the limit. Every receiver must also send the blob once, through a tunnel on
+that core, which alone is about two raw copies. The worker's 1.0 s of CPU for TLS in both directions, the hash and the file
+comes on top, and the raw copy has none of those. In `lab`, system time and steal took three times as much as user time during
+a broadcast, so faster Python code would gain little.

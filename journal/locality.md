@@ -50,6 +50,60 @@ per worker). 20 tasks had committed after 20 s. Commits then ran at 2,350 per se
 took 35 s. The median machine was 58% busy at the peak, and schedulers used 37 to 52 s of CPU each, so neither is saturated
 throughout. The start and the tail are the parts to profile.
 
+## Every slot-second on separate machines
+
+`experiments/locality/trace.py` logs each execution's phases on a worker, and `account.py` adds them up. The simulator was no
+help here: it needs a minute of CPU for 60 workers, and models neither the source's uplink nor the shared core. A *quarter*
+stands in for the 600-machine job: 1,000 samples under two references (`REFERENCE_COUNT = 2`, seed 41) on 150 workers and 4
+schedulers, which gives each reference, scheduler and join its real size. Each column is one run on empty caches, and
+machines differ between clusters.
+
+| Seconds per slot | 60 workers, seed 31, 47ad5d8 | With changes 1-3 | Quarter, changes 1-3 | Quarter, changes 1-8 |
+| --- | --- | --- | --- | --- |
+| Drawn durations of completed executions | 63.3 | 63.3 | 60.5 | 60.5 |
+| Their scripts beyond that | 13.0 | 11.7 | 11.6 | 11.3 |
+| From one script to the next | 4.4 | 3.0 | 3.6 | 2.9 |
+| Waiting for inputs, one of them a reference | 10.2 | 8.9 | 9.2 | 6.9 |
+| Waiting for other inputs | 1.5 | 1.2 | 4.5 | 1.5 |
+| Idle, mostly before the references exist | 11.7 | 10.3 | 13.7 | 17.0 |
+| The last audit's delay, and submission | 5.8 | 5.5 | 6.7 | 4.5 |
+| Total | 110.1 | 104.0 | 109.8 | 104.7 |
+| Times the model (79.9 and 76.6 s) | 1.38 | 1.30 | 1.43 | 1.37 |
+
+The columns after the first also have the start-up window of [slot-pipeline.md](slot-pipeline.md), the second for part of the
+time. The changes were run in groups, so each one's gain is read from the part of the trace that it affects.
+
+| | Problem in the trace | Change | Effect |
+| --- | --- | --- | --- |
+| 1 | Shares were intervals on a line of workers, so every change of demand moved all of them, and workers fetched other schedulers' references. | Rendezvous hashing with bounded loads | With 2: 3.0 references per worker became 1.9 on 60 workers, where each scheduler has two. It is 1.0 in the quarter. |
+| 2 | The first reference to exist went to 50 of 60 workers, because the other schedulers had no demand yet. | Idle slots of others are used only after three transfer times. | At most 20 workers per reference |
+| 3 | The 16 executions that make the references queued on 5 workers, judged by a mean duration that says nothing about them. | Hubs spread over an idle cluster. A worker that still fetches counts as busy until then. | The last reference exists 3.7 s after the genome instead of 7.1 s. |
+| 4 | A 3.6 MB output, just too small for a swarm, went to 66 workers from one holder. | Swarms start above 1 MiB, but small ones use peers only if the source is busy. | 99th percentile of that wait: 4.3 s to 1.5 s |
+| 5 | Wide joins were recalled up to five times while they fetched. | A wide join stays for 3 s longer. | 1 recall at most. The first join's audit ends 2.0 s after its launch instead of 2.5 s, and the slowest join after 2.4 s instead of 7.5 s, with 6. |
+| 6 | A join made one request per input. | One request per peer | Slowest fetch: 4.2 s to 1.7 s. Workers also keep more idle connections now. |
+| 7 | All prepared executions of a worker waited for the same intermediate of 5 to 20 MB. | Four are prepared instead of two. | Gaps between 33 and 70 s: 1.6 s to 0.2 s per slot |
+| 8 | An exported task with many consumers was ranked as the input of a wide join. Two of four partitions then ran their QC chains early, and had nothing left to fill the wait for the joins' audits. | Such a task gets no bonus. | 90% of the joins' inputs exist at 74 s instead of 78 s, despite a later start. Idle time at the joins: 1.1 s to 0.2 s |
+
+Two mistakes on the way:
+
+- The delay of change 2 first counted from when the share grew. The scheduler of the references has a large share throughout
+  the retry, so in one run the delay had passed, and a reference went to 135 of 150 workers. It now counts only while the
+  scheduler could fill the share.
+- Downloads outlasted their executions by 2 s. After the failed audit, 150 workers went on fetching revoked references, and in
+  the last column the genome's retry took 2.5 s instead of 1.4 s. The delay is now 0.3 s.
+
+Slow machines in the tail and the schedulers' ignorance of each other's replicas were suspected, and do not show in the
+traces. What remains above the model is 21 ms per execution, of which plain bash takes 5 to 10 ms on these machines, and 7 to
+10 s from the failed audit until the references have arrived: two commands that need a second of CPU each, and two broadcasts
+that saturate the cores. An auditor that is sent a consumer of the very output that it is computing downloads that output, and
+reports only afterwards. That delayed a reference's verdict by 4 s, but no slot, and was left.
+
+## Faults during `lab`
+
+`lab --samples 1000 --seed 41` on 150 workers lost the power of a store, one of four schedulers and 15 workers after 39 s. It
+took 109.0 s and recomputed 80 outputs. Per original slot, 6.4 s were the lost slots and 0.7 s waits for references on workers
+that changed their scheduler. That job has no run without faults to compare with.
+
 ## What is left for outputs of 16 KiB
 
 `nightly --samples 4000 --output-bytes 16384` on 60 workers took 3.2 ms of worker CPU and 0.43 ms of scheduler CPU per task
