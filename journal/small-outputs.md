@@ -87,9 +87,9 @@ The first estimate of the live outputs was a fifth of the tasks, at 400 B each. 
 as one wave, and 345,000 tasks are ready at its widest level. That required the second round on memory, which costs 8% of the
 scheduler's CPU side by side (145 against 157 µs).
 
-At 6a858fe the job took 101.3 s, with 880 µs of worker CPU and 207 µs of scheduler CPU per task. A worker's time is 44% hashing,
+At 6a858fe the job took 101.3 s, with 880 µs of worker CPU and 207 µs of scheduler CPU per task. On a loaded machine, a worker's time is 44% hashing,
 31% interpreter and 17% kernel. A run on 30 workers of 20 slots, during which the host withheld the CPUs for 1,964 s, had not
-finished the job and its ledger's export after 200 s. The job needs about 26 real cores.
+finished the job and its ledger's export after 200 s. The job needs about 28 real cores.
 
 ### The inline limit
 
