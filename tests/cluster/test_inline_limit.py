@@ -29,15 +29,18 @@ async def count_logged_file_sets(cluster, job_id):
 
 @pytest.mark.parametrize("other_task_count", [0, JOB_INLINE_BYTES // MAX_INLINE_BYTES])
 def test_result_does_not_depend_on_the_inline_limit(start_cluster, tmp_path, other_task_count):
-    tasks = [{"id": each, "synthetic": {"output_bytes": MAX_INLINE_BYTES}} for each in PRODUCER_IDS]
-    tasks.append({"id": "join", "inputs": PRODUCER_IDS, "synthetic": {"output_bytes": MAX_INLINE_BYTES}})
+    work = {"output_bytes": MAX_INLINE_BYTES}
+    tasks = [{"id": "source", "synthetic": work}]  # A source may start early, so it keeps the highest limit.
+    tasks += [{"id": each, "inputs": ["source"], "synthetic": work} for each in PRODUCER_IDS]
+    tasks.append({"id": "join", "inputs": PRODUCER_IDS, "synthetic": work})
     tasks += [{"id": f"other-{index}", "synthetic": {}, "publish": False} for index in range(other_task_count)]
     (job_file := tmp_path / "job.jsonl").write_text("\n".join(map(json.dumps, tasks)))
     cluster = start_cluster(workers=4, slots=2)
     with Client(cluster.directory) as client:
         report = client.wait(job_id := client.submit(job_file))
         (result,) = client.iterate_results(job_id)
-        inputs = b"".join(shake_256(f"{each}\0".encode()).digest(MAX_INLINE_BYTES) for each in PRODUCER_IDS)
+        source = shake_256(b"source\0").digest(MAX_INLINE_BYTES)
+        inputs = b"".join(shake_256(f"{each}\0".encode() + source).digest(MAX_INLINE_BYTES) for each in PRODUCER_IDS)
         assert result.read_bytes("output") == shake_256(b"join\0" + inputs).digest(MAX_INLINE_BYTES)
     assert report.audit_failure_count == 0
     assert asyncio.run(count_logged_file_sets(cluster, job_id)) == (len(PRODUCER_IDS) if other_task_count else 0)
