@@ -51,6 +51,13 @@ The record is stored with the job's other records, not as a blob, so deletion an
 
 A job that ends within a second usually writes none.
 
+In a py-spy profile of the main job on 15 workers with 40 slots each, reporting the status and counting groups took 0.5% and 0.6% of two
+schedulers' samples, and recording took 1.3% of a store's. Numbering 40,000 groups takes the compiler 80 ms of CPU.
+
+Three alternating runs of `nightly --time-scale 0` on a machine with a load average above 60 could not resolve that. Schedulers used 30.8,
+34.7 and 31.0 µs per task without all of this, and 30.1, 36.7 and 34.6 µs with it. The unchanged workers moved similarly: 39.9, 43.3 and
+39.4 µs, then 38.4, 44.5 and 41.9 µs.
+
 ## Released samples
 
 Counting them in a client would read every commit record. The compiler numbers the groups instead, and each partition subtracts
