@@ -38,3 +38,14 @@ separately.
 `--no-compile` alone was a mistake. With `PYTHONDONTWRITEBYTECODE` set, as in many containers, every node then compiles its
 libraries at each start. The Makefile now runs `compileall` in parallel without the libraries' tests, and unsets that variable.
 The installation took 35 s, and the client's tests on two cores went from 261 s to 134 s of CPU (one run each).
+
+## A cluster's first job
+
+A chain of 10 tasks took about 55 ms, but twice that as the first job (`latency.py`, quiet). Comparing each process's CPU time and
+connections between the first job and later ones showed 30 ms of imports in the client, and about nine TLS handshakes on the critical path.
+
+| Change | First job |
+| --- | --- |
+| Schedulers import `numpy.ma` at their start; `np.unique` did so on first use | 109-171 ms; its own gain was not measured |
+| `Client` connects in the background | 122-173 ms. No gain here, because the benchmark submits at once. |
+| Stores connect to each other, and schedulers to a blob server, at their start. The compiler defines Structs instead of dataclasses, and imports `tarfile` only for an image. | 69-91 ms, against 94-154 ms (9 alternated runs each) |

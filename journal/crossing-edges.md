@@ -102,3 +102,16 @@ cluster runs broke the limit of 25% extra attempts. `run.py mesh --workers 12 --
 
 The third row would take almost half a level from every other graph. The last had the highest load, and `mesh` stays near 1.2
 times the model in it. The model's policy has neither safeguard.
+
+The final rule, with `run.py NAME --workers 12 --slots 50`. The six runs shared one otherwise quiet machine.
+
+| Job | Submission | Makespan | `level:16` | Ratio | Extra attempts |
+| --- | --- | --- | --- | --- | --- |
+| `shuffle --seed 2` | 3.8 s | 43.0 s | 44.3 s | 0.97 | 32% |
+| `butterfly --seed 2` | 1.8 s | 42.8 s | 41.8 s | 1.02 | 30% |
+| `random --seed 2` | 2.7 s | 48.7 s | 45.9 s | 1.06 | 28% |
+| `stencil --seed 2` | 1.5 s | 50.1 s | 42.2 s | 1.19 | 36% |
+| `mesh`, seeds 1 and 2 | 0.9 s | 97.0 s, 101.5 s | 85.1 s for seed 1 | 1.14, 1.19 | 16%, 23% |
+
+`stencil --seed 1` took 1.09 times the model on a loaded machine. Without overhead both `stencil` and `mesh` take 1.11 times. We
+attribute the rest to the verdict's report and the log entry that each of the 30 levels waits for, but did not isolate it.
