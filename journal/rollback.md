@@ -109,6 +109,17 @@ A partition tells the job's other partitions each alias that it creates, within 
 every alias that contains the hub in the same `Revoke`, so the tag's size and the message count are unchanged. Nothing depends on
 delivery: a scheduler cancels whatever the revocation did not name.
 
+A worker took 0.4 to 0.8 ms of CPU for a revocation, half of it to find the results that wait out an audit delay. Five nested
+broadcasts to 600 workers on one host made that 2 s. Those results use no slot, so one scan 0.3 s later now serves all five.
+
+| 600 workers, quiet, 12ccc36 | Containment, ms | Before | Messages | Bytes |
+| --- | --- | --- | --- | --- |
+| The main job | 56 | 62-68 | 1,207 | 53 kB |
+| Behind six hubs | 46, 63, 88 | 157-203 | 1,207 | 96 kB |
+| Nested: the slowest of five rollbacks, and their totals | 39, 43, 98 | 79-140 | 6,007 | 261 kB |
+
+With a load average of 60 to 75, the last two took 65 to 112 ms and 104 to 121 ms. The later scan was not measured by itself.
+
 ## What `containment_ms` left out
 
 | Fault | Now |

@@ -93,6 +93,22 @@ process, 1.6 µs per task. A sampling profiler showed neither. Wrapping every me
 | An attempt's executions as fields of `Attempt` instead of two dicts | No gain, although dict lookups were 4.4% of the samples. It would have given `Attempt` a second writer. |
 | Transparent huge pages for the whole heap | -2% |
 | Reports of 1,024 and a window of 2,048 | +3% |
+| A special case for tasks with one input, and scoring the workers' health less often | Within noise |
+
+On a quiet machine and the default cluster, 12ccc36 took 22.3 and 24.8 µs per task where db27b0b took 22.6 and 25.2, and 39.1
+against 40.7 in a pair with a contended host. That is only just below. Hashing, MessagePack and TLS are about a quarter of it, and no
+other function has a tenth.
+
+The default cluster's limit is its eight worker processes: at 28 µs per task they need 7.0 s of an 8.2 s makespan.
+
+| Workers x slots | Schedulers | Tasks/s with submission |
+| --- | --- | --- |
+| 8 x 4 (default) | 8 | 175,000 and 198,000; db27b0b 185,000 and 199,000 |
+| 16 x 2 | 8 | 188,000, perhaps with a contended host |
+| 16 x 2 | 10 | 228,000 |
+| 16 x 2 | 12 | 220,000 |
+
+The default stays, because with workers of two slots a task with `cpus=4` could not run on it.
 
 **Tasks of 9 ms** (50 one-slot workers and one scheduler, 10 s of the saturated phase, µs per task):
 

@@ -57,4 +57,5 @@ also have a backlog, and all three must hold for 1.5 s.
 | Task ids hashed in chunks when steps are assigned | Removes 37 MB of temporary arrays per load, which had become the peak |
 | A new owner drops workers, auditors, input digests and command records as it reads the log | Not measured by itself |
 
-roofline.md has the CPU time.
+The main job on 600 workers now takes 288 and 291 B per task (loaded machine, seed 2). About 125 B of that are arrays and specs,
+32 B digests, 100 B live attempts and outputs, and the rest buffers. roofline.md has the CPU time.
