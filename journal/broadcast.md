@@ -72,7 +72,7 @@ inode's lock, and some runs then missed their timeout at under 250 MB/s. Peak RS
 
 ## A second cluster
 
-One source and 60 receivers again, at adfd600, with the variants alternating. Raw TCP copies took 1.33 s (the first), 0.69, 0.74
+One source and 60 receivers again, shortly before 7e39164, with the variants alternating. Raw TCP copies took 1.33 s (the first), 0.69, 0.74
 and 1.11 s.
 
 | Variant | Last receiver, s | Median receiver, s |

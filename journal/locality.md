@@ -84,6 +84,11 @@ time. The changes were run in groups, so each one's gain is read from the part o
 | 7 | All prepared executions of a worker waited for the same intermediate of 5 to 20 MB. | Four are prepared instead of two. | Gaps between 33 and 70 s: 1.6 s to 0.2 s per slot |
 | 8 | An exported task with many consumers was ranked as the input of a wide join. Two of four partitions then ran their QC chains early, and had nothing left to fill the wait for the joins' audits. | Such a task gets no bonus. | 90% of the joins' inputs exist at 74 s instead of 78 s, despite a later start. Idle time at the joins: 1.1 s to 0.2 s |
 
+With all changes, 60 workers take 101.8 s for seed 32, 1.30 times the model, and move 31 GB. On one machine (24 workers, load
+average up to 117) the references were complete after 10.6 s instead of 14.7 s. The whole runs, 117 s after and 111 s before, are
+not comparable: 26 and 12 s per slot passed between scripts, against 3 s on separate machines. The cause was not isolated. Other
+programs were creating sandboxes too, and an execution counts as prepared before its sandbox is complete.
+
 Two mistakes on the way:
 
 - The delay of change 2 first counted from when the share grew. The scheduler of the references has a large share throughout
@@ -99,6 +104,18 @@ that saturate the cores. An auditor that is sent a consumer of the very output t
 reports only afterwards. That delayed a reference's verdict by 4 s, but no slot, and was left.
 
 ## Faults during `lab`
+
+| `lab --samples 400 --seed 32`, 60 workers, empty caches, one run each | Time | Transferred | Recomputed |
+| --- | --- | --- | --- |
+| No fault | 101.8 s | 31 GB | 0 |
+| A store, one of four schedulers and 6 workers cut off after about 42 s | 107.1 s | 34 GB | 16 |
+| Rolling restart: a worker every second from 15 s on, and a store and a scheduler every 20 s | 113.2 s | 42 GB | 0 |
+
+An earlier rolling restart took 133 s against 105 s, and seemed to raise the transfers from 16 to 37 GB. That baseline very
+likely had warm caches: the references have the same digests for every seed, and 47ad5d8 moved 37 GB on empty caches without any
+fault. Of the 11 s that a restart now costs, 6.4 s are idle slots. A drain takes 6 s in the median, about the longest delay of an
+audit result that the worker must still deliver. Of the 11 GB, 5 are references: a partition that moves to another scheduler
+also gets some of that scheduler's workers. Hashing workers to partitions instead of schedulers would avoid that, and was not built.
 
 `lab --samples 1000 --seed 41` on 150 workers lost the power of a store, one of four schedulers and 15 workers after 39 s. It
 took 109.0 s and recomputed 80 outputs. Per original slot, 6.4 s were the lost slots and 0.7 s waits for references on workers
