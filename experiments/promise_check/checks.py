@@ -207,7 +207,9 @@ def count_coverage(history):
     for event in history:
         counts[event["kind"] + (f" exit {event['exit_status']}" if "exit_status" in event else "")] += 1
         counts["damaged store files"] += len(event.get("paths", ()))
-        counts["commits with omissions"] += event.get("name") == "final" and '"omitted_inputs"' in event["ledger"]
+        for text in ("omitted_inputs", "large_files", "upload") if event.get("name") == "final" else ():
+            counts[f"ledgers with {text}"] += f'"{text}"' in event["ledger"]
+        counts["huge jobs"] += event.get("shape") == "huge"
         if event["kind"] == "fault":
             counts.update(f"{name.split('-')[0]} {action}" for name, action in event["actions"].items())
             counts.update({"all nodes killed": event["is_total"], "majority down": not event["has_majority"]})

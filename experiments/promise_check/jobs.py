@@ -9,6 +9,10 @@ HASH_INPUTS = """h=$({ printf %s "$FORERUN_TASK_ID"; cat pinned.bin
 while read -r d; do find -L "$d" -type f | sort | xargs -d '\\n' cat; done < "$FORERUN_INPUT_LIST"; } | sha256sum)
 h=${h%% *}
 """
+# Documented thresholds that the jobs must exceed.
+EARLY_START_PADDING = (" " * 1023 + "\n") * (7 << 10)
+LARGE_MOUNTED_BYTES = 3 << 30
+STREAMED_BYTES = 65 << 20
 
 
 def compute_digest(data):
@@ -16,8 +20,9 @@ def compute_digest(data):
 
 
 class JobGenerator:
-    def __init__(self, rng, edit_rng, gate_directory):
+    def __init__(self, rng, edit_rng, gate_directory, has_mount):
         self.rng = rng
+        self.has_mount = has_mount
         self.edit_rng = edit_rng  # Jobs with equal rng differ only in what this draws.
         self.edited_share = edit_rng.choice([0, 0.002, 0.05])
         self.gate_directory = gate_directory
@@ -52,11 +57,20 @@ class JobGenerator:
         reaction = self.rng.choice(["", f"[ $h = {digest} ] || exit 9", f"[ $h = {digest} ] || sleep 9999", "h=same"])
         line = b"same\n" if reaction == "h=same" else digest.encode() + b"\n"
         script = f"sleep {self.rng.choice(self.durations_ms) / 1000}\n{HASH_INPUTS}{reaction}\n"
+        if self.has_mount and self.rng.random() < 0.5:
+            script += f"head -c 1 {shlex.quote(str(self.gate_directory))}/large-{self.rng.randrange(3)} > /dev/null\n"
         script += f"mkdir d; echo $h > sum.txt; head -c {size} < <(yes $h) > d/data"
         script += " # The output stays the same." * (self.edit_rng.random() < 3 * self.edited_share)
         output_files = {"sum.txt": line, "d/data": (line * (size // len(line) + 1))[:size]}
         fields |= {"command": script, "outputs": ["d", "sum.txt"], "files": {"pinned.bin": "pinned.bin"}}
         self.add_task(task_id, inputs, output_files, **fields)
+
+    def add_large_upload(self, path):
+        path.write_bytes(data := self.rng.randbytes(STREAMED_BYTES))
+        output_files = {"out": f"{compute_digest(data)}  -\n".encode()}
+        self.add_task(
+            "upload", [], output_files, command="sha256sum < f > out", outputs=["out"], files={"f": path.name}
+        )
 
     def add_failing_branch(self, failure_mode):
         """Add a failing task and a consumer. In failure_mode "gated", it succeeds once the file gate/open exists."""
@@ -84,14 +98,19 @@ class JobGenerator:
             "command": (7, 5, 0.7, [16, 5000, 600_000]),
             "long": (4, 4, 0.5, [32, 5000, 600_000]),
             "wide": (1500, 8, 0, [16, 32, 32, 32, 32, 5000]),
+            "huge": (8500, 4, 0, [16, 32, 32, 32, 32, 3900]),
         }[kind]
-        # Long executions outlast a failover, and a wide job has several partitions.
-        self.durations_ms = {"long": [20, 1500, 4000], "wide": [0, 0, 2.5]}.get(kind, self.durations_ms)
+        # Long executions outlast a failover, a wide job has several partitions, and a huge one a lower inline limit.
+        self.durations_ms = {"long": [20, 1500, 4000], "wide": [0, 0, 2.5], "huge": [0]}.get(kind, self.durations_ms)
         references = [f"ref/{index}" for index in range(rng.choice([1, 2, 8]))]
         for index, name in enumerate(references):
             delay_ms = rng.uniform(500, 5000) / len(references) ** 0.5
             fields = {"audit_delay_ms": delay_ms, "corrupt_attempts": rng.choice([0, 1, 1, 2])}
             self.add_synthetic(name, references[:index][-1:], rng.choice(sizes), **fields)
+        if command_share:
+            self.add_synthetic("source", [], rng.choice(sizes), corrupt_attempts=rng.choice([0, 1]))
+            self.add_task("script", [], {"out": bytes(9000)}, command="head -c 9000 /dev/zero > out", outputs=["out"])
+            references += ["source", "script"]
         crossing_share, is_grouped = rng.choice([0, 0.2, 1]), rng.random() < 0.6
         previous = [rng.choice(references) for _ in range(width)]
         for level in range(depth):
@@ -130,26 +149,34 @@ class JobGenerator:
 
 def write_job(graph_seed, edit_rng, directory, gate_directory, has_shared_filesystem):
     """Write job.jsonl, its external file and expected.json into directory, and return the job's parameters."""
-    generator = JobGenerator(rng := random.Random(graph_seed), edit_rng, gate_directory)
+    rng = random.Random(graph_seed)
     directory.mkdir(parents=True)
-    gate_directory.mkdir(exist_ok=True)
-    kind = rng.choice(["small", "deep", "large", "medium", "command", "command", "long", "long", "wide"])
-    failure_mode = rng.choice([None] * 4 + ["exits", "exits", "disagrees"] + ["gated"] * has_shared_filesystem)
+    if not gate_directory.exists():
+        gate_directory.mkdir()
+        for index in range(3):
+            with (gate_directory / f"large-{index}").open("wb") as file:
+                file.truncate(LARGE_MOUNTED_BYTES)
+    kind = rng.choice(["small", "deep", "large", "medium", "command", "command", "long", "long", "wide"] * 2 + ["huge"])
+    has_mount = has_shared_filesystem and rng.random() < 0.5  # A job with a mount does not start early.
+    failure_mode = rng.choice([None] * 4 + ["exits", "exits", "disagrees"] + ["gated"] * 2 * has_mount)
     failure_rate = rng.choice([0, 0.01, 0.1, 0.3])
+    generator = JobGenerator(rng, edit_rng, gate_directory, has_mount)
     generator.add_graph(kind)
+    if rng.random() < 0.15:
+        generator.add_large_upload(directory / "upload.bin")
     if failure_mode:
         generator.add_failing_branch(failure_mode)
     inject = {"audit_failure_rate": failure_rate, "seed": rng.randrange(2**31)}
-    mounts = [str(generator.gate_directory)] if has_shared_filesystem else []
+    mounts = [str(gate_directory)] if has_mount else []
     header = {"job": {"name": kind, "inject": inject, "mounts": mounts}}
-    lines = [header, *rng.sample(generator.tasks, len(generator.tasks))]
+    lines = [header, *sorted(rng.sample(generator.tasks, len(generator.tasks)), key=lambda task: bool(task["inputs"]))]
     expected = {
         "task_count": len(generator.tasks),
         "failing_ids": sorted(generator.failing_ids),
         "failure_mode": failure_mode,
         "records": generator.compute_expected_records(),
     }
-    (directory / "job.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+    (directory / "job.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines) + EARLY_START_PADDING)
     (directory / "pinned.bin").write_bytes(generator.pinned_bytes)
     (directory / "expected.json").write_text(json.dumps(expected))
     return {"shape": kind, "failure_mode": failure_mode, "failure_rate": failure_rate}
