@@ -9,7 +9,7 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.net.tls import Role
 from forerun.sink import protocol
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry
-from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSummary
+from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSummary, PinSet
 from forerun.store import commands, tables
 from forerun.store.metadata import MAX_PAGE_BYTES, MAX_PAGE_ENTRIES
 from forerun.store.ordering.files import RecordFile
@@ -127,3 +127,30 @@ async def test_long_logs_and_job_lists_are_read_in_pages(tmp_path):
         assert await cluster.client.read_log_entries(job, dict.fromkeys(logs, 0)) == logs
         assert await cluster.client.list_jobs() == jobs
         assert [each.job for each in (await cluster.scheduler.watch_assignments(0)).jobs] == jobs[1:]
+
+
+async def restore_copy(cluster, job, job_id, summaries, pin_sets):
+    count = len(summaries)
+    draft = replace(job, id=job_id, partition_count=count, group_count=100_000)
+    image = JobImage(Assignment(draft, [Ownership()] * count), summaries, [0] * count, pin_sets=pin_sets)
+    await cluster.client.restore_job(image, [[]] * count, compile_job(job.id).blobs)
+    return await cluster.client.get_job_image(job_id)
+
+
+@run_async
+async def test_job_with_many_pins_and_shared_groups_is_restored(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        pin_sets = {"/mount": PinSet(b"id", b"".join(sorted(os.urandom(16) for _ in range(90_000))))}
+        summaries = [PartitionSummary(committed_count=7, shared_groups=os.urandom(25_000))] * 32
+        image = await restore_copy(cluster, await cluster.submit_job("job"), "copy", summaries, pin_sets)
+        assert image.pin_sets == pin_sets and {each.committed_count for each in image.summaries} == {7}
+        assert image.assignment.job.group_count is None
+
+
+@run_async
+async def test_job_that_was_saved_without_its_pins_does_not_get_an_older_copy_of_them(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        job, summaries = await cluster.submit_job("job"), [PartitionSummary()]
+        await restore_copy(cluster, job, "saved earlier", summaries, {"/mount": PinSet(b"id", bytes(16))})
+        image = await restore_copy(cluster, job, "saved later", summaries, {"/mount": PinSet(b"id", None)})
+        assert image.pin_sets["/mount"].id != b"id"

@@ -81,10 +81,15 @@ def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
     return pin_sets
 
 
+def mark_lost_pin_sets(saved: dict[str, PinSet]) -> dict[str, PinSet]:
+    """A backup saves its jobs at different times, so another job's copy cannot replace pins that were not saved."""
+    return {path: _LOST_PIN_SET if each.pins is None else each for path, each in saved.items()}
+
+
 def attach_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
-    """Give the job pin_sets, by mount path. Those that do not exist are created."""
+    """Give the job pin_sets, by mount path. Each is created, or else gains the pins that it lacks."""
     for path, pin_set in pin_sets.items():
-        if transaction.get_record(_REFERENCE_COUNTS, pin_set.id.hex()) is None:
+        if pin_set.pins or transaction.get_record(_REFERENCE_COUNTS, pin_set.id.hex()) is None:
             pin_set = _import_pin_set(transaction, pin_set)
         _add_references(transaction, pin_set.id, 1)
         ids = _get_pin_set_ids(transaction, job_key) | {path: pin_set.id}
@@ -104,8 +109,15 @@ def _import_pin_set(transaction: Transaction, pin_set: PinSet) -> PinSet:
     if (data := pin_set.pins) is None:
         return _LOST_PIN_SET
     pins = (data[offset : offset + _PIN_BYTES] for offset in range(0, len(data), _PIN_BYTES))
+    changed_buckets = {}
     for index, group in groupby(pins, lambda pin: pin[0]):
-        bucket: _Bucket = {pin[:FILE_KEY_BYTES]: pin[FILE_KEY_BYTES:] for pin in group}
+        added: _Bucket = {pin[:FILE_KEY_BYTES]: pin[FILE_KEY_BYTES:] for pin in group}
+        bucket = _read_bucket(transaction, pin_set.id, index)
+        if any(isinstance(pin, bytes) and added.get(key, pin) != pin for key, pin in bucket.items()):
+            return _LOST_PIN_SET
+        if bucket | added != bucket:
+            changed_buckets[index] = bucket | added
+    for index, bucket in changed_buckets.items():
         transaction.put_record(_BUCKETS, _format_bucket_key(pin_set.id, index), bucket)
     return pin_set
 

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import TypeVar
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
 from forerun.sink.protocol import AppendBatch, JobImage, LogEntry, Segment
@@ -13,7 +14,8 @@ from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSumm
 from forerun.sink.schema import SEGMENT_FORMAT, check_job_id
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
-from forerun.store.file_pins import export_pin_sets
+from forerun.store.etcd.client import MAX_VALUE_BYTES
+from forerun.store.file_pins import export_pin_sets, mark_lost_pin_sets
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 
@@ -97,20 +99,24 @@ class Metadata:
         self, job: JobRecord, pin_sets: dict[str, PinSet], deletion_revision: int, acknowledgements: Acknowledgements
     ) -> JobRecord | None:
         """Return the job that has job.id, or None if deletion_revision or an acknowledgement is outdated."""
+        check_job_id(job.id)
         count = job.partition_count
         image = JobImage(
             Assignment(job, [Ownership()] * count), [PartitionSummary()] * count, [0] * count, pin_sets=pin_sets
         )
-        return await self.restore_job(image, [[]] * count, deletion_revision, acknowledgements)
+        command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements))
+        return await self._records.run_command(command)
 
     async def restore_job(
         self, image: JobImage, segments: list[list[Segment]], deletion_revision: int, acknowledgements: Acknowledgements
     ) -> JobRecord | None:
         """Like create_job, for a job that has logs."""
         check_job_id(image.assignment.job.id)
-        return await self._records.run_command(
-            commands.CreateJob(image, segments, deletion_revision, dict(acknowledgements))
-        )
+        image = replace(image, pin_sets=mark_lost_pin_sets(image.pin_sets))
+        command = commands.CreateJob(image, segments, deletion_revision, dict(acknowledgements))
+        if len(msgpack.encode(command)) > MAX_VALUE_BYTES:
+            command = replace(command, image=_remove_status_data(image))
+        return await self._records.run_command(command)
 
     async def append_entry(self, request: AppendBatch, acknowledgements: Acknowledgements) -> bool:
         """Commit a batch. Return False if only an acknowledgement is outdated. Raises FencedError."""
@@ -173,3 +179,10 @@ def _build_append_command(request: AppendBatch, acknowledgements: Acknowledgemen
         request.summary,
         dict(acknowledgements),
     )
+
+
+def _remove_status_data(image: JobImage) -> JobImage:
+    """Return image without the large fields that only `status` and the dashboard read."""
+    assignment = replace(image.assignment, job=replace(image.assignment.job, group_count=None))
+    summaries = [replace(each, shared_groups=b"", committed_tasks=b"") for each in image.summaries]
+    return replace(image, assignment=assignment, summaries=summaries, history=b"")

@@ -51,3 +51,19 @@ def test_restored_job_has_its_pins_or_refuses_every_version(monkeypatch, max_cou
     job = create_pinned_job(records := JobRecords())
     restored = (other := JobRecords()).create_job("first", file_pins.export_pin_sets(records.transaction, job.key))
     assert [cast_vote(other, restored, "c", digest) for digest in (V2, V1)] == ["refused", expected]
+
+
+def test_job_adds_its_pins_to_an_older_copy_of_their_pin_set():
+    job = create_pinned_job(records := JobRecords())
+    (pin_set,) = file_pins.export_pin_sets(records.transaction, job.key).values()
+    (other := JobRecords()).create_job("saved earlier", {"/mount": replace(pin_set, pins=b"")})
+    restored = other.create_job("saved later", {"/mount": pin_set})
+    assert [cast_vote(other, restored, "c", digest) for digest in (V2, V1)] == ["refused", "pinned"]
+
+
+def test_job_whose_pins_contradict_their_pin_set_refuses_every_version():
+    first = create_pinned_job(records := JobRecords())
+    (pin_set,) = file_pins.export_pin_sets(records.transaction, first.key).values()
+    second = records.create_job("second", {"/mount": replace(pin_set, pins=KEY + V2)})
+    assert [cast_vote(records, second, "c", digest) for digest in (V1, V2)] == ["refused", "refused"]
+    assert cast_vote(records, first, "c", V1) == "pinned"
