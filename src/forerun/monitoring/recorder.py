@@ -38,7 +38,8 @@ class JobRecorder:
 
     def add_observation(self, job: JobRecord, observation: Observation) -> None:
         self.job = job
-        self._pending.append(observation)
+        if observation.point.time > self.recorded_at:  # Another store's clock may be ahead.
+            self._pending.append(observation)
         if len(self._pending) > MAX_PENDING_OBSERVATIONS:
             # Drop the observation that follows its predecessor soonest, preferably one with as many faults.
             ranks = [

@@ -4,6 +4,7 @@ from functools import reduce
 from itertools import pairwise
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.client.eta import estimate_remaining_s
 from forerun.client.notices import describe_incidents
@@ -140,3 +141,10 @@ def test_eta_includes_the_audit_delay_and_excludes_outages(outage_s):
         assert estimate_remaining_s(history, 1000, 0) == pytest.approx(120 - max(second, 20), abs=0.2)
     assert estimate_remaining_s(history, 1000, 50) > 5
     assert estimate_remaining_s(extend_history(history, create_observation(9000, counts, down=[0, 1])), 1000, 0) is None
+
+
+def test_store_whose_clock_is_behind_stops_writing_the_history_of_an_ended_job():
+    recorder = JobRecorder(JOB)
+    recorder.apply_stored_history(encode_history(build_history([create_observation(12, [1000])])))
+    recorder.add_observation(replace(JOB, state="succeeded"), create_observation(10, [1000]))
+    assert recorder.is_finished and not recorder.is_write_due(0, 3600)
