@@ -155,7 +155,7 @@ class SchedulerChecker:
         if execution.role <= AUDIT:
             lineage.record_report(execution.attempt)
         if isinstance(outcome, Failure):
-            _record_failure(execution, outcome)
+            _record_failure(lineage, execution, outcome)
             return True
         return _record_result(lineage, execution, outcome)
 
@@ -197,7 +197,7 @@ def _has_wrong_size(output):
     return isinstance(output, FileSet) and output.files[0].size != len(output.files[0].data)
 
 
-def _record_failure(execution, failure):
+def _record_failure(lineage, execution, failure):
     attempt = execution.attempt
     if failure.kind is ErrorKind.INPUT_UNAVAILABLE:
         for index in failure.failed_sources:
@@ -210,4 +210,4 @@ def _record_failure(execution, failure):
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:
         attempt.has_error = True
-        attempt.task.termination_count += failure.kind is ErrorKind.TERMINATED
+        attempt.task.termination_count += failure.kind is ErrorKind.TERMINATED and lineage.has_released_inputs(attempt)
