@@ -157,6 +157,18 @@ def test_quick_errors_of_two_hosts_do_not_outvote_the_slow_success_of_the_third(
     assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
 
 
+@pytest.mark.parametrize("healthy_indices", [[0], [0, 23], [12, 23]])
+def test_quick_errors_on_many_hosts_do_not_omit_a_sample_that_has_started_on_a_healthy_one(healthy_indices):
+    cluster = start_cluster_without_library(24, 24)
+    for index in healthy_indices:
+        cluster.nodes[f"worker-{index}"].executor.missing_versions = set()
+    job = cluster.submit_job(make_samples(1))
+
+    cluster.run_until(lambda: job.record.state != "running")
+
+    assert not any(failure.is_omissible for failure in job.list_failures())
+
+
 def test_restarting_hosts_are_awaited_before_an_omission():
     cluster = start_cluster_without_library(4, 2)
     for name in "worker-2", "worker-3":

@@ -23,6 +23,7 @@ class CapableWorker(NamedTuple):
     site: Site
     is_usable: bool  # It can get the task now.
     absence_s: float | None = None
+    has_execution: bool = False  # It runs the attempt's other execution.
 
 
 class Attribution(NamedTuple):
@@ -44,7 +45,8 @@ def attribute_errors(
 
     untried = [each for each in workers if each.site.domain not in failed_domains]
     usable = [each for each in untried if each.is_usable]
-    targets = [] if is_controlled else [each for each in usable if each.site.domain in passing_domains]
+    preferred_domains = history.interrupted_domains | (set() if is_controlled else passing_domains)
+    targets = [each for each in usable if each.site.domain in preferred_domains]
     targets = targets or list(filter(has_other_tools, usable))
     if not targets and is_omissible:
         returning = list(filter(_may_return, untried))
@@ -53,9 +55,12 @@ def attribute_errors(
         ]
         if not is_controlled or len(failed_domains) < MIN_FAILED_DOMAINS:
             targets += usable
-    if targets and len(failed_domains) < MAX_FAILED_DOMAINS:
+    probed_domains = {each.site.domain for each in targets if len(failed_domains) < MAX_FAILED_DOMAINS}
+    # A success usually takes longer than an error, so the failed domains are tried again until that probe has ended.
+    has_pending_probe = any(each.has_execution and (each.absence_s or 0) < MAX_ABSENCE_S for each in untried)
+    if probed_domains or (is_omissible and has_pending_probe):
         is_stalled = history.repeated_probe_count >= MAX_REPEATED_PROBES
-        return Attribution(set() if is_stalled else {each.site.domain for each in targets})
+        return Attribution(set() if is_stalled else probed_domains or failed_domains)
     if is_controlled or not is_omissible:
         return Attribution(set(), is_omissible)
 

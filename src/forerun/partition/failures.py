@@ -218,6 +218,9 @@ class FailureHandler:
         if may_retry and (role == RECOMPUTE or (has_result and kind is ErrorKind.TERMINATED)):
             self._reissue_execution(attempt, role)  # A signal casts no doubt on the other execution's result.
         elif may_retry:
+            if len(history.error_roles) == 1 and not has_result:
+                workers = self._instructions.list_capable_workers(attempt)
+                history.record_interruption({each.site.domain for each in workers if each.has_execution})
             self._rollbacks.supersede_attempt(attempt)
         elif attempt.role != PRIMARY:
             self._abandon_recomputation(attempt.vertex, error.message)
@@ -229,7 +232,7 @@ class FailureHandler:
     def _probe_or_fail(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
         """A probe continues the attempt, so that machines that fail quickly cannot cancel a slower success."""
         history, step = self._attempts.histories[attempt.vertex], self._steps.get_step(attempt.vertex)
-        workers = self._instructions.list_capable_workers(attempt.requirements)
+        workers = self._instructions.list_capable_workers(attempt)
         tools = self._steps.collect_tools(history.error_tools) | step.tools if history.error_tools else {}
         probed_domains, is_at_fault = attribute_errors(history, step, workers, tools, history.is_omissible(kind))
         if probed_domains:

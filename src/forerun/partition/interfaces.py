@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from forerun.net.messages import Cause, Message, PartitionKey
 from forerun.net.peer_messages import EdgeMessage
-from forerun.partition.attempts import Attempt, Requirements
+from forerun.partition.attempts import Attempt
 from forerun.partition.attribution import CapableWorker
 from forerun.partition.retries import Site
 from forerun.partition.steps import StepVerdicts
@@ -69,7 +69,7 @@ class Instructions(Protocol):
     def record_blame(self, blamed: Site, partner: Site, step: StepVerdicts | None) -> None:
         """step is that of the failed audit, or None if blamed had an error."""
 
-    def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]: ...
+    def list_capable_workers(self, attempt: Attempt) -> list[CapableWorker]: ...
 
     def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None: ...
 

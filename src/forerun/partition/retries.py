@@ -58,6 +58,8 @@ class TaskHistory:
         self.error_domains: set[str] = set()  # Those with any error on verified inputs.
         self.error_tools: set[bytes] = set()  # CommandRecord.tools of those errors.
         self.conclusive_domains: set[str] = set()  # Those with an error that points to the task or its data.
+        self.interrupted_domains: set[str] = set()  # An execution there was cancelled after outlasting two errors.
+        self.error_roles: set[int] = set()  # Of the attempt that _errors_attempt_id names.
         self.repeated_probe_count = 0
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not cure, and that use no retry.
@@ -116,6 +118,9 @@ class TaskHistory:
             self.stall_reason = f"it has failed in {len(self.error_domains)} failure domains, and awaits {min(domains)}"
         self._probed_domain_count = len(self.error_domains)
 
+    def record_interruption(self, domains: Set[str]) -> None:
+        self.interrupted_domains |= domains
+
     def record_machine(self, site: Site, tools: bytes) -> None:
         """Record where an error on verified inputs occurred."""
         self.error_domains.add(site.domain)
@@ -125,7 +130,8 @@ class TaskHistory:
     def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind, is_inconclusive: bool) -> bool:
         """Returns whether the attempt already had an error in site's domain."""
         if attempt_id != self._errors_attempt_id:
-            self._errors_attempt_id, self._errors = attempt_id, {}
+            self._errors_attempt_id, self._errors, self.error_roles = attempt_id, {}, set()
+        self.error_roles.add(role)
         if kind in BLAMABLE_ERRORS:
             self.blamable_sites[site] = role
         if kind in OMISSIBLE_ERRORS and not is_inconclusive:

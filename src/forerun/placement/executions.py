@@ -74,6 +74,10 @@ class ExecutionTable:
             return execution.site
         return site
 
+    def list_workers(self, attempt: Attempt) -> list[str]:
+        """Return the workers that have an execution of attempt whose outcome is awaited."""
+        return [each.site.worker for latest in self._latest for each in iterate_duplicates(latest.get(attempt))]
+
     def get_excluded_domain(self, attempt: Attempt, role: int) -> str:
         site = self.find_site(attempt, role != AUDIT)
         return site.domain if site else ""

@@ -3,7 +3,7 @@
 from forerun.lineage.tags import create_hub_matcher
 from forerun.net.messages import Cancel, Cause, Message, Recheck, Revoke
 from forerun.net.peer_messages import EdgeMessage, Envelope, HubAliases, PeerMessage
-from forerun.partition.attempts import Attempt, Requirements
+from forerun.partition.attempts import Attempt
 from forerun.partition.attribution import CapableWorker
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.partition.retries import Site
@@ -106,10 +106,12 @@ class PartitionRouter:
     def record_blame(self, blamed: Site, partner: Site, step: StepVerdicts | None) -> None:
         self._tables.registry.health.record_blame(blamed.worker, partner.worker, step)
 
-    def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]:
-        memory_mb = self._tables.executions.waiting.size_classes.grant_memory(requirements)
+    def list_capable_workers(self, attempt: Attempt) -> list[CapableWorker]:
+        executions, requirements = self._tables.executions, attempt.requirements
+        memory_mb = executions.waiting.size_classes.grant_memory(requirements)
         size = Size(requirements.cpus, memory_mb, requirements.mounts)
-        return self._tables.registry.list_capable(self._key.job_key, size)
+        workers, names = self._tables.registry.list_capable(self._key.job_key, size), executions.list_workers(attempt)
+        return [each._replace(has_execution=True) if each.site.worker in names else each for each in workers]
 
     def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None:
         for site in sites:
