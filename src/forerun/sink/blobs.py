@@ -127,26 +127,21 @@ class SinkBlobs:
         return unavailable
 
     async def _read_batch(self, digests: list[bytes], first_link: StoreLink) -> dict[bytes, bytes]:
-        """The read may turn to any store, so it is repeated without those that become suspected meanwhile."""
-        links = []
-        for link in dict.fromkeys([first_link, *self._pool.rank_links()]):
+        """The read may turn to any store, so another starts beside it when the set of suspected stores changes."""
+        links = self._pool.rank_links()
+        for link in links:
             if link.is_suspected:
                 self._blob_client.demote_source(link.address)
-            else:
-                links.append(link)
 
-        async def repeat_after_suspicion() -> dict[bytes, bytes]:
-            await asyncio.sleep(RETRY_INTERVAL_S)
-            if links:
-                await run_until_first(*(link.wait_for_suspicion() for link in links))
-                suspected = {link.address for link in links if link.is_suspected}
+        async def repeat_after_change() -> dict[bytes, bytes]:
+            while True:
+                await run_until_first(*(link.wait_for_suspicion_change() for link in links))
                 with suppress(BlobUnavailableError):
-                    others = [address for address in self._list_sources() if address not in suspected]
-                    return await self._blob_client.read_blobs(digests, others)
-            return await asyncio.Future()
+                    addresses = [link.address for link in links if not link.is_suspected]
+                    return await self._blob_client.read_blobs(digests, addresses)
 
         sources = list(dict.fromkeys([first_link.address, *self._list_sources()]))
-        return await run_until_first(self._blob_client.read_blobs(digests, sources), repeat_after_suspicion())
+        return await run_until_first(self._blob_client.read_blobs(digests, sources), repeat_after_change())
 
     async def _publish_batch(self, request: PublishBlobs) -> None:
         """Send request once to every store. A BlobUnavailableError lists the digests that a majority could not get."""

@@ -62,8 +62,9 @@ class StoreLink:
         finally:
             self._operation_count -= 1
 
-    async def wait_for_suspicion(self) -> None:
-        while not self.is_suspected:
+    async def wait_for_suspicion_change(self) -> None:
+        was_suspected = self.is_suspected
+        while self.is_suspected == was_suspected:
             await self.monitor_operation(asyncio.sleep(RETRY_INTERVAL_S))
 
     def close(self) -> None:
