@@ -8,7 +8,7 @@ import forerun
 
 # Lowest first. A module imports only from its own entry and from lower layers. The longest matching name applies.
 LAYERS = [
-    ["atomic", "blocking", "errors", "machine", "outputs", "text"],
+    ["atomic", "blocking", "concurrency", "errors", "lru", "machine", "outputs", "text"],
     ["formats", "programs", "sink.records", "workloads"],
     ["job", "lineage.tags"],
     ["lineage", "net"],

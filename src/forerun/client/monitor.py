@@ -18,6 +18,7 @@ from forerun.client.failures import FailureLog, summarize_causes
 from forerun.client.notices import describe_incidents
 from forerun.client.report import Report, build_report
 from forerun.client.steps import summarize_steps
+from forerun.concurrency import discard_tasks, run_until_first
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
@@ -28,7 +29,6 @@ from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
 from forerun.sink.quorum import compute_majority
 from forerun.sink.records import JobRecord, PartitionSummary, StoreStatus
-from forerun.sink.tasks import discard_tasks, run_until_first
 
 T = TypeVar("T")
 

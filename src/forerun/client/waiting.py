@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.report import Report, build_report
 from forerun.client.retry import retry_during_outage
+from forerun.concurrency import discard_tasks
 from forerun.errors import ClusterUnavailableError
-from forerun.sink.tasks import discard_tasks
 
 MIN_FIRST_REPLY_TIMEOUT_S = 3.0  # So that timeout_s=0 still returns the report of a job that has ended.
 FINAL_REPORT_TIMEOUT_S = 2.0

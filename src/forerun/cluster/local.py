@@ -20,12 +20,12 @@ from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_mod
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files, write_json_file
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeRecord, get_node_paths, read_state
+from forerun.concurrency import run_until_all
 from forerun.config import NodeConfig, encode_json, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import raise_descriptor_limit
 from forerun.net.address import format_address, parse_address
 from forerun.net.tls import Role
-from forerun.sink.tasks import run_until_all
 
 READY_TIMEOUT_S = 300.0  # The first start may have to install etcd.
 # A node that was just sent SIGKILL needs a moment to exit and to release its port.

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, TypeVar
 
-from forerun.sink.tasks import BackgroundTasks
+from forerun.concurrency import BackgroundTasks
 
 T = TypeVar("T")
 

@@ -12,6 +12,7 @@ from pathlib import Path
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer
+from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import (
@@ -24,7 +25,6 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import run_for_each, run_until_first, split_batches
 from forerun.sink.upload_chains import UploadChains
 from forerun.sink.uploads import EarlyUploader
 

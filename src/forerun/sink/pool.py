@@ -10,6 +10,7 @@ from typing import Any, TypeVar, overload
 
 from msgspec import Struct
 
+from forerun.concurrency import BackgroundTasks, discard_tasks
 from forerun.config import ClusterConfig, Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
@@ -17,7 +18,6 @@ from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import MissingUploadError
 from forerun.sink.protocol import ProbeStore
 from forerun.sink.quorum import compute_majority
-from forerun.sink.tasks import BackgroundTasks, discard_tasks
 
 T = TypeVar("T")
 

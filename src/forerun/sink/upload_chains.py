@@ -9,10 +9,10 @@ from pathlib import Path
 
 from forerun.blobs.protocol import MIN_DISK_BYTES_PER_S
 from forerun.blocking import run_blocking
+from forerun.concurrency import run_until_all
 from forerun.net.tls import Credentials
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
 from forerun.sink.pool import StoreLink
-from forerun.sink.tasks import run_until_all
 from forerun.sink.upload_stream import BLOCK_BYTES, FILE_HEADER, STALL_TIMEOUT_S, TOKEN_BYTES, UploadStream
 
 _MAX_CHAINS = 4

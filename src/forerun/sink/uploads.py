@@ -9,12 +9,12 @@ from pathlib import Path
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import CHUNK_BYTES
+from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
 from forerun.sink.blob_protocol import CopyBlobs, PrepareUpload, get_submission_group
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.protocol import PrepareSubmission
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import run_until_all
 from forerun.sink.upload_chains import UploadChains
 
 logger = logging.getLogger(__name__)

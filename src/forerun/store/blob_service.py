@@ -6,6 +6,7 @@ from typing import NoReturn
 from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
+from forerun.concurrency import run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import InvalidInputError
 from forerun.metrics import Sample
@@ -23,7 +24,6 @@ from forerun.sink.blob_protocol import (
 )
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import run_until_first
 from forerun.store.catalog import Acknowledgements, Catalog
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance import Maintenance

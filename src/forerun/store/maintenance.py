@@ -11,11 +11,11 @@ from hashlib import sha256
 from typing import NoReturn
 
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
+from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_group, get_result_group
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.sink.tasks import run_for_each, run_until_first, split_batches
 from forerun.store.catalog import Catalog
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import UNGROUPED

@@ -4,12 +4,12 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import astuple
 
+from forerun.concurrency import split_batches
 from forerun.job.manifest import MANIFEST_FORMAT
 from forerun.sink.blob_protocol import get_parent_group, get_result_group
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
 from forerun.sink.schema import PUBLISHED_LIST_FORMAT
-from forerun.sink.tasks import split_batches
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
 
 # Takes a group and digests that belong in it. Returns those that no store holds.

@@ -16,11 +16,11 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.files import BlobTarget, DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
 from forerun.blobs.reads import limit_total_duration
+from forerun.concurrency import BackgroundTasks, run_for_each, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploadError, get_parent_group
 from forerun.sink.pool import StorePool
-from forerun.sink.tasks import BackgroundTasks, run_for_each, split_batches
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.disk.write_queue import DiskError
 from forerun.store.fetchers.messages import Configure

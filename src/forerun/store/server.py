@@ -11,6 +11,7 @@ from typing import NoReturn, TypeVar
 from msgspec import Struct
 from msgspec.structs import asdict
 
+from forerun.concurrency import run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import retain_transfer_buffers
@@ -23,7 +24,6 @@ from forerun.sink.file_pins import VoteDigests
 from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
 from forerun.sink.records import StoreState, StoreStatus
-from forerun.sink.tasks import run_until_first
 from forerun.store import commands, tables
 from forerun.store.assignments import follow_deletions, wait_for_assignments, wait_for_job_end
 from forerun.store.blob_service import BlobService

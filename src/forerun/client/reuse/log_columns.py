@@ -7,10 +7,10 @@ from typing import Any
 
 from msgspec import msgpack
 
+from forerun.concurrency import split_batches
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommandRecord, CommitBatch
-from forerun.sink.tasks import split_batches
 
 BATCHES_PER_READ = 64
 SHORT_OUTPUT_BYTES = DIGEST_BYTES  # The size of job.reuse.SHORT_OUTPUT_TYPE.

@@ -10,7 +10,7 @@ from typing import Annotated, Any, TypeVar
 
 from msgspec import Meta, ValidationError, convert
 
-from forerun.sink.tasks import split_batches
+from forerun.concurrency import split_batches
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.layout import NO_PACK, UNGROUPED, Location
 from forerun.store.disk.packs import Extent

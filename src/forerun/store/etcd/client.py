@@ -10,9 +10,9 @@ import aiohttp
 from aiohttp.client_proto import ResponseHandler
 from msgspec import DecodeError, Struct, field, json
 
+from forerun.concurrency import BackgroundTasks
 from forerun.config import EtcdCredentials
 from forerun.errors import ClusterUnavailableError
-from forerun.sink.tasks import BackgroundTasks
 
 T = TypeVar("T")
 

@@ -11,11 +11,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
+from forerun.concurrency import run_until_first
 from forerun.config import EtcdCredentials, Member
 from forerun.errors import InvalidInputError
 from forerun.net.address import format_address
 from forerun.programs import find_program
-from forerun.sink.tasks import run_until_first
 from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdError
 
 T = TypeVar("T")

@@ -15,10 +15,10 @@ from typing import NoReturn
 
 from msgspec import msgpack
 
+from forerun.concurrency import BackgroundTasks, run_until_first
 from forerun.machine import get_core_count
 from forerun.net.dialer import describe_error
 from forerun.net.framing import HEADER_BYTES, encode_frame
-from forerun.sink.tasks import BackgroundTasks, run_until_first
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.fetchers.messages import HEARTBEAT_INTERVAL_S, MAX_RESULT_BYTES, Configure, FetchBlobs, FetchResult
 

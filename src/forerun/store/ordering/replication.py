@@ -9,9 +9,9 @@ from typing import NoReturn, Protocol, TypeVar, cast
 
 from msgspec import msgpack
 
+from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool
-from forerun.sink.tasks import run_until_first
 from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdClient, EtcdError
 from forerun.store.ordering import protocol
 from forerun.store.ordering.damage import RecordDamageLog

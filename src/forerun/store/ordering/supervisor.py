@@ -7,10 +7,10 @@ from contextlib import suppress
 from typing import Any, NoReturn, TypeVar
 
 from forerun.blobs.files import DiskFullError
+from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import InternalError
 from forerun.sink.pool import StoreLink, StorePool
-from forerun.sink.tasks import run_until_first
 from forerun.store.etcd.client import EtcdClient, EtcdError
 from forerun.store.etcd.process import EtcdLauncher
 from forerun.store.ordering import startup

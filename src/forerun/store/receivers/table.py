@@ -11,12 +11,12 @@ from pathlib import Path
 from msgspec import json
 
 from forerun.blobs.uploads import GroupOpener
+from forerun.concurrency import BackgroundTasks
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
-from forerun.sink.tasks import BackgroundTasks
 from forerun.sink.upload_stream import STALL_TIMEOUT_S, STREAM_MARKER, TOKEN_BYTES
 from forerun.store.etcd.process import set_parent_death_signal
 from forerun.store.receivers.messages import ReceiverConfig, ReceiverReport

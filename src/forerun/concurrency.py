@@ -1,14 +1,14 @@
-"""Helpers for asyncio tasks whose results may go unused."""
+"""Starts, limits and cancels groups of asyncio tasks."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar
 
 T = TypeVar("T")
 
 
-class BackgroundTasks:
-    """Keeps tasks alive after their callers have stopped waiting for them."""
+class TaskSet:
+    """Keeps tasks alive until they end. asyncio logs the exception of one that nobody awaits."""
 
     def __init__(self) -> None:
         self._tasks: set[asyncio.Task[Any]] = set()
@@ -22,18 +22,38 @@ class BackgroundTasks:
     def add_task(self, task: asyncio.Task[T]) -> asyncio.Task[T]:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
-        task.add_done_callback(_ignore_result)
         return task
+
+    async def wait_for_tasks(self) -> None:
+        await asyncio.gather(*self._tasks)
+
+    async def cancel_tasks(self) -> None:
+        await cancel_tasks(self._tasks)
+
+
+class BackgroundTasks(TaskSet):
+    """For tasks whose callers may stop waiting for them. Their exceptions are not logged."""
+
+    def add_task(self, task: asyncio.Task[T]) -> asyncio.Task[T]:
+        task.add_done_callback(ignore_exception)
+        return super().add_task(task)
 
     def close(self) -> None:
         discard_tasks(self._tasks)
+
+
+async def cancel_tasks(tasks: Collection[asyncio.Task[Any]]) -> None:
+    """Cancel tasks and wait until they have ended, ignoring their exceptions."""
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
 
 
 def discard_tasks(tasks: Iterable[asyncio.Task[Any]]) -> None:
     """Cancel tasks, and keep asyncio from logging the exceptions of those that have failed."""
     for task in tasks:
         task.cancel()
-        task.add_done_callback(_ignore_result)
+        task.add_done_callback(ignore_exception)
 
 
 async def run_until_first(*coroutines: Coroutine[Any, Any, T]) -> T:
@@ -75,6 +95,7 @@ def split_batches(items: Iterable[T], batch_size: int) -> list[list[T]]:
     return [items[start : start + batch_size] for start in range(0, len(items), batch_size)]
 
 
-def _ignore_result(task: asyncio.Task[Any]) -> None:
+def ignore_exception(task: asyncio.Task[Any]) -> None:
+    """A done callback that keeps asyncio from logging the task's exception."""
     if not task.cancelled():
         task.exception()
