@@ -156,6 +156,25 @@ def test_job_keeps_to_the_large_files_of_the_results_that_it_reuses(hosts):
     assert job.read_outputs() == {"first": "v1", "second": "v1"}
 
 
+def test_restored_job_keeps_to_its_large_files(hosts):
+    hosts.has_large_file = True
+    for host in "ab":
+        hosts.add_host(host, "v1")
+    job = hosts.submit_job(["second"], ["first"])
+    job.wait_for_commits(1)
+    job.run_command("backup", hosts.cluster.directory / "backup")
+    job.run_command("cancel", job.id)
+    hosts.cluster.observer.delete(job.id)
+    for host in "ab":
+        hosts.install_tool(host, "v2")
+    job.run_command("restore", hosts.cluster.directory / "backup")
+    release_until_refused(job)
+    for host in "ab":
+        hosts.install_tool(host, "v1")
+    job.run_to_end()
+    assert job.read_outputs() == {"first": "v1", "second": "v1"}
+
+
 @pytest.mark.parametrize("fault", ["missing", "empty", "lost in mid-job"])
 def test_host_without_the_mount_fails_no_task(hosts, fault):
     bad_workers = hosts.add_host("a", "v1" if fault == "lost in mid-job" else None, worker_count=3)
