@@ -105,7 +105,8 @@ coroutine's stack when an operation was late. `python -m benchmarks.store_pauses
 
 - **A read waited 5 s for the paused store** in 2% of the pauses, often in several in a row. We first blamed the order of the other sources, and changing it gained nothing.
   The blob client ranks a source last for 30 s after a failure. With both healthy stores ranked last from earlier pauses, every attempt to fail over began at the paused one.
-  A failover now ranks the stores that it leaves last too.
+  Ranking that one last too did not help either (11 of 240 pauses above 4.5 s): a read also turns to it when the first store lacks a new blob. A second read now starts on the
+  unsuspected stores whenever a suspicion begins or ends. That left 1 of 520 pauses above 4.5 s, at 7.4 s; we did not trace it.
 - **A blob could stay unavailable for as long as the pause lasted.** A copy that fails one read leaves the index, and the store read it again only after every other store had
   confirmed that it lacked the blob. If the second copy was on the paused store, that never happened. A read that spans a 10 s pause of the store itself can count as such a failure.
   The store now reads its copy again first. `test_copy_that_was_misread_once_is_served_while_a_store_is_paused` hung before that.
