@@ -152,6 +152,7 @@ def test_faults_raise_notices_and_stay_in_the_history_after_a_restart(start_clus
         for text in ["No majority of stores", "store-0", *texts[1:]]:
             expect(page.locator("#incidents")).to_contain_text(text)
             expect(page.locator("#timeline")).to_contain_text(text)
+        expect(page.locator("#timeline .shade").first).to_have_css("fill-opacity", "0.12")
     report = json.loads(run_forerun("status", "night", "--json", "--cluster", cluster.directory).stdout)
     assert {each["kind"] for each in report["incidents"]} == expected_kinds
     assert {point["committed_count"] for point in report["timeline"]} >= {0, 1, 3}
