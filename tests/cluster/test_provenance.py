@@ -308,3 +308,10 @@ def test_groups_of_a_running_job_with_several_partitions_and_an_omitted_sample(c
         client.export_results(job_id, ledger="ledger", follow=True, on_group_released=lambda group: 1 / 0)
     client.export_results(job_id, ledger="ledger")  # The interrupted export has released its lock.
     assert verify_ledger("ledger", partial=True).passed
+
+
+def test_group_with_an_empty_name_is_reported_as_released(client, tmp_path):
+    tasks = [{"id": "a", "group": "", "synthetic": {}}, {"id": "b", "synthetic": {}}]
+    job_id = client.submit(write_job_file(tmp_path / "job.jsonl", tasks))
+    assert list(client.iterate_released_groups(job_id)) == [""]
+    assert client.get_report(job_id).released_group_count == 1

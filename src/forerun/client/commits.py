@@ -125,7 +125,8 @@ class _LogMerger:
     def _release_groups(self, head: _LogHead) -> list[str]:
         if not self._undelivered_counts:
             return []
-        counts = Counter(filter(None, self._names.groups[head.tasks].tolist()))
+        counts = Counter(self._names.groups[head.tasks].tolist())
+        del counts[None]
         for group, count in counts.items():
             self._undelivered_counts[group] -= count
         return [group for group in counts if not self._undelivered_counts[group]]
