@@ -1,4 +1,8 @@
-"""Escaping of users' text (ids, paths, stderr) before it is written to a terminal."""
+"""Text for terminals: quantities, and the escaping of users' ids, paths and stderr."""
+
+
+def format_quantity(count: int, noun: str) -> str:
+    return f"{count:,} {noun}" if count == 1 else f"{count:,} {noun}s"
 
 
 def escape_text(text: str) -> str:

@@ -83,6 +83,7 @@ def test_run_gives_its_workers_enough_slots_for_the_largest_task(tmp_path):
         (["cpus.jsonl", "--slots", "1"], "cpus=2"),
         (["memory.jsonl"], "memory_mb=1000000000"),
         (["mount.jsonl"], "absent' does not exist"),
+        (["task-mount.jsonl"], "absent' does not exist"),
         (["job.jsonl", "--workers", "1"], "at least 2"),
         (["job.jsonl", "--speculation", "maybe"], "maybe"),
         (["job.jsonl", "--report", "missing/report.json"], "missing/report.json"),
@@ -101,6 +102,7 @@ def test_run_refuses_invalid_input_before_it_starts_a_cluster(
     write_job_file(tmp_path / "cpus.jsonl", [{"id": "a", "synthetic": {}, "cpus": 2}])
     write_job_file(tmp_path / "memory.jsonl", [{"id": "a", "synthetic": {}, "memory_mb": 10**9}])
     write_job_file(tmp_path / "mount.jsonl", [{"id": "a", "command": "true"}], mounts=[str(tmp_path / "absent")])
+    write_job_file(tmp_path / "task-mount.jsonl", [{"id": "a", "command": "true", "mounts": [f"{tmp_path}/absent"]}])
 
     assert message in run_forerun("run", *arguments, expected_status=2).stderr
     assert not state_directory.exists()

@@ -41,8 +41,5 @@ def restore_backup(
 
 
 async def _run_with_sink(cluster: Path, operation: Callable[[SinkClient], Awaitable[BackupSummary]]) -> BackupSummary:
-    sink = SinkClient(load_cluster_config(cluster))
-    try:
+    async with SinkClient(load_cluster_config(cluster)) as sink:
         return await operation(sink)
-    finally:
-        await sink.close()

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from forerun.cli.options import DiskOption, reject_nan
+from forerun.cli.options import DiskOption, SchedulersOption, SlotsOption, StoresOption, WorkersOption, reject_nan
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS
 from forerun.cluster.local import READY_TIMEOUT_S, LocalCluster
 from forerun.cluster.options import ClusterOptions
@@ -21,10 +21,6 @@ _REJOIN_TIMEOUT_S = 20.0
 app = typer.Typer(help="Start and stop a local cluster, or configure a multi-machine one.", no_args_is_help=True)
 
 Directory = Annotated[Path, typer.Argument(metavar="DIR", help="The cluster directory.")]
-WorkersOption = Annotated[int | None, typer.Option(help="Worker processes, at least 2. Default: one a core, up to 8.")]
-SlotsOption = Annotated[int | None, typer.Option(help="Slots per worker. Default: the cores divided by the workers.")]
-SchedulersOption = Annotated[int | None, typer.Option(help="Scheduler processes. Default: fits the cores and slots.")]
-StoresOption = Annotated[int | None, typer.Option(help="Store processes: 3 (default) or 5.")]
 ValidDaysOption = Annotated[int, typer.Option(min=1, max=3650, help="Days until the certificates expire.")]
 
 

@@ -20,11 +20,8 @@ def serve_dashboard(
     config = load_cluster_config(cluster)
 
     async def run_server() -> None:
-        monitor = ClusterMonitor(config)
-        try:
+        async with ClusterMonitor(config) as monitor:
             await run_dashboard(monitor, port, lambda url: print(url, flush=True))
-        finally:
-            await monitor.close()
 
     with suppress(KeyboardInterrupt):
         asyncio.run(run_server())

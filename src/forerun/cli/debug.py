@@ -1,17 +1,14 @@
 """forerun debug."""
 
 import signal
-from typing import Annotated
 
 import typer
 
-from forerun.cli.options import ClusterOption, JobIdArgument
+from forerun.cli.options import ClusterOption, JobIdArgument, TaskIdArgument
 from forerun.client.api import Client
 
 
-def debug_task(
-    job_id: JobIdArgument, task_id: Annotated[str, typer.Argument(metavar="TASK_ID")], cluster: ClusterOption
-) -> None:
+def debug_task(job_id: JobIdArgument, task_id: TaskIdArgument, cluster: ClusterOption) -> None:
     """Open a shell in a task's sandbox on this machine, with its verified inputs.
 
     The task's script is at $FORERUN_SCRIPT. Commands can also be piped to stdin. Exits with the shell's status.

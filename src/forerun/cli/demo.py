@@ -7,9 +7,8 @@ from typing import Annotated
 
 import typer
 
-from forerun.cli.cluster import SchedulersOption, StoresOption, WorkersOption
 from forerun.cli.jobs import wait_and_report
-from forerun.cli.options import SpeculationOption, Switch, reject_nan
+from forerun.cli.options import SchedulersOption, SpeculationOption, StoresOption, Switch, WorkersOption, reject_nan
 from forerun.cli.output import print_lines
 from forerun.cli.verify import print_verification
 from forerun.client.api import start_local_cluster

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime
 
 from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption, TaskIdArgument
-from forerun.cli.output import format_json, format_table, format_usage, indent_text, print_lines
+from forerun.cli.output import format_table, format_usage, indent_text, print_value
 from forerun.client.api import Client
 from forerun.client.explain import Explanation
 from forerun.client.ledger import Tools
@@ -21,7 +21,7 @@ def explain_task(
     """Show a task's command, files, tools, inputs, worker and auditor, and what its release waits for."""
     with Client(cluster) as client:
         explanation = client.explain_task(job_id, task_id)
-    print_lines(format_json(explanation).split("\n") if as_json else _format_explanation(explanation))
+    print_value(explanation, _format_explanation, as_json)
 
 
 def _format_explanation(explanation: Explanation) -> Iterator[str]:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption, TaskIdArgument
-from forerun.cli.output import format_json, format_usage, indent_text, print_lines
+from forerun.cli.output import format_usage, indent_text, print_value
 from forerun.client.api import Client
 from forerun.client.task_logs import TaskLogs
 
@@ -14,7 +14,7 @@ def show_logs(
     """Show the end of stdout and stderr of a committed or failed task."""
     with Client(cluster) as client:
         logs = client.get_logs(job_id, task_id)
-    print_lines(format_json(logs).split("\n") if as_json else _format_logs(logs))
+    print_value(logs, _format_logs, as_json)
 
 
 def _format_logs(logs: TaskLogs) -> Iterator[str]:

@@ -33,6 +33,10 @@ LedgerOption = Annotated[Path | None, typer.Option(metavar="FILE", help="Write o
 OutputDirectoryOption = Annotated[
     Path | None, typer.Option("--output-dir", metavar="DIR", help="Write published files to DIR/<task id>/.")
 ]
+WorkersOption = Annotated[int | None, typer.Option(help="Worker processes, at least 2. Default: one a core, up to 8.")]
+SlotsOption = Annotated[int | None, typer.Option(help="Slots per worker. Default: the cores divided by the workers.")]
+SchedulersOption = Annotated[int | None, typer.Option(help="Scheduler processes. Default: fits the cores and slots.")]
+StoresOption = Annotated[int | None, typer.Option(help="Store processes: 3 (default) or 5.")]
 DiskOption = Annotated[
     int | None,
     typer.Option(min=1, max=1 << 40, help="Budget of a worker's cache in MiB. Default: follows the free space."),

@@ -2,17 +2,26 @@
 
 import json
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import date, datetime, timedelta
-from typing import TextIO
+from typing import TextIO, TypeVar
 
 import msgspec
 
 from forerun.text import escape_text
 
+T = TypeVar("T")
+
 
 def print_lines(lines: Iterable[str], file: TextIO | None = None) -> None:
     print("".join(f"{escape_text(line)}\n" for line in lines), end="", file=file, flush=True)
+
+
+def print_value(value: T, format_lines: Callable[[T], Iterable[str]], as_json: bool) -> None:
+    if as_json:
+        print(format_json(value))
+    else:
+        print_lines(format_lines(value))
 
 
 def format_json(value: object) -> str:

@@ -27,9 +27,6 @@ def recover_stores(
 
 
 async def _exclude_stores(config: ClusterConfig, names: list[str]) -> None:
-    sink = SinkClient(config, _RECOVERY_TIMEOUT_S)
-    try:
+    async with SinkClient(config, _RECOVERY_TIMEOUT_S) as sink:
         await sink.exclude_stores(names)
         await sink.list_jobs()
-    finally:
-        await sink.close()

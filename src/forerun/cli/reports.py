@@ -11,6 +11,7 @@ from forerun.client.explain import TaskStatus
 from forerun.client.groups.status import GroupStatus
 from forerun.client.notices import Notice
 from forerun.client.report import Failure, FailureCause, Report, Rollback, StepSummary
+from forerun.text import format_quantity
 
 MAX_PRINTED_FAILURES = 10
 MAX_PRINTED_INCIDENTS = 20
@@ -69,7 +70,7 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
     yield from format_failures(report.failures)
 
 
-def format_group_status(status: "GroupStatus") -> Iterator[str]:
+def format_group_status(status: GroupStatus) -> Iterator[str]:
     yield (
         f"group {status.group} of job {status.job_id} {status.state}: "
         f"{status.committed_count:,} of {status.task_count:,} tasks committed"
@@ -105,7 +106,7 @@ def _format_omissions(omitted_inputs: dict[str, list[str]]) -> Iterator[str]:
 
 def format_awaited_tasks(tasks: list[TaskStatus], total_count: int) -> Iterator[str]:
     if tasks:
-        yield f"  It waits for {total_count:,} tasks, and then for their descendants:"
+        yield f"  It waits for {format_quantity(total_count, 'task')}, and then for the descendants:"
         rows = [(task.id, task.state, task.attempt, task.worker or "") for task in tasks]
         yield from format_table(("TASK", "STATE", "ATTEMPT", "WORKER"), rows, indent="  ")
 

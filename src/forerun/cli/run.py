@@ -10,20 +10,23 @@ from typing import Annotated
 import typer
 from platformdirs import user_state_path
 
-from forerun.cli.cluster import SchedulersOption, SlotsOption, StoresOption, WorkersOption
 from forerun.cli.jobs import exit_with_job_status, wait_and_report
 from forerun.cli.options import (
     JobFileArgument,
     LedgerOption,
     OutputDirectoryOption,
     ReportOption,
+    SchedulersOption,
+    SlotsOption,
     SpeculationOption,
+    StoresOption,
     Switch,
+    WorkersOption,
 )
 from forerun.cli.output import print_lines
 from forerun.client.api import Client, generate_job_id, prepare_job
 from forerun.client.destinations import check_output_file, create_output_directory
-from forerun.client.requirements import JobRequirements
+from forerun.client.requirements import check_local_requirements
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.errors import InvalidInputError
@@ -50,9 +53,9 @@ def run_job(
     options = ClusterOptions(workers=workers, slots=slots, schedulers=schedulers, stores=stores)
     job = prepare_job(job_file, options.resolve_defaults().schedulers)
     _check_destinations(job_file, report_path, ledger, output_directory, cluster_directory)
-    requirements = JobRequirements.compute(job.compiled)
-    options = options.fit_task(requirements.cpus, requirements.memory_mb)
-    requirements.check_local_cluster(options.resolve_defaults())
+    options = options.fit_task(job.compiled.max_cpus, job.compiled.max_memory_mb)
+    check_local_requirements(job.compiled, options.resolve_defaults())
+    has_commands = job.compiled.has_commands
     job_id = generate_job_id()
     directory = cluster_directory or user_state_path("forerun") / "runs" / job_id
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -65,7 +68,7 @@ def run_job(
             report = wait_and_report(client, job_id, report_path)
             if ledger or output_directory:
                 client.export_results(job_id, ledger=ledger, output_directory=output_directory)
-            holds_results = report.state != "succeeded" or (requirements.has_commands and not output_directory)
+            holds_results = report.state != "succeeded" or (has_commands and not output_directory)
     finally:
         if holds_results:
             print_lines(_describe_recovery(directory, job_id), sys.stderr)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Callable, Coroutine, Iterator
 from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -11,7 +11,7 @@ from typing import Annotated, Any, TypeVar
 import typer
 
 from forerun.cli.options import ClusterOption, GroupOption, JsonOption
-from forerun.cli.output import format_duration, format_json, format_table, print_lines
+from forerun.cli.output import format_duration, format_table, print_value
 from forerun.cli.reports import (
     format_awaited_tasks,
     format_causes,
@@ -56,16 +56,10 @@ def show_status(
     if job_id is None and selection_count:
         raise InvalidInputError("--group, --find, --failures and --steps need a JOB_ID")
 
-    def print_answer(answer: T, format_answer: Callable[[T], Iterable[str]]) -> None:
-        if as_json:
-            print(format_json(answer))
-        else:
-            print_lines(format_answer(answer))
-
     if job_id is None:
         limit = None if show_all else DEFAULT_ENDED_JOB_LIMIT
         status = _query_cluster(cluster, lambda monitor: monitor.get_cluster_status(limit))
-        print_answer(status, lambda status: _format_cluster(status, show_all))
+        print_value(status, lambda status: _format_cluster(status, show_all), as_json)
         raise typer.Exit(ClusterUnavailableError.exit_status if status.jobs is None else 0)
 
     async def read_job(monitor: ClusterMonitor) -> Report | GroupStatus | FailureList | Lookup:
@@ -83,24 +77,21 @@ def show_status(
 
     match answer := _query_cluster(cluster, lambda monitor: monitor.read_unless_outage(read_job(monitor))):
         case Report():
-            print_answer(answer, lambda report: format_report(report, show_all))
+            print_value(answer, lambda report: format_report(report, show_all), as_json)
         case GroupStatus():
-            print_answer(answer, format_group_status)
+            print_value(answer, format_group_status, as_json)
         case FailureList():
-            print_answer(answer, _format_failure_list)
+            print_value(answer, _format_failure_list, as_json)
         case Lookup(group=None, task=None, matching_groups=[], matching_tasks=[]):
             raise InvalidInputError(f"job {job_id!r} has no group or task whose name contains {find!r}")
         case Lookup():
-            print_answer(answer, _format_lookup)
+            print_value(answer, _format_lookup, as_json)
 
 
 def _query_cluster(cluster: Path, query: Callable[[ClusterMonitor], Coroutine[Any, Any, T]]) -> T:
     async def run_query() -> T:
-        monitor = ClusterMonitor(load_cluster_config(cluster))
-        try:
+        async with ClusterMonitor(load_cluster_config(cluster)) as monitor:
             return await query(monitor)
-        finally:
-            await monitor.close()
 
     return asyncio.run(run_query())
 

@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from forerun.cli.options import JobFileArgument, JsonOption
-from forerun.cli.output import format_json, print_lines
+from forerun.cli.output import print_value
 from forerun.job.compiler import compile_job_file
 from forerun.job.shape import JobShape, compute_shape
 
@@ -17,11 +17,7 @@ def validate_job(
     as_json: JsonOption = False,
 ) -> None:
     """Check a job file and print its shape, without a cluster. Exits 2 if it is invalid."""
-    shape = compute_shape(compile_job_file(job_file, schedulers))
-    if as_json:
-        print(format_json(shape))
-    else:
-        print_lines(format_shape(shape))
+    print_value(compute_shape(compile_job_file(job_file, schedulers)), format_shape, as_json)
 
 
 def format_shape(shape: JobShape) -> Iterator[str]:

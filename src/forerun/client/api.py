@@ -164,9 +164,9 @@ class Client:
             prepared, upload_key = self._prepare_submission(job, job_id, not reuse, stack)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
-                from forerun.client.requirements import JobRequirements
+                from forerun.client.requirements import check_local_requirements
 
-                JobRequirements.compute(compiled).check_local_cluster(self._local_size)
+                check_local_requirements(compiled, self._local_size)
             if plan_job:
                 compiled, preview = plan_job(compiled)
                 if on_preview:
@@ -235,7 +235,7 @@ class Client:
 
     def get_task_count(self, job_id: str) -> int:
         """Return the number of tasks in a job. Unlike get_report, this waits for no scheduler."""
-        return self._loop.run(self._sink.get_job(job_id))[0].task_count
+        return self._get_job(job_id).task_count
 
     def get_status(self, *, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
         """Return the nodes, the running jobs and the latest ended_job_limit other jobs. Needs no majority."""
@@ -271,7 +271,7 @@ class Client:
 
     def iterate_released_groups(self, job_id: str, *, follow: bool = True) -> Iterator[str]:
         """Yield each group once all of its tasks are committed. With follow, continue until the job has ended."""
-        job, _ = self._loop.run(self._sink.get_job(job_id))
+        job = self._get_job(job_id)
         for commits in self._loop.iterate(
             iterate_commits(self._sink, job, follow, published_only=True, track_groups=True)
         ):
@@ -279,7 +279,7 @@ class Client:
 
     def iterate_results(self, job_id: str, *, follow: bool = True, published_only: bool = True) -> Iterator[Result]:
         """Yield each committed task once, after its inputs. With follow, continue until the job has ended."""
-        job, _ = self._loop.run(self._sink.get_job(job_id))
+        job = self._get_job(job_id)
         for commits in self._loop.iterate(iterate_commits(self._sink, job, follow, published_only)):
             for entry in commits.entries:
                 files = commits.published_files.get(entry.id, ())
@@ -318,7 +318,7 @@ class Client:
         With follow, continue until the job has ended; a ledger file from an interrupted call is resumed.
         on_group_released is called in this thread with each group whose files and ledger lines are all written.
         """
-        job, _ = self._loop.run(self._sink.get_job(job_id))
+        job = self._get_job(job_id)
         export = export_results(
             self._sink, job, *_convert_paths(ledger, output_directory), follow, on_group_released is not None
         )
@@ -362,15 +362,18 @@ class Client:
 
         With accept_changed_mounts, the uncommitted tasks use the mounts as they are now, also in a running job.
         """
-        job, _ = self._loop.run(self._sink.get_job(job_id))
+        job = self._get_job(job_id)
         return self._loop.run(self._sink.retry_job(job_id, accept_changed_mounts)).run != job.run
 
     def delete(self, job_id: str) -> None:
         """Remove a job that has ended, and all of its results, from the sink."""
         self._loop.run(self._sink.delete_job(job_id))
 
+    def _get_job(self, job_id: str) -> JobRecord:
+        return self._loop.run(self._sink.get_job(job_id))[0]
+
     def _open_index(self, job_id: str) -> JobIndex:
-        job, _ = self._loop.run(self._sink.get_job(job_id))
+        job = self._get_job(job_id)
         index = self._index
         if index is None or (index.catalog.job.key, index.catalog.job.submitted_at) != (job.key, job.submitted_at):
             index = self._index = JobIndex(self._sink, self._loop.run(JobCatalog.load(self._sink, job)))

@@ -10,7 +10,6 @@ from itertools import chain, islice
 from typing import Self
 
 import numpy as np
-from msgspec import msgpack
 from numpy.typing import NDArray
 
 from forerun.client.groups.names import NameTable
@@ -20,7 +19,7 @@ from forerun.job.arrays import Array, compute_offsets
 from forerun.job.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
 from forerun.job.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
 from forerun.job.manifest import JobManifest
-from forerun.job.spec import JobSettings
+from forerun.job.spec import decode_settings
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import JobProgress
 from forerun.sink.records import JobRecord
@@ -71,7 +70,7 @@ class JobCatalog:
 
     def __init__(self, sink: SinkClient, job: JobRecord, manifest: JobManifest) -> None:
         self.job = job
-        self.settings = msgpack.decode(manifest.settings, type=JobSettings)
+        self.settings = decode_settings(manifest.settings)
         self._sink = sink
         self._has_name = np.zeros(job.task_count, np.bool_)
         self._group_name_table: NameTable | None = None

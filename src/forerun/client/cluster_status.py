@@ -13,6 +13,7 @@ from forerun.config import ClusterConfig
 from forerun.monitoring.incidents import Incident, assess_health, update_incidents
 from forerun.net.status import SchedulerStatus, WorkerState, WorkerStatus
 from forerun.sink.records import StoreStatus
+from forerun.text import format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
 _WORKER_STATES_BY_SEVERITY: list[WorkerState] = ["healthy", "probation", "unresponsive", "draining", "quarantined"]
@@ -105,8 +106,9 @@ def _list_job_notices(jobs: Sequence[Report], now: float) -> Iterator[Notice]:
         if job.state != "running" and now - job.submitted_at - job.makespan_s > JOB_NOTICE_DURATION_S:
             continue
         if count := job.input_mismatch_count:
-            text = f"Input-mismatch alarm in job {job.job_id}: the check of input digests stopped {count:,} attempt"
-            yield Notice("input-mismatch", text + "s" * (count > 1), job_id=job.job_id)
+            attempts = format_quantity(count, "attempt")
+            text = f"Input-mismatch alarm in job {job.job_id}: the check of input digests stopped {attempts}"
+            yield Notice("input-mismatch", text, job_id=job.job_id)
         if (count := job.failed_count) and (job.state == "running" or job is last_ended):
-            text = f"{count:,} task{'s' * (count > 1)} failed in job {job.job_id}"
+            text = f"{format_quantity(count, 'task')} failed in job {job.job_id}"
             yield Notice("failures", text, job_id=job.job_id)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.blocking import run_blocking
-from forerun.client.definitions import decode_spec
+from forerun.client.definitions import read_spec
 from forerun.client.index import JobIndex
 from forerun.client.monitor import ClusterMonitor
 from forerun.client.terminal import connect_terminal
@@ -19,7 +19,6 @@ from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.graph import PartitionGraph
 from forerun.job.spec import CommandSpec, get_task_settings
-from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, compute_output_digest
@@ -153,13 +152,10 @@ class _Session:
 
     async def _copy_to_stores(self, tasks: list[int]) -> None:
         job = self._catalog.job
-        statuses = await self._monitor.call_schedulers(GetStatus(job.key), SchedulerStatus)
-        if best := max(statuses, key=lambda status: status.worker_count, default=None):
+        if scheduler := await self._monitor.select_scheduler():
             for partition, own_tasks in self._catalog.split_by_partition(np.array(tasks)).items():
                 with suppress(ClusterUnavailableError):
-                    await self._monitor.schedulers[best.name].call(
-                        StoreOutputs(job.id, partition, own_tasks.tolist()), type(None), None
-                    )
+                    await scheduler.call(StoreOutputs(job.id, partition, own_tasks.tolist()), type(None), None)
 
     async def _compute_output(self, task: int, inputs: list[int]) -> None:
         request = await self._create_request(task, inputs)
@@ -191,7 +187,7 @@ class _Session:
             job_key=self._catalog.job.key,
             partition=0,
             task=task,
-            spec=decode_spec(graph, task),
+            spec=read_spec(graph, task),
             settings=self._catalog.settings,
             inputs=[self._outputs[each] for each in inputs],
             input_tasks=inputs,

@@ -2,14 +2,12 @@
 
 from collections.abc import Sequence
 
-from msgspec import Struct, msgpack
+from msgspec import Struct
 
 from forerun.client.ledger import ExternalSource, Tools
 from forerun.job.graph import PartitionGraph
-from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
+from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
 from forerun.sink.records import CommandRecord
-
-_SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
 
 class Definition(Struct, frozen=True, gc=False):
@@ -18,9 +16,9 @@ class Definition(Struct, frozen=True, gc=False):
     tools: Tools
 
 
-def decode_spec(graph: PartitionGraph, task: int) -> TaskSpec:
+def read_spec(graph: PartitionGraph, task: int) -> TaskSpec:
     vertex = task - graph.first_task
-    return _SPEC_DECODER.decode(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]])
+    return decode_spec(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]])
 
 
 def describe_command(
@@ -31,7 +29,7 @@ def describe_command(
     record: CommandRecord | None,
 ) -> Definition:
     """fingerprints, by mount path, and record come from the task's commit. A mount without one has the value ""."""
-    spec = decode_spec(graph, task)
+    spec = read_spec(graph, task)
     assert isinstance(spec, CommandSpec)
     settings = get_task_settings(job_settings, spec)
     pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)

@@ -98,7 +98,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     if status.state == "committed":
         record = []
     else:
-        report = await monitor.create_report(job, summaries)
+        report = await monitor.create_count_report(job, summaries)
         if task in failures:
             history.append(failures[task].message)
         else:

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Coroutine, Iterable, Sequence
-from contextlib import suppress
+from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from msgspec import Struct
@@ -47,7 +47,7 @@ class NodeStatuses(NamedTuple):
     schedulers: list[SchedulerStatus]  # Of those that answered.
 
 
-class ClusterMonitor:
+class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
     """Asynchronous, read-only view of a cluster. A node that does not answer costs SCHEDULER_TIMEOUT_S."""
 
     def __init__(self, config: ClusterConfig) -> None:
@@ -58,6 +58,9 @@ class ClusterMonitor:
         self._config = config
         self._timeout_times: dict[RpcClient, float] = {}
         self._ended_reports: dict[JobRecord, Report] = {}
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
 
     async def close(self) -> None:
         for scheduler in self.schedulers.values():
@@ -82,6 +85,11 @@ class ClusterMonitor:
 
         replies = await asyncio.gather(*map(call_scheduler, self.schedulers.values()))
         return [reply for reply in replies if reply is not None]
+
+    async def select_scheduler(self) -> RpcClient | None:
+        """Return the scheduler to which the most workers respond, or None if none answers."""
+        statuses = await self.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
+        return self.schedulers[max(statuses, key=lambda status: status.worker_count).name] if statuses else None
 
     async def query_nodes(self, request: GetStatus) -> NodeStatuses:
         stores, schedulers = self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus)
@@ -144,7 +152,7 @@ class ClusterMonitor:
             self._ended_reports[job] = report
         return replace(self._ended_reports[job])
 
-    async def create_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
+    async def create_count_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
         """Return a report with only the counts and wait_reasons."""
         is_running = job.state == "running"
         schedulers = await self.call_schedulers(GetStatus(job.key), SchedulerStatus) if is_running else []

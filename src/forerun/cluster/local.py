@@ -97,12 +97,12 @@ class LocalCluster:
             self._launch_nodes(state, [node])
         return True
 
-    def wait_until_listening(self, name: str, timeout_s: float = READY_TIMEOUT_S) -> None:
+    def wait_until_listening(self, name: str) -> None:
         """Wait until a node has bound its port, which it does even without a majority of stores."""
         node = self.get_node(name)
         _, port = parse_address(node.address)
-        if not _wait_until(lambda: not is_port_free(port) or not self._is_running(node), timeout_s):
-            raise ClusterUnavailableError(f"{name} does not listen on {node.address} after {timeout_s:g} s")
+        if not _wait_until(lambda: not is_port_free(port) or not self._is_running(node), READY_TIMEOUT_S):
+            raise ClusterUnavailableError(f"{name} does not listen on {node.address} after {READY_TIMEOUT_S:g} s")
         self._check_running([node])
 
     def wait_until_ready(self, timeout_s: float = READY_TIMEOUT_S) -> None:

@@ -21,28 +21,22 @@ WaitObserver = Callable[[str], None]
 
 
 async def wait_for_stores(config: ClusterConfig, on_wait: WaitObserver) -> None:
-    sink = SinkClient(config)
-    try:
+    async with SinkClient(config) as sink:
         while pending := [status for status in await sink.get_store_statuses() if status.state != "ready"]:
             on_wait("; ".join(f"{status.name}: {status.state}, {status.detail}" for status in pending))
             await asyncio.sleep(_POLL_INTERVAL_S)
-    finally:
-        await sink.close()
 
 
 async def wait_for_rejoin(config: ClusterConfig, name: str, timeout_s: float) -> StoreStatus:
     """Return the status of a restarted store once it is ready, no store is ready, or timeout_s has passed."""
-    sink = SinkClient(config)
     deadline = time.monotonic() + timeout_s
-    try:
+    async with SinkClient(config) as sink:
         while True:
             statuses = {status.name: status for status in await sink.get_store_statuses()}
             ready_names = [status.name for status in statuses.values() if status.state == "ready"]
             if name in ready_names or not ready_names or time.monotonic() > deadline:
                 return statuses[name]
             await asyncio.sleep(_POLL_INTERVAL_S)
-    finally:
-        await sink.close()
 
 
 async def wait_for_schedulers(config: ClusterConfig, worker_count: int, on_wait: WaitObserver) -> None:

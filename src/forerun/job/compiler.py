@@ -167,11 +167,13 @@ def _compile_table(
         groups = executor.submit(lambda: number_groups(table.groups.take(layout.rows), layout.starts))
         inputs = executor.map(encoder.resolve_inputs, indices)
         compressed = [executor.submit(encoder.compress_specs, index) for index in indices]
-        name_results = executor.map(lambda index: _address_blob(encoder.encode_names(index)), indices)
+        name_results = executor.map(lambda index: _pair_with_digest(encoder.encode_names(index)), indices)
         levels = forward.result().depths
         analysis = JobAnalysis(levels, backward.result().depths, flags.result(), groups.result(), list(inputs))
         graphs = dict(
-            executor.map(lambda index: _address_blob(encoder.encode_graph(index, analysis, compressed[index])), indices)
+            executor.map(
+                lambda index: _pair_with_digest(encoder.encode_graph(index, analysis, compressed[index])), indices
+            )
         )
         names = dict(name_results)
         manifest = JobManifest(
@@ -187,7 +189,7 @@ def _compile_table(
         )
     finally:
         executor.shutdown(cancel_futures=True)
-    manifest_digest, manifest_blob = _address_blob(MANIFEST_FORMAT.encode(manifest))
+    manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
     blobs = {**graphs, **names, **directory_blobs, manifest_digest: manifest_blob}
     compute_expanded_digest = partial(compute_digest, pinner.iterate_expanded_specs) if directory_blobs else None
     requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
@@ -208,7 +210,7 @@ def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], ima
     return encode_settings(settings)
 
 
-def _address_blob(blob: bytes) -> tuple[bytes, bytes]:
+def _pair_with_digest(blob: bytes) -> tuple[bytes, bytes]:
     return sha256(blob).digest(), blob
 
 

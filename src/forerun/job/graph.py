@@ -1,4 +1,4 @@
-"""The compiled form of a job: a manifest and one graph of integer arrays per partition.
+"""The compiled form of a job: one graph of integer arrays per partition.
 
 A *task index* numbers the tasks of a whole job; each partition owns one contiguous range. A *vertex* is an index
 within one partition: vertices below task_count are its own tasks, and the rest stand for its remote inputs.
@@ -25,7 +25,7 @@ class PartitionGraph:
     task_count: int
     remote_tasks: NDArray[np.int32]  # Ascending task indices of vertices task_count and above.
     input_offsets: NDArray[np.int32]  # One row per own task.
-    inputs: NDArray[np.int32]  # Nodes, in the order of the task's "inputs" field.
+    inputs: NDArray[np.int32]  # Vertices, in the order of the task's "inputs" field.
     consumer_offsets: NDArray[np.int32]  # One row per vertex, remote inputs included.
     consumers: NDArray[np.int32]  # Own tasks only, ascending.
     export_offsets: NDArray[np.int32]  # One row per own task.

@@ -211,8 +211,8 @@ def _decode_tasks(lines: list[bytes], line_numbers: Sequence[int]) -> list[TaskL
 def _validate_ids(ids: list[str], line_numbers: Sequence[int]) -> None:
     # A few substring searches over all ids accept the usual chunk. A character takes at most 4 bytes.
     joined = "/".join(["", *ids, ""])
-    suspect = any(pattern in joined for pattern in ("//", "/.", "\0"))
-    if suspect or max(map(len, ids), default=0) * (1 if joined.isascii() else 4) > limits.MAX_SEGMENT_BYTES:
+    may_be_invalid = any(pattern in joined for pattern in ("//", "/.", "\0"))
+    if may_be_invalid or max(map(len, ids), default=0) * (1 if joined.isascii() else 4) > limits.MAX_SEGMENT_BYTES:
         for task_id, line_number in zip(ids, line_numbers, strict=True):
             if violation := find_path_violation(task_id):
                 raise LineError(line_number, f"id {quote_value(task_id)} {violation}")

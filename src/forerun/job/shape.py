@@ -36,6 +36,8 @@ def compute_shape(job: CompiledJob) -> JobShape:
         stored_file_count=len(job.files),
         stored_file_bytes=sum(path.stat().st_size for path in job.files.values()),
         level_count=manifest.level_count,
+        max_cpus=job.max_cpus,
+        max_memory_mb=job.max_memory_mb,
     )
     groups: set[str | None] = set()
     level_widths = np.zeros(manifest.level_count, np.int64)
@@ -49,8 +51,6 @@ def compute_shape(job: CompiledJob) -> JobShape:
         shape.edge_count += len(graph.inputs)
         shape.remote_input_count += len(graph.remote_tasks)
         shape.max_input_count = max(shape.max_input_count, int(np.diff(graph.input_offsets).max()))
-        shape.max_cpus = max(shape.max_cpus, int(graph.cpus.max()))
-        shape.max_memory_mb = max(shape.max_memory_mb, int(graph.memory_mb.max()))
     shape.group_count = len(groups - {None})
     shape.max_level_width = int(level_widths.max())
     return shape

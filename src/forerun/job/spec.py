@@ -1,6 +1,6 @@
 """What a worker needs to execute a task. Schedulers forward these as opaque MessagePack bytes."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from msgspec import Struct, msgpack, structs
 
@@ -132,6 +132,7 @@ def encode_command(spec: CommandSpec) -> bytes:
 
 
 TaskSpec = SyntheticSpec | CommandSpec
+decode_spec: Callable[[bytes | memoryview], TaskSpec] = msgpack.Decoder(TaskSpec).decode
 
 
 class SourceTask(Struct, array_like=True, frozen=True):
@@ -160,6 +161,10 @@ def encode_settings(settings: JobSettings) -> bytes:
     optional_names = ("task_mounts", "image")
     used_fields = {name: value for name, value in fields.items() if value or name not in optional_names}
     return msgpack.encode(used_fields)
+
+
+def decode_settings(data: bytes) -> JobSettings:
+    return msgpack.decode(data, type=JobSettings)
 
 
 def get_task_settings(settings: JobSettings, spec: CommandSpec) -> JobSettings:

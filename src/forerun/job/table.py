@@ -16,13 +16,11 @@ from forerun.job.parser import FileDeclaration, PackedStrings, ParsedChunk, Tool
 from forerun.job.paths import iterate_ancestors
 from forerun.job.patterns import PathPattern
 from forerun.job.schema import LineError, quote_value
-from forerun.job.spec import CommandSpec, TaskSpec, list_output_rules
+from forerun.job.spec import CommandSpec, TaskSpec, decode_spec, list_output_rules
 from forerun.job.strings import StringColumn, count_strings, unpack_strings
 from forerun.outputs import SYNTHETIC_FILE_NAME
 
 T = TypeVar("T")
-
-_SPEC_DECODER: msgpack.Decoder[TaskSpec] = msgpack.Decoder(TaskSpec)
 
 
 class TaskTable(Struct):
@@ -46,7 +44,7 @@ class TaskTable(Struct):
         return len(self.line_numbers)
 
     def decode_spec(self, row: int) -> TaskSpec:
-        return _SPEC_DECODER.decode(self.specs.get_row(row).data)
+        return decode_spec(self.specs.get_row(row).data)
 
     def replace_specs(self, specs: dict[int, bytes]) -> RaggedArray:
         """Return the column of specs with those of some rows replaced."""

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -40,7 +40,7 @@ _STATUS_TIMEOUT_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 2.0
 
 
-class SinkClient:
+class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     """Unless its docstring says otherwise, a method raises ClusterUnavailableError after outage_timeout_s without a
     majority of stores. A write that raised it may still take effect, and is safe to repeat.
     """
@@ -51,6 +51,9 @@ class SinkClient:
         self.blobs = SinkBlobs(config.credentials, self._pool, outage_timeout_s)
         self._heartbeats: dict[str, Heartbeat] = {}
         self._assignment_revision = 0
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
 
     async def close(self) -> None:
         self._pool.close()

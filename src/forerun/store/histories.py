@@ -45,9 +45,8 @@ class HistoryService:
 
     async def observe_continuously(self) -> NoReturn:
         """Runs in every state of the store, because an outage is worth recording."""
-        sink = SinkClient(self._config)
         observing_since = previous_time = -math.inf
-        try:
+        async with SinkClient(self._config) as sink:
             while True:
                 await asyncio.sleep(STATUS_INTERVAL_S)
                 with suppress(ForerunError):
@@ -60,8 +59,6 @@ class HistoryService:
                     observing_since = now
                 previous_time = now
                 await self._observe_jobs(sink, observing_since)
-        finally:
-            await sink.close()
 
     async def write_continuously(self) -> NoReturn:
         while True:

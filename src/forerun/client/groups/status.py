@@ -55,7 +55,7 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
     # Only a scheduler knows whether a failure blocks a task, which max_failed_inputs may prevent.
     live, report = await asyncio.gather(
         query_owners(monitor, job, [*listed, *(uncommitted if failures else ())], include_records=False),
-        monitor.create_report(job, summaries),
+        monitor.create_count_report(job, summaries),
     )
     status.waiting_for_count = len(state.awaited)
     status.waiting_for = [TaskStatus.create(await index.catalog.get_task_id(task), live.get(task)) for task in listed]

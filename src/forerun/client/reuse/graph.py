@@ -7,16 +7,13 @@ from functools import cached_property
 from hashlib import shake_256
 
 import numpy as np
-from msgspec import msgpack
 
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.codec import NAMES_FORMAT, decode_graph
 from forerun.job.graph import COMMAND_FLAG, PartitionGraph
 from forerun.job.manifest import JobManifest
 from forerun.job.parser import PackedStrings
-from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, get_task_settings
-
-_decode_spec: Callable[[memoryview], TaskSpec] = msgpack.Decoder(TaskSpec).decode
+from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, decode_settings, decode_spec, get_task_settings
 
 
 class JobGraph:
@@ -26,7 +23,7 @@ class JobGraph:
             graphs = list(executor.map(decode_graph, map(blobs.__getitem__, manifest.graph_digests)))
         self._names_blobs = list(map(blobs.__getitem__, manifest.names_digests))
         self.manifest = manifest
-        self.settings = msgpack.decode(manifest.settings, type=JobSettings)
+        self.settings = decode_settings(manifest.settings)
         self.vertex_tasks = list(map(_list_vertex_tasks, graphs))  # For each partition, the task index of each vertex.
         self.inputs = RaggedArray.concatenate(
             [RaggedArray(np.diff(each.input_offsets), self.vertex_tasks[each.index][each.inputs]) for each in graphs]
@@ -60,7 +57,7 @@ class JobGraph:
         return _unpack_ids(self._names_blobs[partition])
 
     def decode_spec(self, task: int) -> TaskSpec:
-        return _decode_spec(self.specs.get_row(task).data)
+        return decode_spec(self.specs.get_row(task).data)
 
     def get_settings(self, command_task: int) -> JobSettings:
         spec = self.decode_spec(command_task)

@@ -38,13 +38,11 @@ async def read_columns_in_process(sink: SinkClient, job_id: str, digests: list[b
 
 
 async def _serve_request(config: ClusterConfig, job_id: str, digests: list[bytes]) -> LogColumns | ForerunError:
-    sink = SinkClient(config)
     try:
-        return await read_columns(sink, job_id, digests)
+        async with SinkClient(config) as sink:
+            return await read_columns(sink, job_id, digests)
     except ForerunError as error:
         return error
-    finally:
-        await sink.close()
 
 
 if __name__ == "__main__":

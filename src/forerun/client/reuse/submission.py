@@ -22,7 +22,6 @@ from forerun.job.compiler import CompiledJob
 from forerun.job.spec import HOST_PROGRAMS, STAMP_PREFIX
 from forerun.machine import get_core_count
 from forerun.net.fingerprints import GetFingerprints, WorkerFingerprints
-from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.sink.client import SinkClient
 
 Planner = Callable[[CompiledJob], tuple[CompiledJob, ReusePreview]]
@@ -91,10 +90,9 @@ async def _query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[Sou
     earlier_mounts = {path for source in sources for each in source.mount_fingerprints for path in each}
     mounts = sorted(earlier_mounts.intersection(job.settings.mounts + job.settings.task_mounts))
     for _ in range(MAX_QUERY_COUNT):
-        statuses = await monitor.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
-        if best := max(statuses, key=lambda status: status.worker_count, default=None):
+        if scheduler := await monitor.select_scheduler():
             request = GetFingerprints([*mounts, *(STAMP_PREFIX + path for path in mounts), HOST_PROGRAMS])
-            if workers := await monitor.schedulers[best.name].call(request, list[WorkerFingerprints], None):
+            if workers := await scheduler.call(request, list[WorkerFingerprints], None):
                 return summarize_tools(workers, mounts)
         await asyncio.sleep(QUERY_INTERVAL_S)
     raise ClusterUnavailableError(
