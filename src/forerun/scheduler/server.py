@@ -50,6 +50,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 RETRY_INTERVAL_S = 0.2
+SCHEDSTAT_PATH = Path("/proc/thread-self/schedstat")
 FINAL_STATUS_COUNT = (
     5  # Reports after the last job has ended, so that its history does not show this scheduler as lost.
 )
@@ -196,7 +197,10 @@ class SchedulerServer:
     get_wall_time = staticmethod(time.time)
 
     def get_busy_time(self) -> float:
-        running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_text().split()
+        try:
+            running_ns, waiting_ns, _ = SCHEDSTAT_PATH.read_text().split()
+        except FileNotFoundError:  # The kernel was built without CONFIG_SCHED_INFO.
+            return time.thread_time()
         return (int(running_ns) + int(waiting_ns)) / 1e9
 
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
