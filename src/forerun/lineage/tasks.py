@@ -197,8 +197,8 @@ class TaskTable:
     def advance_frontier(self, candidates: list[int], select_released: Callable[[list[int]], list[int]]) -> list[int]:
         """Verify the candidates whose record is empty, and every attempt whose record that empties.
 
-        The candidates are all AUDITED tasks, or all remote inputs that are committed. select_released has the last
-        word on the own tasks. Returns those, inputs before consumers.
+        The candidates are all AUDITED tasks, or all remote inputs that are committed. select_released filters the
+        own tasks. Returns the verified ones, inputs before consumers.
         """
         if candidates and candidates[0] >= self.task_count:
             frontier = self._release_vertices(candidates, COMMITTED)

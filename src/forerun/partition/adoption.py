@@ -92,10 +92,7 @@ class Adoption:
         return list(zip(remote_inputs, [*(entry.remote_attempts or ()), *[0] * len(remote_inputs)], strict=False))
 
     def check_consumers(self, produced_vertices: list[int]) -> None:
-        offsets, consumers = self._tasks.consumer_offsets, self._tasks.consumers
-        self.check_inputs(
-            chain.from_iterable(consumers[offsets[each] : offsets[each + 1]] for each in produced_vertices)
-        )
+        self.check_inputs(chain.from_iterable(map(self._tasks.get_consumers, produced_vertices)))
 
     def check_inputs(self, vertices: Iterable[int]) -> None:
         """Supersede the adopted attempts of vertices that read other outputs than the ones now accepted.

@@ -84,7 +84,6 @@ class Frontier:
 
     def _ensure_published(self, attempt: Attempt) -> bool:
         """Returns whether the stores have every blob that attempt publishes."""
-        has_published_blobs = self._tasks.flags[attempt.vertex] & PUBLISH_FLAG and self._outputs.find_blob(
-            attempt.vertex
-        )
+        vertex = attempt.vertex
+        has_published_blobs = self._tasks.flags[vertex] & PUBLISH_FLAG and self._outputs.find_blob(vertex)
         return bool(not has_published_blobs or attempt.reused_from or self._publisher.ensure_stored(attempt))

@@ -25,7 +25,7 @@ _unpack_header = _HEADER.unpack_from
 
 
 class BlobOutput(Struct, frozen=True, eq=False, gc=False):
-    """An output whose content is on workers. A night has 500,000 of these at once, so it is one byte string."""
+    """An output whose content is on workers. A large job has 500,000 at once, so it is one byte string."""
 
     packed: bytes  # _HEADER, the encoded FileSet, and the output's digest unless the FileSet contains it.
     has_appended_digest: bool

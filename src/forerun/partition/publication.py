@@ -73,12 +73,12 @@ class Publisher:
         return batch
 
     def end_batch(self, batch_id: int, unavailable_digests: list[bytes]) -> tuple[list[Attempt], list[Attempt]]:
-        """Returns the attempts whose blobs are stored, and the reused ones whose are gone. Others are queued again."""
+        """Returns the attempts whose blobs are stored, and the reused ones with lost blobs. Others are queued again."""
         batch, unavailable = self._in_flight.pop(batch_id), set(unavailable_digests)
         # A blob that several outputs have was requested from the holders of the last one.
         requesters = {digest: attempt for attempt, blobs in batch.items() for digest in blobs if digest in unavailable}
         failed_sources = {attempt: batch[attempt][digest][1] for digest, attempt in requesters.items()}
-        stored, gone = [], []
+        stored, lost = [], []
         for attempt, blobs in batch.items():
             if attempt.phase == CLOSED:
                 continue
@@ -86,7 +86,7 @@ class Publisher:
                 stored.append(attempt)
                 continue
             if attempt.reused_from and attempt in failed_sources:
-                gone.append(attempt)
+                lost.append(attempt)
                 continue
             self._queue.append(attempt)
             blob = self._outputs.find_blob(attempt.vertex)
@@ -94,4 +94,4 @@ class Publisher:
             for address in failed_sources.get(attempt, ()):
                 self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader=f"publication {batch_id}")
         self._stored.update(attempt for attempt in stored if not attempt.reused_from)
-        return stored, gone
+        return stored, lost

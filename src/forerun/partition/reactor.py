@@ -303,9 +303,9 @@ class PartitionReactor:
         self.parts.publisher.start_batches()
 
     def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
-        stored, gone = self.parts.publisher.end_batch(batch_id, unavailable_digests)
+        stored, lost = self.parts.publisher.end_batch(batch_id, unavailable_digests)
         if self._reuse:
-            self._reuse.end_copies(stored, gone)
+            self._reuse.end_copies(stored, lost)
         self.parts.frontier.release_attempts([attempt.vertex for attempt in stored if attempt.phase != CLOSED])
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:

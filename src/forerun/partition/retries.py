@@ -1,4 +1,4 @@
-"""One task's failures, and what follows from them: where it runs next, how soon, and when it has failed for good.
+"""One task's failures, and what follows from them: where it runs next, how soon, and when its failure is final.
 
 Nothing that only one failure domain reported can fail a task. An attempt counts as failed once it has errors from two
 domains, and a task counts as nondeterministic only if its outputs still differ without those of any one domain.
@@ -62,7 +62,7 @@ class TaskHistory:
         self.error_roles: set[int] = set()  # Of the attempt that _errors_attempt_id names.
         self.repeated_probe_count = 0
         self.mismatch_count = 0  # On verified inputs.
-        self.stall_count = 0  # Failures that moving the task did not cure, and that use no retry.
+        self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
         self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()

@@ -236,14 +236,14 @@ class ResultReuse:
             has_consumers = parts.tasks.count_consumers(vertex) or parts.exports.is_exported[vertex]
             parts.publisher.store_reused(attempt, is_urgent=bool(has_consumers))
 
-    def end_copies(self, stored: list[Attempt], gone: list[Attempt]) -> None:
+    def end_copies(self, stored: list[Attempt], lost: list[Attempt]) -> None:
         parts = self._parts
         vertices = [attempt.vertex for attempt in stored if attempt.reused_from]
         parts.holds.remove_holds(vertices)
         for vertex in vertices:
             parts.outputs.mark_published(vertex)
             parts.recovery.resume_if_available(vertex)
-        for attempt in gone:
+        for attempt in lost:
             if attempt.phase == REPORTED:
                 self._discard_candidates(attempt)
 

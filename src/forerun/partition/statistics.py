@@ -17,10 +17,6 @@ class Statistics:
         self._tag_size_counts = [counters.tag_size_counts.get(size, 0) for size in range(MAX_TAG_BYTES + 1)]
         self._causes: dict[int, Cause] = {}  # By root, for the retained rollbacks of this epoch.
 
-    @property
-    def execution_count(self) -> int:
-        return self._counters.execution_count
-
     def add_counts(self, **counts: int) -> None:
         """Add to the named fields of Counters."""
         for name, count in counts.items():

@@ -1,7 +1,7 @@
 """Places executions with small inputs in batches, on the workers that hold most of them (journal/small-outputs.md).
 
-This applies only while there is more work than room. A queue then wastes no slot, whereas a transfer costs CPU time on
-two workers.
+This applies only while there is more work than capacity. A queue then wastes no slot, whereas a transfer costs CPU
+time on two workers.
 """
 
 from itertools import chain
@@ -43,18 +43,18 @@ def _is_allowed(load: WorkerLoad, candidates: Candidates) -> bool:
 def take_local_batches(
     tables: PlacementTables, partition: Partition, key: GroupKey, candidates: Candidates, now: float
 ) -> dict[WorkerLoad, list[Attempt]]:
-    """Take the group's leading attempts that have small inputs and default requirements, while a candidate has room."""
+    """Take the group's leading attempts with small inputs and default requirements, while capacity remains."""
     loads, waiting = tables.loads, tables.executions.waiting
     list_blob_inputs = partition.reactor.parts.outputs.list_blob_inputs
-    with_room = (load for load in chain(loads.idle, loads.spare) if _is_allowed(load, candidates))
+    available = (load for load in chain(loads.idle, loads.spare) if _is_allowed(load, candidates))
     capacities = _Capacities(loads, candidates, now)
     batches: dict[str, list[Attempt]] = {}
-    fallback, fallback_room = "", 0
+    fallback, fallback_capacity = "", 0
     for attempt in waiting.get_group(key):
-        while fallback_room <= 0 and (load := next(with_room, None)):
+        while fallback_capacity <= 0 and (load := next(available, None)):
             fallback = load.worker.name
-            fallback_room = load.window - load.cpus - len(batches.get(fallback, ()))
-        if fallback_room <= 0 or attempt.requirements is not DEFAULT_REQUIREMENTS:
+            fallback_capacity = load.window - load.cpus - len(batches.get(fallback, ()))
+        if fallback_capacity <= 0 or attempt.requirements is not DEFAULT_REQUIREMENTS:
             break
         local_bytes, total_bytes = {fallback: 0}, 0
         for blob in list_blob_inputs(attempt.vertex):
@@ -70,7 +70,7 @@ def take_local_batches(
             if byte_count > local_bytes[best] and capacities[name] > 0:
                 best = name
         capacities[best] -= 1
-        fallback_room -= best == fallback
+        fallback_capacity -= best == fallback
         batches.setdefault(best, []).append(attempt)
     if batches:
         waiting.take_attempts(key, sum(map(len, batches.values())))

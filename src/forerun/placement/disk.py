@@ -64,8 +64,9 @@ def _select_needed_last(partition: Partition, blobs: list[BlobOutput]) -> list[B
     tasks = parts.tasks
 
     def is_evictable(vertex: int) -> bool:
-        consumers = tasks.consumers[tasks.consumer_offsets[vertex] : tasks.consumer_offsets[vertex + 1]]
-        is_awaited = any(tasks.is_live(each) or each in parts.attempts.auxiliary for each in consumers)
+        is_awaited = any(
+            tasks.is_live(each) or each in parts.attempts.auxiliary for each in tasks.get_consumers(vertex)
+        )
         return vertex < tasks.task_count and tasks.states[vertex] == COMMITTED and not is_awaited
 
     evictable = [blob for blob in blobs if is_evictable(tasks.get_vertex(blob.task))]

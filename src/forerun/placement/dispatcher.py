@@ -1,4 +1,4 @@
-"""Assigns waiting executions to workers, and launches attempts while workers have room."""
+"""Assigns waiting executions to workers, and launches attempts while workers have capacity."""
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
@@ -36,7 +36,6 @@ class Dispatcher:
         self.report_interval_s = 0.0
         self._disks = disks
         self._tables = tables
-        self._outbox = tables.outbox
         self._loads = tables.loads
         self._executions = tables.executions
         self._waiting = tables.executions.waiting
@@ -48,9 +47,9 @@ class Dispatcher:
         self._wide_input_counts: Counter[str] = Counter()  # By worker, of the wide joins that are still being sent.
         # The rest is valid within one call of dispatch_executions.
         self._now = 0.0
-        self._even_count = 1  # The batch size that spreads the present demand over the workers with room.
+        self._even_batch_size = 1  # Spreads the present demand over the workers with spare capacity.
         self._is_saturated = False
-        self._lookahead_counts: dict[GroupKey, int] = {}  # Of the new attempts that wait for room.
+        self._lookahead_counts: dict[GroupKey, int] = {}  # Of the new attempts that wait for capacity.
         self._audit_backlogs: dict[str, dict[GroupKey, int]] = {}  # By the domain of their primaries.
         self._congested_domains: set[str] = set()  # Their primaries have outrun every worker that could audit them.
 
@@ -96,7 +95,7 @@ class Dispatcher:
             if (count := reactor.count_launchable()) and self._selector.count_domains(reactor.key.job_key, None) > 1
         }
         demand = self._waiting.execution_count + 2 * sum(launchable.values())
-        self._even_count = demand // (len(loads.spare) or 1) + 1
+        self._even_batch_size = demand // (len(loads.spare) or 1) + 1
         self._is_saturated = demand > loads.shared_slot_count
         loads.record_backlog(demand)
         keys = self._waiting.list_keys()
@@ -115,7 +114,7 @@ class Dispatcher:
             if not (loads.spare or may_exceed_share):
                 return
             self._serve_group(key)
-        while reactors and (self._launch_for(loads.idle, reactors) or self._launch_for(loads.spare, reactors)):
+        while reactors and (self._launch_batches(loads.idle, reactors) or self._launch_batches(loads.spare, reactors)):
             pass
 
     def force_placement(self, is_selected: Callable[[Attempt, int], bool], now: float) -> None:
@@ -131,7 +130,7 @@ class Dispatcher:
                     else:
                         self._executions.request_executions([attempt], key.role)
 
-    def _launch_for(self, loads: Iterable[WorkerLoad], reactors: list[PartitionReactor]) -> bool:
+    def _launch_batches(self, loads: Iterable[WorkerLoad], reactors: list[PartitionReactor]) -> bool:
         """Launch one batch for each of loads, and remove the exhausted reactors. Returns whether any was asked."""
         has_progress = False
         for load in list(loads):
@@ -167,11 +166,11 @@ class Dispatcher:
         return (reactor.running_count + 1) / self._weights.get(reactor.key, 1)
 
     def _get_batch_size(self, load: WorkerLoad) -> int:
-        room = load.window - load.cpus
-        count = self._even_count
-        if count < room and load in self._loads.idle:
+        capacity = load.window - load.cpus
+        count = self._even_batch_size
+        if count < capacity and load in self._loads.idle:
             count = min(load.share - load.cpus, load.free_slots)
-        return max(min(room, max(count, load.min_batch_count)), 1)
+        return max(min(capacity, max(count, load.min_batch_count)), 1)
 
     def _find_candidates(self, key: GroupKey) -> Candidates | None:
         job_key = key.partition_key.job_key
@@ -180,7 +179,7 @@ class Dispatcher:
         return self._selector.find_candidates(job_key, key.size, key.excluded_domain, key.avoided)
 
     def _serve_group(self, key: GroupKey) -> None:
-        """Assign the group's executions until none of its candidates has room."""
+        """Assign the group's executions until none of its candidates has capacity."""
         waiting = self._waiting
         first = waiting.find_first(key)
         if first is None or (candidates := self._find_candidates(key)) is None:
@@ -238,11 +237,9 @@ class Dispatcher:
         cpus, memory_mb = requirements.cpus, self._waiting.size_classes.grant_memory(requirements)
         is_urgent = is_urgent or reactor.key.job_key in self._overtaking_jobs
         dispatch = Dispatch(reactor.key, role, self._executions.next_id, entries, is_urgent, cpus, memory_mb)
-        self._executions.assign_executions(load, attempts, dispatch, self._now)
+        self._tables.send_dispatch(reactor, load, attempts, dispatch, self._now)
         if key.is_wide:
             self._wide_input_counts[site.worker] += len(entries[0].inputs)
-        self._outbox.define_partition(site.worker, reactor.get_definition())
-        self._outbox.queue_message(site.worker, dispatch)
         if role == PRIMARY:
             for audit_key in self._waiting.add_executions(attempts, AUDIT, site.domain):
                 self._serve_group(audit_key)

@@ -31,10 +31,10 @@ class EarlyStarter:
         return bool(workers)
 
     def start_sources(self, request: StartSources) -> None:
-        """Start both executions of each task for which two failure domains have room. No job may be running."""
+        """Start both executions of each task for which two failure domains have capacity. No job may be running."""
         if self.renew_leases(request.job_id):
             return
-        free_sizes = {each: each.size for each in self._list_workers(None) if each.name not in self.offers}
+        free_sizes = {each: each.size for each in self._tables.registry.list_healthy() if each.name not in self.offers}
         for task in request.tasks:
             for role, worker in zip((PRIMARY, AUDIT), _find_pair(free_sizes, task), strict=False):
                 free = free_sizes.pop(worker)
@@ -45,7 +45,7 @@ class EarlyStarter:
     def claim_executions(self, reactor: PartitionReactor, now: float) -> None:
         """Launch those tasks of a newly loaded partition for which both executions are offered."""
         by_role: tuple[dict[bytes, tuple[Worker, int]], ...] = ({}, {})
-        for worker in self._list_workers(reactor.key.job_key) if self.offers else ():
+        for worker in self._tables.registry.list_healthy(reactor.key.job_key) if self.offers else ():
             for offer in self.offers.get(worker.name, ()):
                 if offer.job_id == reactor.claim.job.id:
                     by_role[offer.role][offer.spec] = worker, offer.key
@@ -61,27 +61,28 @@ class EarlyStarter:
     def _claim_execution(
         self, reactor: PartitionReactor, attempt: Attempt, role: int, worker: Worker, early_key: int, now: float
     ) -> None:
-        tables, needs = self._tables, attempt.requirements
+        tables, requirements = self._tables, attempt.requirements
         # Another client may have submitted the same job id with larger requirements.
-        if not tables.registry.is_eligible(worker, reactor.key.job_key, Size(needs.cpus, needs.memory_mb)):
+        if not tables.registry.is_eligible(
+            worker, reactor.key.job_key, Size(requirements.cpus, requirements.memory_mb)
+        ):
             return tables.executions.request_executions([attempt], role)
         entries = list(filter(None, reactor.build_entries([attempt], role, worker.name)))
         dispatch = Dispatch(
-            reactor.key, role, tables.executions.next_id, entries, True, needs.cpus, needs.memory_mb, early_key
+            reactor.key,
+            role,
+            tables.executions.next_id,
+            entries,
+            True,
+            requirements.cpus,
+            requirements.memory_mb,
+            early_key,
         )
-        tables.executions.assign_executions(tables.loads.by_name[worker.name], [attempt], dispatch, now)
-        tables.outbox.define_partition(worker.name, reactor.get_definition())
-        tables.outbox.queue_message(worker.name, dispatch)
-
-    def _list_workers(self, job_key: int | None) -> list[Worker]:
-        registry = self._tables.registry
-        return [worker for worker in registry.list_eligible(job_key) if worker.name not in registry.health.quarantined]
+        tables.send_dispatch(reactor, tables.loads.by_name[worker.name], [attempt], dispatch, now)
 
 
 def _find_pair(free_sizes: dict[Worker, Size], task: SourceTask) -> tuple[Worker, ...]:
-    """Return the first two workers of different failure domains that have room for task, or none."""
-    fitting = (
-        each for each, free in free_sizes.items() if free.slots >= task.cpus and free.memory_mb >= task.memory_mb
-    )
+    """Return the first two workers of different failure domains that have capacity for task, or none."""
+    fitting = (each for each, free in free_sizes.items() if free.can_fit(task.cpus, task.memory_mb))
     first = next(fitting, None)
     return next(((first, each) for each in fitting if first and each.site.domain != first.site.domain), ())

@@ -1,8 +1,8 @@
-"""Every execution that this scheduler awaits. An id names one execution for good, across connections and owners.
+"""Every execution that this scheduler awaits. An id is unique across connections and owners.
 
 | From              | To       | Method                   | When                                            |
 | (new)             | waiting  | request_executions       | An attempt needs it                             |
-| waiting           | assigned | assign_executions        | A worker has room                               |
+| waiting           | assigned | assign_executions        | A worker has capacity                           |
 | (inventory)       | assigned | attach_execution         | A worker has it from an earlier owner           |
 | assigned          | delayed  | delay_executions         | An audit has left its slot; its result follows  |
 | assigned, delayed | the same | duplicate_execution      | It is *suspect*: a duplicate waits or runs      |

@@ -37,7 +37,7 @@ PRIOR_TRIAL_COUNT = 1
 HISTORY_LENGTH = 48
 MIN_USABLE_WORKERS = 2  # An attempt needs a primary and an auditor.
 MAX_QUARANTINED_SHARE = 0.25
-FIRST_QUARANTINE_S = 300.0  # Doubles with each relapse.
+FIRST_QUARANTINE_S = 300.0  # Doubles with each repeated quarantine.
 MAX_QUARANTINE_S = 6 * 3600.0
 # Probation lasts as long as the quarantine before it, and until the worker has had this many verdicts.
 PROBATION_VERDICT_COUNT = 200

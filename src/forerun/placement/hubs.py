@@ -19,7 +19,7 @@ def find_idle_worker(
 ) -> WorkerLoad | None:
     """Return an idle worker of another scheduler's share, unless the hub would start sooner on chosen.
 
-    Leaving room in the own share lets the next hub launch without waiting for a larger one.
+    Leaving capacity in the own share lets the next hub launch without waiting for a larger one.
     """
     if not loads.are_peers_idle:
         return None

@@ -71,7 +71,7 @@ class LoadTable:
     def __init__(self) -> None:
         self.by_name: dict[str, WorkerLoad] = {}
         self.idle: dict[WorkerLoad, None] = {}  # Ordered set of the workers with a free slot in this scheduler's share.
-        self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with room in their window.
+        self.spare: dict[WorkerLoad, None] = {}  # Ordered set of the workers with capacity in their window.
         self.has_transfers = False
         self.are_peers_idle = False  # The other schedulers leave most of their slots unused.
         self.shared_slot_count = 0

@@ -32,7 +32,7 @@ RECONNECTION_S = 1.2  # Workers redial within this time, so after an outage the 
 MEMBERSHIP_EXPIRY_S = 3600.0
 FIRST_BACKOFF_S = 0.5
 MAX_BACKOFF_S = 16.0
-FAULT_MEMORY_S = 60.0  # A fault within this time after a backoff doubles it.
+REPEATED_FAULT_WINDOW_S = 60.0  # A fault within this time after a backoff doubles it.
 
 
 class Size(NamedTuple):
@@ -41,6 +41,9 @@ class Size(NamedTuple):
     slots: int
     memory_mb: int
     mounts: tuple[str, ...] = ()  # Those that the tasks need beyond their job's.
+
+    def can_fit(self, slots: int, memory_mb: int) -> bool:
+        return self.slots >= slots and self.memory_mb >= memory_mb
 
 
 class Worker:
@@ -89,12 +92,16 @@ class WorkerRegistry:
         return (
             worker.is_responsive
             and not (worker.is_draining or worker.fault)
-            and (size is None or (worker.size.slots >= size.slots and worker.size.memory_mb >= size.memory_mb))
+            and (size is None or worker.size.can_fit(size.slots, size.memory_mb))
             and (mounts is None or mounts.matches_pins(worker.name, size.mounts if size else ()))
         )
 
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
         return [worker for worker in self.workers.values() if self.is_eligible(worker, job_key, size)]
+
+    def list_healthy(self, job_key: int | None = None) -> list[Worker]:
+        """Like list_eligible, but without the quarantined workers."""
+        return [worker for worker in self.list_eligible(job_key) if worker.name not in self.health.quarantined]
 
     def list_capable(self, job_key: int, size: Size) -> list[CapableWorker]:
         """Like list_eligible, but with the workers that are absent, draining or in a backoff."""
@@ -106,7 +113,7 @@ class WorkerRegistry:
                 None if worker.is_responsive else now - worker.absent_since,
             )
             for worker in self.workers.values()
-            if worker.size.slots >= size.slots and worker.size.memory_mb >= size.memory_mb
+            if worker.size.can_fit(size.slots, size.memory_mb)
             if not (mounts and worker.is_connected) or mounts.matches_pins(worker.name, size.mounts)
         ]
 
@@ -235,7 +242,7 @@ class WorkerRegistry:
         now = self._get_time()
         if not worker.fault:
             logger.warning("worker %s is not used for a while because %s", worker.name, fault)
-            is_repeated = now < worker.backoff_until + FAULT_MEMORY_S
+            is_repeated = now < worker.backoff_until + REPEATED_FAULT_WINDOW_S
             worker.backoff_s = min(2 * worker.backoff_s, MAX_BACKOFF_S) if is_repeated else FIRST_BACKOFF_S
             worker.fault, worker.backoff_until = fault, now + worker.backoff_s
             self.version += 1

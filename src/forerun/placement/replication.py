@@ -72,8 +72,7 @@ class Replicator:
         for key, partition in self._partitions.items():
             if not (pins := partition.replicas.list_pins(departing.name)):
                 continue
-            eligible = self._registry.list_eligible(key.job_key)
-            targets = [each.name for each in eligible if each.name not in self._registry.health.quarantined]
+            targets = [worker.name for worker in self._registry.list_healthy(key.job_key)]
             free = [name for name in targets if name not in self._requests]
             in_flight = filter(None, map(self._requests.get, targets))
             requested_tasks = {task for each in in_flight if each.partition_key == key for task in each.tasks}

@@ -14,7 +14,7 @@ from forerun.placement.waiting import WaitingQueue
 SAMPLE_SIZE = 8
 TRANSFER_BYTES_PER_S = 50e6
 TRANSFER_LATENCY_S = 0.002
-# While there is more work than room, waiting in a queue wastes no slot. An execution then waits this much longer to
+# While there is more work than capacity, waiting in a queue wastes no slot. An execution then waits this much longer to
 # avoid a transfer.
 SATURATED_WAIT_S = 0.4
 
@@ -105,11 +105,11 @@ class WorkerSelector:
     def choose_worker(
         self, candidates: Candidates, cpus: int, memory_mb: int, inputs: list[InputLocation], is_saturated: bool
     ) -> WorkerLoad | None:
-        """Return the best of the inputs' holders and a few candidates with room, or None if no candidate has room."""
+        """Return the best of the inputs' holders and a few candidates with capacity, or None if all are full."""
         tier, healthy, blocked, avoided = candidates
         members = tier.loads
-        with_room = chain(self._loads.idle, self._loads.spare) if tier.is_share else filter(_can_queue, members)
-        allowed = (load for load in with_room if load in members and load.worker.site.domain not in blocked)
+        available = chain(self._loads.idle, self._loads.spare) if tier.is_share else filter(_can_queue, members)
+        allowed = (load for load in available if load in members and load.worker.site.domain not in blocked)
         best = next(allowed, None)
         if best is None:
             return None

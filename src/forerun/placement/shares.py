@@ -159,8 +159,7 @@ class ShareAllocator:
     def _split_workers(self) -> None:
         registry = self._registry
         self._registry_version = registry.version
-        eligible = registry.list_eligible()
-        healthy = [worker for worker in eligible if worker.name not in registry.health.quarantined] or eligible
+        healthy = registry.list_healthy() or registry.list_eligible()
         self._workers = sorted(healthy, key=lambda worker: (worker.site.domain, worker.name))
         slots = Counter({worker.name: worker.size.slots for worker in self._workers})
         self.slot_count = slots.total()

@@ -5,7 +5,7 @@ from heapq import nlargest
 from operator import itemgetter
 from typing import NamedTuple
 
-from forerun.net.messages import ToWorker
+from forerun.net.messages import Dispatch, ToWorker
 from forerun.partition.attempts import Attempt
 from forerun.partition.introspection import find_live_attempt
 from forerun.partition.outputs import BlobOutput
@@ -36,6 +36,14 @@ class PlacementTables:
         self.loads = LoadTable()
         self.executions = ExecutionTable(incarnation, self.loads, self.outbox)
         self.selector = WorkerSelector(self.registry, self.loads, self.executions.waiting, get_time)
+
+    def send_dispatch(
+        self, reactor: PartitionReactor, load: WorkerLoad, attempts: list[Attempt], dispatch: Dispatch, now: float
+    ) -> None:
+        """Assign the executions of attempts to load's worker, and queue dispatch for it."""
+        self.executions.assign_executions(load, attempts, dispatch, now)
+        self.outbox.define_partition(load.worker.name, reactor.get_definition())
+        self.outbox.queue_message(load.worker.name, dispatch)
 
     def locate_inputs(self, partition: Partition, attempt: Attempt) -> list[InputLocation]:
         """Return where the attempt's largest inputs are."""
