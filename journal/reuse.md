@@ -117,7 +117,9 @@ With 600 workers of one slot on an otherwise idle machine, three resubmissions t
 
 They also had 16,408 executions, against 13,562 after a night on 12 large workers. A value that committed in one entry with all
 its consumers was not logged, so 1,400 unchanged tasks ran again to produce it. Short values are now always logged, up to
-128 MiB a job. That adds at most 33 bytes a task to the main job's log.
+128 MiB a job. That adds at most 33 bytes a task to the main job's log. Executions fell to 13,410. The gain in time is
+unknown: the next three runs took 20.4, 25.3 and 27.9 s against a night of 85.6 s, but their virtual CPUs waited 44 to 251 s for
+the host, against less than 1 s before. In the two slow ones, matching began only 3 to 4 s after the submission.
 
 Jobs of commands had two further costs in the client. CPU seconds for 200,000 commands with fabricated records, one run each:
 
