@@ -21,8 +21,8 @@ from forerun.job.compiler import compile_tasks
 from forerun.net.messages import FromWorker, Hello, ToWorker
 from forerun.partition.components import StoredPartition
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
+from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
-from forerun.sink.schema import BATCH_FORMAT
 from forerun.worker.slots import WorkerSlots
 from forerun.workloads.generate import Workload
 

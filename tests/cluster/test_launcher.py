@@ -16,10 +16,10 @@ import psutil
 import pytest
 
 from forerun.cluster.local import LocalCluster
-from forerun.cluster.locks import lock_directory
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.readiness import wait_for_stores
+from forerun.cluster.state import lock_directory
 from forerun.config import load_cluster_config
 from forerun.net.address import parse_address
 from tests.harness.support import TIMEOUT_S, find_violations, run_forerun, start_forerun, wait_until, write_job_file

@@ -52,7 +52,7 @@ async def test_submission(tmp_path):
         (tmp_path / "input").write_bytes(content)
         await client.submit_job("files", compiled, True, time.time())
         await cluster.kill_stores("store-0")
-        await client.download_blob(sha256(content).digest(), tmp_path / "download")
+        await client.blobs.download_blobs({tmp_path / "download": sha256(content).digest()})
         assert (tmp_path / "download").read_bytes() == content
 
 

@@ -23,10 +23,10 @@ from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import BlobSet, StoreBlobs
 from forerun.sink.client import SinkClient
+from forerun.sink.formats import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.sink.pool import StorePool
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, ListJobs, LogEntry, Segment
 from forerun.sink.records import Assignment, CommitBatch, Counters, JobRecord, Ownership, PartitionSummary
-from forerun.sink.schema import BATCH_FORMAT, SEGMENT_FORMAT
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.ordering.entries import REQUEST_ID_BYTES, append_entry
 from tests.harness.blob_files import list_blobs

@@ -35,8 +35,8 @@ from forerun.errors import InvalidInputError
 from forerun.job.spec import SourceTask
 from forerun.net.early_start import StartSources
 from forerun.outputs import OutputFile, create_directory_entry
+from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
-from forerun.sink.schema import check_job_id
 
 if TYPE_CHECKING:
     from forerun.client.reuse.submission import Planner

@@ -12,6 +12,7 @@ from forerun.client.catalog import JobCatalog, JobNames, PartitionInputs
 from forerun.client.entries import create_entries, select_rows
 from forerun.client.ledger import LedgerEntry
 from forerun.client.retry import add_outage_retries, retry_during_outage
+from forerun.concurrency import split_batches
 from forerun.job.graph import PUBLISH_FLAG
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
@@ -48,8 +49,8 @@ class _LogHead:
 
 async def iterate_batches(sink: SinkClient, digests: list[bytes], follow: bool = False) -> AsyncIterator[CommitBatch]:
     read_batches = add_outage_retries(sink.read_batches, follow)
-    for start in range(0, len(digests), BATCHES_PER_READ):
-        for batch in await read_batches(digests[start : start + BATCHES_PER_READ]):
+    for page in split_batches(digests, BATCHES_PER_READ):
+        for batch in await read_batches(page):
             yield batch
 
 

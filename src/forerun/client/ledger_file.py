@@ -9,8 +9,8 @@ from typing import BinaryIO
 
 from forerun.atomic import sync_path
 from forerun.client.destinations import check_output_file
-from forerun.cluster.locks import hold_lock_file, is_file_at
 from forerun.errors import InvalidInputError
+from forerun.locks import hold_lock_file, is_file_at
 
 
 def get_lock_path(ledger: Path) -> Path:

@@ -9,9 +9,9 @@ from pathlib import Path
 from typing import NamedTuple
 
 from forerun.client.destinations import create_output_directory, describe_broken_link
-from forerun.cluster.locks import hold_lock_file
 from forerun.errors import InvalidInputError
 from forerun.job.paths import STAGING_DIRECTORY_NAME
+from forerun.locks import hold_lock_file
 
 _LOCK_FILE_NAME = "lock"
 

@@ -12,14 +12,13 @@ from pathlib import Path
 
 from msgspec.structs import asdict
 
-from forerun.cluster.locks import lock_directory
 from forerun.cluster.node import LaunchRequest
 from forerun.cluster.options import ClusterOptions, ClusterSize, list_worker_names
 from forerun.cluster.ports import LOOPBACK_HOST, is_port_free, reserve_ports
 from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_module, stop_nodes
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files, write_json_file
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
-from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeRecord, get_node_paths, read_state
+from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeRecord, get_node_paths, lock_directory, read_state
 from forerun.concurrency import run_until_all
 from forerun.config import NodeConfig, encode_json, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError

@@ -12,10 +12,10 @@ from pkgutil import resolve_name
 import uvloop
 from msgspec import Struct
 
-from forerun.cluster.locks import hold_lock_file
 from forerun.cluster.logs import create_log_handler
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.locks import hold_lock_file
 from forerun.machine import limit_malloc_arenas, raise_descriptor_limit
 from forerun.net.tls import Role
 

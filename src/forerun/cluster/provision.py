@@ -7,7 +7,7 @@ from msgspec import Struct, json
 
 from forerun.atomic import open_atomically
 from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS, Authority, create_authority, issue_credentials
-from forerun.cluster.locks import CLUSTER_LOCK_NAME
+from forerun.cluster.state import CLUSTER_LOCK_NAME
 from forerun.config import (
     FORMAT_VERSION,
     ClusterConfig,

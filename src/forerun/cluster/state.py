@@ -1,15 +1,19 @@
 """DIR/cluster.json, the record of a local cluster's nodes."""
 
+from contextlib import AbstractContextManager
 from pathlib import Path
+from typing import BinaryIO
 
 from msgspec import Struct
 
 from forerun.cluster.options import ClusterSize
 from forerun.config import FORMAT_VERSION, read_json_file
 from forerun.errors import InvalidInputError
+from forerun.locks import hold_lock_file
 from forerun.net.tls import Role
 
 STATE_FILE_NAME = "cluster.json"
+CLUSTER_LOCK_NAME = "cluster.lock"
 
 
 class NodeRecord(Struct, kw_only=True):
@@ -37,6 +41,13 @@ class ClusterState(Struct, kw_only=True):
             if node.name == name:
                 return node
         raise InvalidInputError(f"unknown node name {name!r}; {STATE_FILE_NAME} lists the nodes")
+
+
+def lock_directory(directory: Path) -> AbstractContextManager[BinaryIO]:
+    """Wait for and exclude other processes that change a local cluster's state file or start and stop its nodes."""
+    if not directory.is_dir():
+        raise InvalidInputError(f"cannot open the cluster directory {directory}: no such directory")
+    return hold_lock_file(directory / CLUSTER_LOCK_NAME, None)
 
 
 def read_state(directory: Path) -> ClusterState:

@@ -7,9 +7,8 @@ import shutil
 import sys
 from pathlib import Path
 
-from forerun.cluster.locks import lock_directory
 from forerun.cluster.processes import stop_nodes
-from forerun.cluster.state import read_state
+from forerun.cluster.state import lock_directory, read_state
 
 
 def main() -> None:

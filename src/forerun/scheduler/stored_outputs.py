@@ -4,8 +4,8 @@ from forerun.net.stored_outputs import StoreOutputs
 from forerun.outputs import FileSet
 from forerun.placement.registry import WorkerRegistry
 from forerun.sink.client import SinkClient
+from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import CommitBatch
-from forerun.sink.schema import BATCH_FORMAT
 
 _MAX_OTHER_SOURCE_COUNT = 30  # Besides the two workers that executed a task, some that may have fetched its output.
 

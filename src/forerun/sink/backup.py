@@ -16,9 +16,9 @@ from forerun.sink.backup_directory import (
     list_direct_digests,
 )
 from forerun.sink.client import SinkClient
+from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.schema import SEGMENT_FORMAT
 
 
 @dataclass

@@ -1,6 +1,5 @@
 """A directory of backups: blobs by digest, and one numbered index for each backup. Every method blocks."""
 
-import fcntl
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,9 +13,10 @@ from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.job.manifest import MANIFEST_FORMAT
+from forerun.locks import hold_lock_file
+from forerun.sink.formats import PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.schema import PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT
 
 _CHECKSUM_BYTES = 32
 
@@ -48,11 +48,7 @@ class BackupDirectory:
             raise InvalidInputError(f"{self.root} is neither empty nor a backup directory")
         for name in ("indexes", "blobs"):
             (self.root / name).mkdir(mode=0o700, exist_ok=True)
-        with open(self.root / "lock", "w") as lock:
-            try:
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                raise InvalidInputError(f"another backup is writing to {self.root}") from None
+        with hold_lock_file(self.root / "lock", f"another backup is writing to {self.root}"):
             for prefix in range(256):
                 self.get_path(bytes([prefix])).parent.mkdir(exist_ok=True)
             yield

@@ -61,9 +61,6 @@ class SinkBlobs:
             blobs |= await self._pool.run_on_any(partial(self._read_batch, batch))
         return blobs
 
-    async def download_blob(self, digest: bytes, path: Path) -> None:
-        await self.download_blobs({path: digest})
-
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
         """Write any number of blobs of any size. A path appears when it is complete and checked, but is not flushed."""
         paths = defaultdict(list)

@@ -19,7 +19,9 @@ from forerun.net.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs
+from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
+from forerun.sink.job_ids import check_job_id
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
 from forerun.sink.protocol import JobImage, JobProgress, LogEntry, Segment
 from forerun.sink.records import (
@@ -31,7 +33,6 @@ from forerun.sink.records import (
     PartitionSummary,
     StoreStatus,
 )
-from forerun.sink.schema import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, check_job_id
 
 if TYPE_CHECKING:
     from forerun.job.compiler import CompiledJob
@@ -204,9 +205,6 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def read_blob(self, digest: bytes) -> bytes:
         return (await self.blobs.read_blobs([digest]))[digest]
-
-    async def download_blob(self, digest: bytes, path: Path) -> None:
-        await self.blobs.download_blob(digest, path)
 
     async def watch_assignments(self, known_revision: int) -> Assignments:
         """Return the first Assignments newer than known_revision. With 0, return the current ones at once."""

@@ -43,7 +43,7 @@ class EarlyUploader:
         """Bring the file to a majority, and send it at most once unless something fails."""
         async with self._lock:
             if self._is_new_job is None:
-                self._is_new_job = await self._check_job_id()
+                self._is_new_job = await self._is_job_id_unused()
                 self.upload_key = os.urandom(16)
         links = [link for link in self._pool.rank_links() if link.name not in self._failed_stores]
         if len(links := links[: self._pool.majority]) < self._pool.majority or not self._is_new_job:
@@ -55,8 +55,8 @@ class EarlyUploader:
             and await self._stream_file(links, digest, path)
         ):
             return
-        await self._supply_store(links.pop(next(self._file_numbers) % len(links)), digest, path, False)
-        await run_until_all(*(self._supply_store(link, digest, path, True) for link in links))
+        await self._upload_to_store(links.pop(next(self._file_numbers) % len(links)), digest, path, False)
+        await run_until_all(*(self._upload_to_store(link, digest, path, True) for link in links))
 
     async def _stream_file(self, links: list[StoreLink], digest: bytes, path: Path) -> bool:
         """Return whether the stores of links have the file now."""
@@ -73,14 +73,14 @@ class EarlyUploader:
             self._chain_retry_time = time.monotonic() + _CHAIN_RETRY_INTERVAL_S
             return False
 
-    async def _check_job_id(self) -> bool:
+    async def _is_job_id_unused(self) -> bool:
         """A repeated submission uploads nothing."""
         try:
             return isinstance(await self._pool.call_any(PrepareSubmission(self._job_id), JobRecord | int), int)
         except ForerunError:
             return False
 
-    async def _supply_store(self, link: StoreLink, digest: bytes, path: Path, is_on_another_store: bool) -> None:
+    async def _upload_to_store(self, link: StoreLink, digest: bytes, path: Path, is_on_another_store: bool) -> None:
         group = get_submission_group(self._job_id, self.upload_key)
         request = (CopyBlobs if is_on_another_store else PrepareUpload)(group, [digest])
         try:

@@ -1,1 +1,1 @@
-"""The store node and its clients: etcd supervision, replicated blobs and commit logs."""
+"""The store node: replicated records and blobs. forerun.sink is its client."""

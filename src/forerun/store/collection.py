@@ -53,8 +53,8 @@ class Collector:
         groups = set(await self._storage.list_groups())
         result_groups = {group for group in groups if group != get_parent_group(group)}
         garbage = result_groups & self._tombstone_times.keys()
-        childless = groups - result_groups - set(map(get_parent_group, result_groups - garbage))
-        if expired := set(filter(self._has_expired, childless)):
+        unreferenced = groups - result_groups - set(map(get_parent_group, result_groups - garbage))
+        if expired := set(filter(self._has_expired, unreferenced)):
             expired -= {get_submission_group(job.id, job.group_key) for job in await self._catalog.list_jobs()}
         return garbage | expired
 

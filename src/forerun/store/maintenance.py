@@ -117,11 +117,11 @@ class Maintenance:
             await asyncio.sleep(_CATCH_UP_RETRY_INTERVAL_S)
 
     async def _repair_jobs(self) -> None:
-        """Raises the first error, but only after every job has had its turn."""
+        """Raises the first error, but only after it has tried every job."""
         report_count = self._storage.damage.report_count
         jobs = {get_result_group(job): job for job in await self._catalog.list_jobs()}
         sealed_digests = await self._catalog.list_sealed_digests()
-        await self._forget_progress(jobs)
+        await self._reset_progress(jobs)
         errors = []
 
         async def repair_job(job: JobRecord) -> None:
@@ -136,7 +136,7 @@ class Maintenance:
             raise errors[0]
         self.repaired_report_count = report_count
 
-    async def _forget_progress(self, jobs: dict[str, JobRecord]) -> None:
+    async def _reset_progress(self, jobs: dict[str, JobRecord]) -> None:
         """Start again with the jobs that have damage, and drop the state of those that are gone."""
         self._stale_groups |= self._storage.damage.take_groups()  # UNGROUPED includes the index, so it affects all.
         for group in {*self._cursors, *self._fingerprints, *self._lost_digests}:

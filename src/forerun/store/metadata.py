@@ -9,9 +9,10 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
+from forerun.sink.formats import SEGMENT_FORMAT
+from forerun.sink.job_ids import check_job_id
 from forerun.sink.protocol import AppendBatch, JobImage, LogEntry, Segment
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
-from forerun.sink.schema import SEGMENT_FORMAT, check_job_id
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
 from forerun.store.etcd.client import MAX_VALUE_BYTES

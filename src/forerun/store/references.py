@@ -6,10 +6,10 @@ from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
 from forerun.job.manifest import MANIFEST_FORMAT
-from forerun.sink.blob_protocol import get_parent_group, get_result_group
+from forerun.sink.blob_protocol import get_result_group, get_submission_group
+from forerun.sink.formats import PUBLISHED_LIST_FORMAT
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
-from forerun.sink.schema import PUBLISHED_LIST_FORMAT
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
 
 # Takes a group and digests that belong in it. Returns those that no store holds.
@@ -47,7 +47,7 @@ class ReferenceCursor:
                 self._log_lengths[partition] += len(log)
 
     async def _visit_submission(self, job: JobRecord, visit: Visitor) -> None:
-        group, digest = get_parent_group(get_result_group(job)), job.manifest_digest
+        group, digest = get_submission_group(job.id, job.group_key), job.manifest_digest
         if not await visit(group, [digest]):
             manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
             await visit(group, manifest.list_blob_digests())

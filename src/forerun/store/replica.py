@@ -23,7 +23,7 @@ from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploa
 from forerun.sink.pool import StorePool
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.disk.write_queue import DiskError
-from forerun.store.fetchers.messages import Configure
+from forerun.store.fetchers.messages import FetcherConfig
 from forerun.store.fetchers.pool import FetcherPool
 
 Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the workers that hold it, if any.
@@ -82,7 +82,7 @@ class Replica:
         self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
         self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
         self._fetchers = FetcherPool(
-            Configure(credentials, _STALL_TIMEOUT_S), storage, self._worker_client.demote_source
+            FetcherConfig(credentials, _STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )
         self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
         self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By group and digest. Set when the pull ends.

@@ -7,11 +7,12 @@ from collections.abc import Awaitable, Callable
 from hashlib import sha256
 from typing import NoReturn
 
+from forerun.concurrency import split_batches
 from forerun.errors import ForerunError
 from forerun.sink.blob_protocol import BlobSet
+from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, Segment
 from forerun.sink.records import JobRecord
-from forerun.sink.schema import SEGMENT_FORMAT
 from forerun.store import tables
 from forerun.store.catalog import Acknowledgements
 from forerun.store.commands import SealEntries
@@ -34,9 +35,8 @@ async def seal_continuously(records: ReplicatedRecords, replicate_blobs: BlobRep
                 partitions[job_key].append(partition)
             await asyncio.sleep(_DELAY_S * (2 * store_index if partitions else 1))
             for job_key, indices in partitions.items():
-                for start in range(0, len(indices), _MAX_SEGMENTS_PER_COMMAND):
-                    share = indices[start : start + _MAX_SEGMENTS_PER_COMMAND]
-                    await _seal_partitions(records, replicate_blobs, job_key, share)
+                for batch in split_batches(indices, _MAX_SEGMENTS_PER_COMMAND):
+                    await _seal_partitions(records, replicate_blobs, job_key, batch)
         except ForerunError as error:
             logger.info("sealing will be retried: %s", error)
             await asyncio.sleep(_DELAY_S)

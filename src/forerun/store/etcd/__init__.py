@@ -1,1 +1,1 @@
-"""A store's etcd member: its client, its process, its write-ahead log and its start-up procedure."""
+"""A store's etcd member: its client, its process and its data directories."""

@@ -11,7 +11,7 @@ FULL_RESULT_BYTES = 4 << 20
 MAX_RESULT_BYTES = FULL_RESULT_BYTES + 2 * CHUNK_BYTES  # With the blob that fills the result, and the padding.
 
 
-class Configure(Struct, tag=True):
+class FetcherConfig(Struct, tag=True):
     """The first message to a fetcher."""
 
     credentials: Credentials

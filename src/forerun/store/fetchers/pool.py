@@ -20,7 +20,13 @@ from forerun.machine import get_core_count
 from forerun.net.dialer import describe_error
 from forerun.net.framing import HEADER_BYTES, encode_frame
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
-from forerun.store.fetchers.messages import HEARTBEAT_INTERVAL_S, MAX_RESULT_BYTES, Configure, FetchBlobs, FetchResult
+from forerun.store.fetchers.messages import (
+    HEARTBEAT_INTERVAL_S,
+    MAX_RESULT_BYTES,
+    FetchBlobs,
+    FetcherConfig,
+    FetchResult,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -34,7 +40,7 @@ _BUFFERS_PER_FETCHER = 4  # One is being filled while the others are being writt
 class FetcherPool:
     """Only a fast path: the caller fetches what the pool skips, and thereby finds and reports the cause."""
 
-    def __init__(self, config: Configure, storage: BlobStorage, on_worker_failure: Callable[[str], None]) -> None:
+    def __init__(self, config: FetcherConfig, storage: BlobStorage, on_worker_failure: Callable[[str], None]) -> None:
         self._tasks = BackgroundTasks()
         self._create_fetcher = partial(_Fetcher, config, storage, on_worker_failure, self._tasks)
         self._fetchers: list[_Fetcher] = []
@@ -69,7 +75,11 @@ class _Fetcher:
     """One child process at a time. It skips every blob for RESTART_DELAY_S after one has exited or fallen silent."""
 
     def __init__(
-        self, config: Configure, storage: BlobStorage, on_worker_failure: Callable[[str], None], tasks: BackgroundTasks
+        self,
+        config: FetcherConfig,
+        storage: BlobStorage,
+        on_worker_failure: Callable[[str], None],
+        tasks: BackgroundTasks,
     ) -> None:
         self._config = config
         self._storage = storage

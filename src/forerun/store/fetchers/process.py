@@ -19,7 +19,13 @@ from forerun.errors import ForerunError
 from forerun.net.framing import FrameParser, encode_frame
 from forerun.net.tls import Role
 from forerun.store.disk.packs import RECORD_HEADER_BYTES, encode_records
-from forerun.store.fetchers.messages import FULL_RESULT_BYTES, HEARTBEAT_INTERVAL_S, Configure, FetchBlobs, FetchResult
+from forerun.store.fetchers.messages import (
+    FULL_RESULT_BYTES,
+    HEARTBEAT_INTERVAL_S,
+    FetchBlobs,
+    FetcherConfig,
+    FetchResult,
+)
 
 _CONCURRENT_REQUESTS = 32
 _MAX_IDLE_CONNECTIONS = 1024
@@ -88,7 +94,7 @@ class _ResultSender:
 class _WorkerQueues:
     """Keeps one request in flight to each worker, whichever partitions and jobs need its blobs."""
 
-    def __init__(self, config: Configure, sender: _ResultSender, tasks: asyncio.TaskGroup) -> None:
+    def __init__(self, config: FetcherConfig, sender: _ResultSender, tasks: asyncio.TaskGroup) -> None:
         self._client = BlobClient(config.credentials, Role.WORKER, config.stall_timeout_s, _MAX_IDLE_CONNECTIONS)
         self._sender = sender
         self._tasks = tasks
@@ -127,14 +133,14 @@ class _WorkerQueues:
 
 
 async def serve_requests() -> None:
-    reader, parser, decoder = asyncio.StreamReader(), FrameParser(), msgpack.Decoder(Configure | FetchBlobs)
+    reader, parser, decoder = asyncio.StreamReader(), FrameParser(), msgpack.Decoder(FetcherConfig | FetchBlobs)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), os.fdopen(0, "rb"))
     sender = _ResultSender(socket.socket(fileno=os.dup(1)))
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(sender.send_results())
         while data := await reader.read(1 << 20):
             for message in map(decoder.decode, parser.parse_frames(data)):
-                if isinstance(message, Configure):
+                if isinstance(message, FetcherConfig):
                     queues = _WorkerQueues(message, sender, tasks)
                 else:
                     queues.add_request(message)

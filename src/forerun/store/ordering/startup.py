@@ -257,7 +257,7 @@ def describe_stall(name: str, reports: Reports) -> str:
 
 
 def decide_admission(name: str, generation: int, members: Mapping[str, bool], reports: Reports) -> list[str] | Wait:
-    """Return the stores whose members a sponsor removes, in order, before it adds a learner for store name.
+    """Return the stores whose members must be removed, in order, before a learner is added for store name.
 
     members maps each store that has a member in generation to whether that member is a learner. reports needs to cover
     only name and the learners.

@@ -3,20 +3,11 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
 from forerun.errors import InvalidInputError
-
-CLUSTER_LOCK_NAME = "cluster.lock"
-
-
-def lock_directory(directory: Path) -> AbstractContextManager[BinaryIO]:
-    """Wait for and exclude other processes that change a local cluster's state file or start and stop its nodes."""
-    if not directory.is_dir():
-        raise InvalidInputError(f"cannot open the cluster directory {directory}: no such directory")
-    return hold_lock_file(directory / CLUSTER_LOCK_NAME, None)
 
 
 @contextmanager
