@@ -116,6 +116,7 @@ def _run_to_completion(cluster, has_faults):
         )
     if not (has_faults or cluster.counts["job retries"]):
         redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations")}
+        redone["takeovers"] -= cluster.counts["spread partitions"]
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
 
 

@@ -9,6 +9,8 @@ from tests.simulation.sink_checks import check_append, check_outcome
 
 SINK_NAME = "sink"
 
+SPREAD_DELAY_S = 10  # As docs/architecture.md states.
+
 
 class Sink:
     def __init__(self, loop, mean_delay_s, can_fetch_blob):
@@ -27,6 +29,7 @@ class Sink:
         self._loop = loop
         self._can_fetch_blob = can_fetch_blob
         self._heartbeats = {}
+        self._claim_times = {}  # The latest of each scheduler.
 
     def draw_fault(self):
         return self.fault_rate and self._loop.rng.random() < self.fault_rate
@@ -120,8 +123,16 @@ class Sink:
             ownership = Ownership(name, incarnation, expected.ownership.epoch + 1)
             self._loop.trace_event("partition", expected.key, "goes to", ownership)
             self.counts["takeovers"] += expected.ownership.scheduler is not None
+            self.counts["spread partitions"] += self._is_spread_due(expected.ownership.scheduler, name)
+            self._claim_times[name] = self._loop.now
             self.jobs[expected.job.key].owners[expected.partition] = ownership
             self._add_revision()
+
+    def _is_spread_due(self, owner, claimant):
+        """A scheduler that has had several partitions for SPREAD_DELAY_S gives one to a scheduler without any."""
+        counts = Counter(each.scheduler for assignment in self.history[-1].jobs for each in assignment.owners)
+        is_uneven = owner is not None and counts[owner] > 1 and not counts[claimant]
+        return is_uneven and self._loop.now >= self._claim_times[owner] + SPREAD_DELAY_S
 
     def pin_mounts(self, record, fingerprints):
         job = self.jobs[record.key]
