@@ -85,7 +85,7 @@ def measure_slot(harness: Harness, round_count: int = 60, prepared_count: int = 
         for _ in range(round_count):
             request = create_command(command, inputs=[data], memory_mb=512)
             request.slot = LockedSlot(lock)
-            durations_s.append((await worker.executor.run(request)).command.duration_s)
+            durations_s.append((await worker.executor.run_request(request)).command.duration_s)
         return durations_s
 
     async def fill_slot(command: str) -> list[list[float]]:

@@ -62,11 +62,11 @@ async def measure_case(root: Path, case: str, duration_s: float) -> str:
     await executor.close()
     directories = [create_directory(root, FILE_COUNT, case == "in_place")] if case in ("stored", "in_place") else []
     await (executor := Executor(config, node)).start()
-    source = await executor.run(create_request("source", "seq 150000 > out", [], []))
+    source = await executor.run_request(create_request("source", "seq 150000 > out", [], []))
     durations: list[float] = []
     while len(durations) < 3 or sum(durations[1:]) < duration_s:
         started_at = time.perf_counter()
-        result = await executor.run(
+        result = await executor.run_request(
             create_request(case, SCRIPTS[case], [source.output] * (case == "input"), directories)
         )
         durations.append(time.perf_counter() - started_at)

@@ -130,7 +130,7 @@ root, drops every capability, becomes non-dumpable and starts bash. End of file 
 bubblewrap now does little more than `unshare`. It stays because hosts that restrict user namespaces allow them by
 program, and their administrators have allowed that one.
 
-Median wall time of `Executor.run`, with both versions running at once at a load average of 20:
+Median wall time of `Executor.run_request`, with both versions running at once at a load average of 20:
 
 | Case | One bubblewrap per execution | Launcher |
 | --- | --- | --- |

@@ -80,7 +80,8 @@ def receive_raw(host):
 async def fetch_blobs(executor, digests, mb, source):
     outputs = [FileSet([OutputFile("output", digest, mb * MB)], "task", True, [source]) for digest in digests]
     request = ExecutionRequest(1, 0, 0, SyntheticSpec(""), JobSettings(), outputs, [], 0, 0, None)
-    async with executor._fetcher.hold_inputs(await executor._pin_inputs(request, [])):
+    plan = await executor._pin_inputs(request.partition_key, request.input_tasks, request.inputs, [])
+    async with executor._fetcher.hold_inputs(plan):
         pass
 
 

@@ -31,6 +31,7 @@ from forerun.blobs.protocol import (
     WriteBlobs,
     WriteChunk,
 )
+from forerun.concurrency import cancel_tasks
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
@@ -306,7 +307,7 @@ class BlobClient:
         finally:
             timer.cancel()
             if probes:
-                await _cancel_tasks(probes)
+                await cancel_tasks(probes)
 
 
 async def _pipeline_calls(calls: Iterator[Coroutine[Any, Any, T]]) -> AsyncGenerator[T, None]:
@@ -320,13 +321,7 @@ async def _pipeline_calls(calls: Iterator[Coroutine[Any, Any, T]]) -> AsyncGener
                 return
             yield await window.popleft()
     finally:
-        await _cancel_tasks(window)
-
-
-async def _cancel_tasks(tasks: Sequence[asyncio.Task[Any]]) -> None:
-    for task in tasks:
-        task.cancel()
-    await asyncio.gather(*tasks, return_exceptions=True)
+        await cancel_tasks(window)
 
 
 async def _append_chunks(file: PartialFile, size: int, chunks: Chunks) -> bytes:

@@ -23,7 +23,7 @@ _BLOB_NAME_PATTERN = re.compile("[0-9a-f]{64}")
 
 
 class BlobDirectory:
-    """Blobs appear atomically, and every read and write checks the digest. One process owns the directory.
+    """Blobs appear atomically. Reads are unchecked: the receiver compares the digest. One process owns the directory.
 
     A blob found corrupt or unreadable is deleted and reported as missing. A write to a full disk raises DiskFullError.
     Nothing is flushed, so a power loss may corrupt blobs.
@@ -38,10 +38,6 @@ class BlobDirectory:
 
     def get_path(self, digest: bytes) -> Path:
         return self.root / digest.hex()
-
-    def contains(self, digest: bytes) -> bool:
-        """Return whether the blob's file exists, without reading it."""
-        return self.get_path(digest).is_file()
 
     def list_digests(self) -> list[bytes]:
         return [bytes.fromhex(name) for name in os.listdir(self.root) if _BLOB_NAME_PATTERN.fullmatch(name)]

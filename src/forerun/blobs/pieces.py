@@ -20,6 +20,7 @@ from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, SLOW_READ_S, Digest
 from forerun.blobs.reads import read_ranges, run_reads
 from forerun.blobs.server import BlobSource, read_source
 from forerun.errors import BlobUnavailableError
+from forerun.lru import LruCache
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
@@ -78,15 +79,15 @@ class PartialBlob:
         self.path = path
         self.size = 0  # Until a source has answered.
         self.bits = 0
-        self.changed = asyncio.Event()  # Replaced after each change.
+        self._changed = asyncio.Event()  # Replaced after each change.
 
     def set_bits(self, bits: int) -> None:
         self.bits = bits
         self.notify_waiters()
 
     def notify_waiters(self) -> None:
-        self.changed.set()
-        self.changed = asyncio.Event()
+        self._changed.set()
+        self._changed = asyncio.Event()
 
     def encode_bitmap(self) -> bytes:
         return self.bits.to_bytes(self.bits.bit_length() // 8 + 1, "little")
@@ -95,7 +96,7 @@ class PartialBlob:
         with suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not condition():
-                    await self.changed.wait()
+                    await self._changed.wait()
 
 
 @dataclass
@@ -130,7 +131,7 @@ class PieceServer:
     def __init__(self, source: BlobSource) -> None:
         self.partial_blobs: dict[bytes, PartialBlob] = {}
         self._source = source
-        self._swarms: OrderedDict[bytes, _Swarm] = OrderedDict()
+        self._swarms: LruCache[bytes, _Swarm] = LruCache(_MAX_TRACKED_BLOBS)
 
     def register_handlers(self, server: RpcServer) -> None:
         server.register(GetPieces, self._get_pieces, [Role.WORKER])
@@ -138,10 +139,8 @@ class PieceServer:
         server.register(HashPieces, self._hash_pieces, [Role.WORKER])
 
     def _get_swarm(self, digest: bytes) -> _Swarm:
-        swarm = self._swarms.get(digest) or self._swarms.setdefault(digest, _Swarm())
-        self._swarms.move_to_end(digest)
-        if len(self._swarms) > _MAX_TRACKED_BLOBS:
-            self._swarms.popitem(last=False)
+        if (swarm := self._swarms.get(digest)) is None:
+            swarm = self._swarms[digest] = _Swarm()
         return swarm
 
     async def _get_pieces(self, request: GetPieces) -> PieceStatus:

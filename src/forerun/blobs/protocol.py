@@ -4,10 +4,11 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from forerun import blocking
 from forerun.errors import ClusterUnavailableError
 from forerun.outputs import DIGEST_BYTES
 
-CHUNK_BYTES = 1 << 20
+CHUNK_BYTES = blocking.CHUNK_BYTES  # read_chunks must yield the pieces of a blob.
 MAX_BATCH_BLOBS = 1024
 SLOW_READ_S = 1.0  # After a disk read of this duration, another source is preferable.
 MAX_READ_S = 120.0

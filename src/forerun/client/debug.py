@@ -96,7 +96,7 @@ class _Session:
             self._print_note('run the script with: bash -euo pipefail "$FORERUN_SCRIPT"')
         with connect_terminal(self._standard_fds) as terminal:
             shell = ShellRequest.extend_request(replace(request, slot=terminal), terminal.shell_fds)
-            await self._executor.run(shell)
+            await self._executor.run_request(shell)
         return shell.exit_status
 
     async def _list_inputs(self, task: int) -> list[int]:
@@ -142,7 +142,7 @@ class _Session:
         if tasks:
             request = await self._create_request(tasks[0], [])
             try:
-                await self._executor.replicate(replace(request, inputs=list(outputs.values()), input_tasks=tasks))
+                await self._executor.replicate_outputs(request.partition_key, tasks, list(outputs.values()))
             except ExecutionError as error:
                 if not error.input_indices:
                     raise
@@ -160,7 +160,7 @@ class _Session:
     async def _compute_output(self, task: int, inputs: list[int]) -> None:
         request = await self._create_request(task, inputs)
         self._print_note(f"the cluster no longer has the output of {request.spec.id!r}; computing it on this machine")
-        output = (await self._executor.run(request)).output
+        output = (await self._executor.run_request(request)).output
         if compute_output_digest(output) != self._index.get_digest(task):
             raise ForerunError(
                 f"on this machine, task {request.spec.id!r} gives another output than the committed one; "

@@ -85,7 +85,7 @@ class Connection:
         return self.send_frame(encode_frame(message))
 
     def send_frame(self, frame: bytes) -> int:
-        """Like send(), for the result of encode_frame(), so that a broadcast is encoded once."""
+        """Like send(), for the result of encode_frame()."""
         size = len(frame)
         if self.is_closed:
             return size

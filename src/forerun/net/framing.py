@@ -5,7 +5,7 @@ import struct
 from msgspec import msgpack
 
 DEFAULT_MAX_FRAME_BYTES = 64 << 20
-MAX_FRAME_BYTES = 1 << 30
+MAX_FRAME_BYTES = 1 << 30  # The widest join with the largest inline inputs fits.
 HEADER_BYTES = 4
 
 _pack_header = struct.Struct(">I").pack

@@ -15,8 +15,6 @@ from forerun.lineage.tags import TASK_MASK
 from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.sink.records import CommandRecord
 
-MAX_FRAME_BYTES = 1 << 30  # The widest join with the largest inline inputs fits.
-
 # Roles of an execution. Plain integers, because they index tables on the hot path.
 PRIMARY = 0
 AUDIT = 1

@@ -7,7 +7,8 @@ from typing import Any, Generic, TypeVar
 from msgspec import msgpack
 
 from forerun.net.connection import Connection
-from forerun.net.messages import MAX_FRAME_BYTES, Hello
+from forerun.net.framing import MAX_FRAME_BYTES
+from forerun.net.messages import Hello
 from forerun.net.peer_messages import PeerHello
 from forerun.net.reader_group import ReaderGroup
 

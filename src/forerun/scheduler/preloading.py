@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 
+from forerun.concurrency import ignore_exception
 from forerun.errors import ForerunError
 from forerun.net.messages import PartitionKey
 from forerun.partition.interfaces import Claim
@@ -24,7 +25,7 @@ class Preloader:
             self._loads.pop(key)[1].cancel()
         for key in expected.keys() - self._loads.keys():
             task = asyncio.create_task(self._preload_partition(expected[key]))
-            task.add_done_callback(lambda task: task.cancelled() or task.exception())
+            task.add_done_callback(ignore_exception)
             self._loads[key] = expected[key], task
 
     async def _preload_partition(self, claim: Claim) -> tuple[Partition, int]:

@@ -51,9 +51,8 @@ logger = logging.getLogger(__name__)
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 RETRY_INTERVAL_S = 0.2
 SCHEDSTAT_PATH = Path("/proc/thread-self/schedstat")
-FINAL_STATUS_COUNT = (
-    5  # Reports after the last job has ended, so that its history does not show this scheduler as lost.
-)
+# Reports after the last job has ended, so that its history does not show this scheduler as lost.
+FINAL_STATUS_COUNT = 5
 
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.blobs.directory import BlobDirectory
-from forerun.blobs.files import PartialFile, hash_file
+from forerun.blobs.files import PartialFile
 
 logger = logging.getLogger(__name__)
 
@@ -87,15 +87,16 @@ class BlobFiles(BlobDirectory):
         """Hash the files of digests, and delete the damaged ones."""
         for digest, copy in self.get_copies(digests).items():
             started_at = time.monotonic()
-            if not _has_digest(self.get_path(digest), digest):
-                self.delete_blob(digest)
-            elif self.is_unchanged(digest, copy):
-                copy.hashed_at = started_at
-            else:  # An execution that has the old copy may have read other content.
-                try:
-                    self.register_files([digest])
-                except OSError:
+            try:
+                if not self._is_intact(digest):
                     self.delete_blob(digest)
+                elif self.is_unchanged(digest, copy):
+                    copy.hashed_at = started_at
+                else:  # An execution that has the old copy may have read other content.
+                    self.register_files([digest])
+            except OSError as error:
+                logger.error("deleting unreadable blob %s: %s", digest.hex(), error)
+                self.delete_blob(digest)
 
     def is_unchanged(self, digest: bytes, copy: BlobCopy) -> bool:
         """Return whether copy is current, and its file still has its size and mtime."""
@@ -118,7 +119,10 @@ class BlobFiles(BlobDirectory):
     def delete_blob(self, digest: bytes) -> None:
         """The blob server calls this too, for a blob that a peer found corrupt."""
         self._replace_copy(digest, None)
-        _delete_file(self.get_path(digest))
+        try:
+            super().delete_blob(digest)
+        except OSError as error:
+            logger.error("cannot delete %s: %s", self.get_path(digest), error)
 
     def write_file(self, digest: bytes, data: bytes) -> None:
         """Add a blob whose digest was just checked."""
@@ -127,6 +131,7 @@ class BlobFiles(BlobDirectory):
             self._install_files({digest: file.path})
 
     def _write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
+        """Skips the digest check. A worker accepts no uploads, and BlobClient has checked what it fetched."""
         for digest, data in blobs.items():
             self.write_file(digest, data)
 
@@ -135,8 +140,7 @@ class BlobFiles(BlobDirectory):
             os.replace(path, self.get_path(digest))
             self.register_files([digest])
 
-    def _replace_copy(self, digest: bytes, copy: BlobCopy | None) -> BlobCopy | None:
-        """Returns the previous copy."""
+    def _replace_copy(self, digest: bytes, copy: BlobCopy | None) -> None:
         with self._lock:
             if previous := self._copies.get(digest):
                 self.byte_count -= previous.disk_bytes
@@ -145,28 +149,9 @@ class BlobFiles(BlobDirectory):
                 self.byte_count += copy.disk_bytes
             else:
                 self._copies.pop(digest, None)
-            return previous
 
 
 def _set_metadata(path: Path, mode: int) -> os.stat_result:
     os.chmod(path, mode)
     os.utime(path, (STAGED_MTIME_S, STAGED_MTIME_S))
     return os.stat(path)
-
-
-def _has_digest(path: Path, digest: bytes) -> bool:
-    try:
-        actual_digest, _ = hash_file(path)
-    except OSError as error:
-        logger.error("deleting unreadable blob %s: %s", path.name, error)
-        return False
-    if actual_digest != digest:
-        logger.error("deleting corrupt blob %s: its content has digest %s", path.name, actual_digest.hex())
-    return actual_digest == digest
-
-
-def _delete_file(path: Path) -> None:
-    try:
-        path.unlink(missing_ok=True)
-    except OSError as error:
-        logger.error("cannot delete %s: %s", path, error)

@@ -8,7 +8,7 @@ from forerun.blocking import CHUNK_BYTES
 from forerun.net.messages import ErrorKind
 from forerun.worker.request import ExecutionError
 
-# A disk has room if it has either of these free.
+# A disk has enough space if it has either of these free.
 MIN_FREE_FRACTION = 0.1
 MIN_FREE_BYTES = 10 << 30
 # Shares of the space that would be free without the cache. The rest is for commands' own files and other programs.
@@ -65,9 +65,9 @@ class Disk:
         """Classify a full disk, and add its sizes to the first line of message."""
         usage = shutil.disk_usage(self._directory)
         free_bytes = usage.free + written_bytes
-        has_room = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
+        has_space = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
         reason, separator, details = message.partition("\n")
         return DiskSpaceError(
-            ErrorKind.OUT_OF_SPACE if has_room else ErrorKind.WORKER_FAULT,
+            ErrorKind.OUT_OF_SPACE if has_space else ErrorKind.WORKER_FAULT,
             f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free{separator}{details}",
         )

@@ -7,6 +7,7 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.pieces import PartialBlob, PieceServer
 from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blocking import run_blocking
+from forerun.concurrency import cancel_tasks, ignore_exception
 from forerun.worker.cache import BlobCache
 from forerun.worker.swarm import Holder, SwarmDownload
 
@@ -41,7 +42,7 @@ class DownloadTable:
             if digest not in self._tasks:
                 holders = [Holder(address, client) for address in sources]
                 self._tasks[digest] = asyncio.create_task(self._download_blob(digest, holders, count_bytes))
-                self._tasks[digest].add_done_callback(lambda task: task.cancelled() or task.exception())
+                self._tasks[digest].add_done_callback(ignore_exception)
         tasks = [self._tasks[digest] for digest in digests]
         try:
             await asyncio.wait(tasks)
@@ -54,9 +55,7 @@ class DownloadTable:
         return [address for task in tasks if not task.cancelled() for address in task.result()]
 
     async def close(self) -> None:
-        for task in self._tasks.values():
-            task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        await cancel_tasks(self._tasks.values())
 
     async def _download_blob(
         self, digest: bytes, sources: list[Holder], count_bytes: Callable[[int], None]

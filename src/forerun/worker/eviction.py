@@ -36,8 +36,13 @@ class EvictionQueue:
         """Remove released blobs until both sizes are reached, and external files until required_bytes is."""
         digests = []
         initial_bytes = self.byte_count
-        for blobs, goal in ((self._released, max(released_bytes, required_bytes)), (self._external, required_bytes)):
-            while blobs and (initial_bytes - self.byte_count < goal or len(self._released) > MAX_RELEASED_COUNT):
+        for blobs, target_bytes in (
+            (self._released, max(released_bytes, required_bytes)),
+            (self._external, required_bytes),
+        ):
+            while blobs and (
+                initial_bytes - self.byte_count < target_bytes or len(self._released) > MAX_RELEASED_COUNT
+            ):
                 digest, size = blobs.popitem(last=False)
                 self.byte_count -= size
                 digests.append(digest)

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
@@ -13,6 +13,7 @@ from forerun.blobs.files import DiskFullError
 from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blocking import run_blocking
+from forerun.concurrency import TaskSet
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
 from forerun.job.spec import CommandSpec, ExternalFile, get_task_settings
@@ -52,7 +53,7 @@ class Executor:
         self._config = config
         self._node = node
         self._root: Path = node.data_dir.absolute() / "executor"
-        self._background_tasks: set[asyncio.Task[None]] = set()
+        self._background_tasks = TaskSet()
 
     async def start(self) -> str:
         """Restore the cache of a previous process, start serving blobs and return their address."""
@@ -77,15 +78,15 @@ class Executor:
         self._mounts = MountTable(self._config, self._node, self._root / "mounts", private_paths)
         self._command_runner = CommandTaskRunner(self._cache, self._mounts.host_programs, private_paths, scratch_root)
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
-        self._start_background_task(self._pins.maintain_log())
-        self._start_background_task(self._cache.scrub_blobs())
-        self._start_background_task(self._cache.follow_free_space())
-        self._start_background_task(self._cache.packs.maintain_packs())
+        self._background_tasks.start_task(self._pins.maintain_log())
+        self._background_tasks.start_task(self._cache.scrub_blobs())
+        self._background_tasks.start_task(self._cache.follow_free_space())
+        self._background_tasks.start_task(self._cache.packs.maintain_packs())
         if self._node.scans_host_at_start:
             self._mounts.host_programs.get_current_scan()
         return self._address
 
-    async def run(self, request: ExecutionRequest) -> ExecutionResult:
+    async def run_request(self, request: ExecutionRequest) -> ExecutionResult:
         """Execute request and pin its output, or raise ExecutionError.
 
         A cancellation kills the process tree and pins no output. The inputs stay pinned either way, for other
@@ -105,7 +106,7 @@ class Executor:
         if isinstance(spec, CommandSpec):
             settings = request.settings = get_task_settings(request.settings, spec)
             files = [file for file in (*spec.files, *other_files, settings.image) if file and file.is_stored]
-        plan = await self._pin_inputs(request, files)
+        plan = await self._pin_inputs(request.partition_key, request.input_tasks, request.inputs, files)
         plan.allow_packs(MAX_SMALL_FILE_BYTES if isinstance(spec, CommandSpec) else math.inf)
         async with (
             self._convert_errors(),
@@ -122,9 +123,9 @@ class Executor:
         record = mount_guard.complete_record(produced.command)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
-    async def replicate(self, request: ExecutionRequest) -> None:
-        """Only fetch and pin request.inputs, or raise ExecutionError."""
-        plan = await self._pin_inputs(request, [])
+    async def replicate_outputs(self, key: PartitionKey, tasks: list[int], outputs: Sequence[Output]) -> None:
+        """Fetch and pin the output of each of tasks, or raise ExecutionError."""
+        plan = await self._pin_inputs(key, tasks, outputs, [])
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
             await self._pins.write_pins()
         self._pins.schedule_sync(plan.files)
@@ -161,7 +162,7 @@ class Executor:
                 await self._cache.hash_suspect_blobs(digests)
 
         if digests:
-            self._start_background_task(hash_outputs())
+            self._background_tasks.start_task(hash_outputs())
 
     def pin_file_set(self, job_key: int, partition: int, task: int, output: FileSet) -> None:
         self._pins.pin_file_set(PinKey(job_key, partition, task, compute_output_digest(output)), output)
@@ -209,28 +210,23 @@ class Executor:
         await self.small_tasks.close()
         await self._fetcher.close()
         self._mounts.close()
-        for task in self._background_tasks:
-            task.cancel()
-        await asyncio.gather(*self._background_tasks, return_exceptions=True)
+        await self._background_tasks.cancel_tasks()
         await self._cache.packs.close()
         await asyncio.gather(self._pins.sync_pins(), self._cache.wait_for_deletions(), self._command_runner.close())
 
-    def _start_background_task(self, coroutine: Coroutine[None, None, None]) -> None:
-        task = asyncio.create_task(coroutine)
-        self._background_tasks.add(task)
-        task.add_done_callback(self._background_tasks.discard)
-
     async def _expand_directories(self, request: ExecutionRequest, spec: CommandSpec) -> CommandSpec:
-        plan = await self._pin_inputs(replace(request, inputs=[]), [each.manifest_file for each in spec.directories])
+        plan = await self._pin_inputs(request.partition_key, [], [], [each.manifest_file for each in spec.directories])
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
             return await self._manifests.expand_spec(spec)
 
-    async def _pin_inputs(self, request: ExecutionRequest, external_files: list[ExternalFile]) -> InputPlan:
-        plan = await plan_inputs(request.partition_key, request.inputs, external_files)
-        self._pins.pin_external_files(request.job_key, external_files)
-        for task, value, digest in zip(request.input_tasks, request.inputs, plan.output_digests, strict=False):
+    async def _pin_inputs(
+        self, key: PartitionKey, tasks: list[int], inputs: Sequence[Output], external_files: list[ExternalFile]
+    ) -> InputPlan:
+        plan = await plan_inputs(key, inputs, external_files)
+        self._pins.pin_external_files(key.job_key, external_files)
+        for task, value, digest in zip(tasks, inputs, plan.output_digests, strict=False):
             if isinstance(value, FileSet):
-                self._pins.pin_file_set(PinKey(request.job_key, request.partition, task, digest), value)
+                self._pins.pin_file_set(PinKey(*key, task, digest), value)
         return plan
 
     async def _pin_output(self, request: ExecutionRequest, produced: ProducedOutput) -> Output:

@@ -224,6 +224,7 @@ class InputFetcher:
 
 
 async def _call_concurrently(function: Callable[[K, V], Awaitable[None]], arguments: dict[K, V]) -> None:
+    """Unlike run_for_each, this waits for the cancelled calls, which may write blobs only while those are held."""
     remaining = iter(arguments.items())
 
     async def call_remaining() -> None:

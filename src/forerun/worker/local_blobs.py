@@ -11,7 +11,8 @@ from forerun.blobs.reads import read_ranges
 from forerun.blocking import read_chunks
 from forerun.outputs import OutputFile
 from forerun.worker.blob_files import BlobFiles
-from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_cached_file
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore
+from forerun.worker.page_cache import read_cached_file
 
 
 class LocalBlobs:

@@ -1,12 +1,12 @@
 """Resolves the manifests of external directories, and keeps the most recently used ones decoded."""
 
 import asyncio
-from collections import OrderedDict
 from hashlib import sha256
 
 from forerun.blocking import run_blocking
 from forerun.job.directories import DirectoryManifest, expand_directories, resolve_directory
 from forerun.job.spec import CommandSpec, ExternalDirectory
+from forerun.lru import LruCache
 from forerun.net.messages import ErrorKind
 from forerun.worker.cache import BlobCache
 from forerun.worker.request import ExecutionError
@@ -17,8 +17,9 @@ MAX_CACHED_FILE_COUNT = 250_000  # About 60 MB.
 class ManifestCache:
     def __init__(self, cache: BlobCache) -> None:
         self._cache = cache
-        self._manifests: OrderedDict[ExternalDirectory, DirectoryManifest] = OrderedDict()
-        self._file_count = 0
+        self._manifests: LruCache[ExternalDirectory, DirectoryManifest] = LruCache(
+            MAX_CACHED_FILE_COUNT, lambda manifest: len(manifest.files)
+        )
         self._lock = asyncio.Lock()  # Concurrent executions decode a manifest once.
 
     async def expand_spec(self, spec: CommandSpec) -> CommandSpec:
@@ -29,19 +30,14 @@ class ManifestCache:
 
     def clear(self) -> None:
         self._manifests.clear()
-        self._file_count = 0
 
     async def _get_manifest(self, directory: ExternalDirectory) -> DirectoryManifest:
-        if directory in self._manifests:
-            self._manifests.move_to_end(directory)
-            return self._manifests[directory]
+        if (manifest := self._manifests.get(directory)) is not None:
+            return manifest
         blob = await run_blocking(self._cache.directory.get_path(directory.digest).read_bytes)
         if sha256(blob).digest() != directory.digest:
             self._cache.suspect_blobs([directory.digest])
             reason = f"the worker's copy of the manifest of directory {directory.name!r} was damaged"
             raise ExecutionError(ErrorKind.WORKER_FAULT, reason)
         manifest = self._manifests[directory] = await run_blocking(resolve_directory, directory, blob)
-        self._file_count += len(manifest.files)
-        while self._file_count > MAX_CACHED_FILE_COUNT:
-            self._file_count -= len(self._manifests.popitem(last=False)[1].files)
         return manifest

@@ -187,7 +187,7 @@ class PackStore:
                 if len(descriptors) >= _MAX_OPEN_PACKS:
                     os.close(descriptors.pop(next(iter(descriptors))))
                 descriptors[extent.pack] = os.open(extent.pack.path, os.O_RDONLY | os.O_NONBLOCK)
-            data = _read_without_blocking(descriptors[extent.pack], extent.size, extent.offset)
+            data = read_cached_range(descriptors[extent.pack], extent.size, extent.offset)
         except OSError:
             return None
         return data if len(data) == extent.size else None
@@ -330,23 +330,3 @@ class PackStore:
             self._packs.remove(pack)
             self._empty_packs.append(pack)
             self._total_bytes -= pack.size
-
-
-def read_cached_file(path: Path, size: int) -> bytes | None:
-    """Return up to size bytes from the page cache, or None after an error."""
-    with suppress(OSError):
-        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-        try:
-            return _read_without_blocking(descriptor, size, 0)
-        finally:
-            os.close(descriptor)
-    return None
-
-
-def _read_without_blocking(descriptor: int, size: int, offset: int) -> bytes:
-    try:
-        return read_cached_range(descriptor, size, offset)
-    except OSError as error:
-        if error.errno != errno.EOPNOTSUPP:
-            raise
-        return os.pread(descriptor, size, offset)  # tmpfs does not support RWF_NOWAIT, and does not need it.

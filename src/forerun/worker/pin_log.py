@@ -15,6 +15,7 @@ from pathlib import Path
 from msgspec import DecodeError, Struct, json
 
 from forerun.atomic import open_atomically, sync_path
+from forerun.concurrency import split_batches
 
 logger = logging.getLogger(__name__)
 
@@ -115,8 +116,7 @@ class PinLog:
 
     def _encode_records(self, records: list[PinRecord]) -> bytes:
         """Start each line with a newline, which separates it from a torn line before it."""
-        starts = range(0, len(records), _RECORDS_PER_LINE)
-        bodies = (json.encode(records[start : start + _RECORDS_PER_LINE]) for start in starts)
+        bodies = map(json.encode, split_batches(records, _RECORDS_PER_LINE))
         return b"".join(b"\n%s %s" % (self._compute_checksum(body), body) for body in bodies)
 
     def _compute_checksum(self, body: bytes) -> bytes:

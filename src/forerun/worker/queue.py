@@ -34,10 +34,10 @@ class ExecutionQueue:
         """Return the executions that the caller must prepare now."""
         selected: list[AcceptedExecution] = []
         unprepared, preparing = self.unprepared, self._preparing
-        prepared_room = (self._slots + EXTRA_PREPARED_COUNT) * SMALL_EXECUTIONS_PER_UNIT
-        preparing_room = (self._slots + EXTRA_PREPARING_COUNT) * SMALL_EXECUTIONS_PER_UNIT
+        prepared_capacity = (self._slots + EXTRA_PREPARED_COUNT) * SMALL_EXECUTIONS_PER_UNIT
+        preparing_capacity = (self._slots + EXTRA_PREPARING_COUNT) * SMALL_EXECUTIONS_PER_UNIT
         for execution in self.executions:
-            if not unprepared or prepared_room <= 0 or preparing_room <= 0:
+            if not unprepared or prepared_capacity <= 0 or preparing_capacity <= 0:
                 break
             if execution in unprepared:
                 unprepared.remove(execution)
@@ -45,9 +45,9 @@ class ExecutionQueue:
                 selected.append(execution)
             weight = 1 if execution.is_small else SMALL_EXECUTIONS_PER_UNIT
             if execution in preparing:
-                preparing_room -= weight
+                preparing_capacity -= weight
             else:
-                prepared_room -= weight
+                prepared_capacity -= weight
         return selected
 
     def mark_prepared(self, execution: AcceptedExecution) -> None:

@@ -17,9 +17,9 @@ from forerun.config import ClusterConfig, NodeConfig
 from forerun.machine import retain_transfer_buffers
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
+from forerun.net.framing import MAX_FRAME_BYTES
 from forerun.net.messages import (
     COMPARE,
-    MAX_FRAME_BYTES,
     CacheMessage,
     Drained,
     Draining,
@@ -130,7 +130,7 @@ class WorkerServer:
         try:
             if execution.dispatch.role == COMPARE:
                 raise ExecutionError(ErrorKind.PERMANENT, await self._executor.describe_difference(request))
-            result = await self._executor.run(request)
+            result = await self._executor.run_request(request)
         except ExecutionError as error:
             if error.kind is ErrorKind.WORKER_FAULT:
                 logger.error("cannot execute task %s: %s", request.spec.id, error)

@@ -52,9 +52,9 @@ LONG_RUNNING_S = 0.2
 LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
-# These two bound the time for which messages wait behind short tasks.
 # Revoked results that wait out an audit delay use no slot. Finding them at once would delay the host's other workers.
 RESULT_SCAN_DELAY_S = 0.3
+# These two bound the time for which messages wait behind short tasks.
 MAX_STARTS_PER_STEP = 512
 MAX_HASHING_PER_STEP_S = 0.02
 MAX_INLINE_INPUT_BYTES = 64 << 10  # Larger joins are hashed off the event loop.

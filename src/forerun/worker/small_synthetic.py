@@ -1,6 +1,6 @@
 """Runs short synthetic tasks with small files on the event loop, without a thread or an asyncio task for each.
 
-Whatever is unusual, such as a missing or damaged input, is left to Executor.run. See journal/small-outputs.md.
+Any other case, such as a missing or damaged input, is left to Executor.run_request. See journal/small-outputs.md.
 """
 
 import asyncio
@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import sha256
 
+from forerun.concurrency import cancel_tasks
 from forerun.errors import ForerunError
 from forerun.job.spec import SyntheticSpec
 from forerun.outputs import (
@@ -87,9 +88,7 @@ class SmallTaskRunner:
         return ExecutionResult(output, combine_input_digests(map(compute_output_digest, request.inputs)))
 
     async def close(self) -> None:
-        for task in self._tasks.values():
-            task.cancel()
-        await asyncio.gather(*self._tasks.values(), return_exceptions=True)
+        await cancel_tasks(self._tasks.values())
 
     async def _fetch_batches(self, source: str) -> None:
         """One request is in flight, and the next collects what executions ask for meanwhile."""

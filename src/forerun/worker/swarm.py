@@ -28,6 +28,7 @@ from forerun.blobs.pieces import (
 )
 from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S, MIN_DISK_BYTES_PER_S, VerifyBlob
 from forerun.blocking import raise_if_cancelled, read_chunks
+from forerun.concurrency import cancel_tasks
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
 
@@ -136,9 +137,7 @@ class SwarmDownload:
                     return False
             return hasher.digest() == self._digest
         finally:
-            for task in self._tasks:
-                task.cancel()
-            await asyncio.gather(*self._tasks, return_exceptions=True)
+            await cancel_tasks(self._tasks)
 
     def _start_task(self, holder: Holder, is_first: bool) -> None:
         task = asyncio.create_task(self._fetch_from_holder(holder, is_first))
@@ -152,8 +151,10 @@ class SwarmDownload:
         self._blob.notify_waiters()
 
     def _add_peers(self, addresses: list[str]) -> None:
-        room = MAX_PEER_COUNT - sum(not holder.is_source for holder in self._tasks.values())
-        for address in [each for each in addresses if self._uses_peers and each not in self._known_addresses][:room]:
+        free_count = MAX_PEER_COUNT - sum(not holder.is_source for holder in self._tasks.values())
+        for address in [each for each in addresses if self._uses_peers and each not in self._known_addresses][
+            :free_count
+        ]:
             self._known_addresses.add(address)
             self._start_task(Holder(address, self._peer_client, is_source=False), True)
 

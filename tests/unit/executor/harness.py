@@ -66,7 +66,7 @@ class Worker:
         self.address = runner.run(self.executor.start())
 
     def run(self, request):
-        return self.runner.run(self.executor.run(request))
+        return self.runner.run(self.executor.run_request(request))
 
     def run_command(self, command, **options):
         return self.run(create_command(command, **options)).output
@@ -143,7 +143,7 @@ class Harness:
     def pause_command(self, worker, first_command, second_command="true", **options):
         """Yield the task of a script that waits between two commands. The task is done after the block."""
         command = f"{first_command}; touch paused; while [[ -e paused ]]; do sleep 0.01; done; {second_command}"
-        task = self.start_task(worker.executor.run(create_command(command, **options)))
+        task = self.start_task(worker.executor.run_request(create_command(command, **options)))
         self.wait_until(lambda: "paused" in worker.list_files() or (task.done() and task.result()))
         marker = next(Path(parent, "paused") for parent, _, names in os.walk(worker.data_dir) if "paused" in names)
         yield task

@@ -97,7 +97,7 @@ def test_inputs_are_prefetched_only_while_the_budget_has_room(harness):
     requests, tasks = [create_command("touch out", files=[file]) for file in files], []
     for request in requests:
         request.slot = BlockedSlot()
-        tasks.append(harness.start_task(worker.executor.run(request)))
+        tasks.append(harness.start_task(worker.executor.run_request(request)))
     harness.wait_until(lambda: requests[0].slot.is_awaited)
     assert not any(request.slot.is_awaited for request in requests[1:])
     assert list_presence(worker, *files) == [True, False, False]

@@ -9,10 +9,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from forerun.blobs.files import hash_file
 from forerun.job.spec import SyntheticSpec
 from forerun.net.messages import ErrorKind
 from forerun.outputs import compute_output_digest
-from forerun.worker import blob_files, cache, executor, large_synthetic, pin_log
+from forerun.worker import cache, executor, large_synthetic, pin_log
 from forerun.worker.pin_log import PinKey, PinLog, PinRecord
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
@@ -45,7 +46,8 @@ def restart_worker(harness, worker):
 
 
 def replicate_outputs(worker, outputs):
-    worker.runner.run(worker.executor.replicate(create_request(SyntheticSpec("unused"), outputs)))
+    request = create_request(SyntheticSpec("unused"), outputs)
+    worker.runner.run(worker.executor.replicate_outputs(request.partition_key, request.input_tasks, outputs))
 
 
 def raise_disk_full(*_):
@@ -61,8 +63,7 @@ def catch_error(function, *arguments):
 @pytest.fixture
 def hashed_paths(monkeypatch):
     paths = []
-    hash_file = blob_files.hash_file
-    monkeypatch.setattr(blob_files, "hash_file", lambda path: paths.append(path) or hash_file(path))
+    monkeypatch.setattr("forerun.blobs.directory.hash_file", lambda path: paths.append(path) or hash_file(path))
     return paths
 
 
@@ -201,7 +202,7 @@ def test_command_that_fails_on_a_damaged_input_is_a_worker_fault(worker, peer):
 def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker, peer, is_fetched_again):
     output = peer.run_command(PRODUCER)
     request = create_command(f"{WAIT_FOR_TEST}; cat inputs/task/out > out", inputs=[output])
-    task = harness.start_task(worker.executor.run(request))
+    task = harness.start_task(worker.executor.run_request(request))
     harness.wait_until(lambda: "started" in worker.list_files())
     os.truncate(get_path(worker, output), 10_000)
     if is_fetched_again:
@@ -299,7 +300,9 @@ def test_disk_that_fills_during_a_write_leaves_no_partial_file(worker, monkeypat
 
 def test_cancellation_at_any_step_pins_no_output(harness, worker):
     async def cancel_after_steps(step_count):
-        task = asyncio.create_task(worker.executor.run(create_request(SyntheticSpec("task", output_bytes=5000))))
+        task = asyncio.create_task(
+            worker.executor.run_request(create_request(SyntheticSpec("task", output_bytes=5000)))
+        )
         for _ in range(step_count):
             await asyncio.sleep(0)
         task.cancel()

@@ -40,7 +40,10 @@ def test_image_is_unpacked_once_and_is_read_only(harness):
         "echo 2 > /marker || echo x > /usr/new || cat /marker; echo | cat > /tmp/x > /var/tmp/x; cat data > /dev/null"
     )
     options = {"image": image, "files": [harness.store_file("data", bytes(100_000))]}
-    tasks = [harness.start_task(worker.executor.run(create_command(f"({command}) > out", **options))) for _ in range(4)]
+    tasks = [
+        harness.start_task(worker.executor.run_request(create_command(f"({command}) > out", **options)))
+        for _ in range(4)
+    ]
     harness.wait_until(lambda: all(task.done() for task in tasks))
     assert {task.result().output.files[0].data for task in tasks} == {b"1"}
     assert worker.read_stdout(command, **options) == "1"

@@ -92,9 +92,9 @@ def test_concurrent_consumers_share_one_transfer(harness, worker, peer, monkeypa
         await install_file(directory, digest, path)
 
     monkeypatch.setattr(BlobDirectory, "install_file", record_transfer)
-    tasks = [harness.start_task(worker.executor.run(request))]
+    tasks = [harness.start_task(worker.executor.run_request(request))]
     harness.wait_until(lambda: transfers)
-    tasks += [harness.start_task(worker.executor.run(request)) for _ in range(4)]
+    tasks += [harness.start_task(worker.executor.run_request(request)) for _ in range(4)]
     harness.runner.run(asyncio.sleep(0.2))
     if cancel_first:
         cancelled_task = tasks.pop(0)

@@ -78,7 +78,7 @@ def create_pinned_command(worker, root, command):
 
 def run_during_change(harness, worker, request, change):
     """Return the task that ran request, whose command includes WAIT_FOR_TEST."""
-    task = harness.start_task(worker.executor.run(request))
+    task = harness.start_task(worker.executor.run_request(request))
     harness.wait_until(lambda: "started" in worker.list_files())
     change()
     next(worker.data_dir.rglob("started")).unlink()

@@ -45,7 +45,7 @@ def test_script_may_exceed_the_argument_limit(worker, confined):
 def test_cancellation_kills_the_process_tree_and_keeps_no_file(harness, worker, confined):
     sleep_command = create_sleep_command()
     request = create_command(f"seq 5000 > out; {create_process_tree(sleep_command)}; wait", confined=confined)
-    task = harness.start_task(worker.executor.run(request))
+    task = harness.start_task(worker.executor.run_request(request))
     harness.wait_until(lambda: count_processes(sleep_command) == 3)
     task.cancel()
     harness.wait_until(task.cancelled)
@@ -57,7 +57,7 @@ def test_cancellation_at_any_moment_pins_no_output(harness, worker, confined):
     sleep_command = create_sleep_command()
     request = create_command(f"{sleep_command} & seq 5000 > out; kill $!", confined=confined)
     for delay_ms in range(0, 60, 2):
-        task = harness.start_task(worker.executor.run(request))
+        task = harness.start_task(worker.executor.run_request(request))
         harness.runner.run(asyncio.sleep(delay_ms / 1000))
         task.cancel()
         harness.wait_until(task.done)
@@ -169,7 +169,7 @@ def list_launcher_processes():
 
 def test_killed_launcher_ends_its_commands_and_is_replaced(harness, worker):
     sleep_command = create_sleep_command()
-    task = harness.start_task(worker.executor.run(create_command(f"touch out; {sleep_command}")))
+    task = harness.start_task(worker.executor.run_request(create_command(f"touch out; {sleep_command}")))
     harness.wait_until(lambda: count_processes(sleep_command) == 1)
     for child in list_launcher_processes():
         with suppress(psutil.NoSuchProcess):

@@ -110,7 +110,7 @@ async def test_corrupt_copy_is_refused_and_deleted_at_its_source(network, tmp_pa
         await getattr(create_client(network), method)(*arguments[method])
     assert list_files(target.root) == []
     async with asyncio.timeout(60):
-        while source.contains(digest):
+        while source.get_path(digest).exists():
             await asyncio.sleep(0.01)
 
 

@@ -6,7 +6,8 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.worker import page_cache
 from forerun.worker.blob_files import BlobFiles
 from forerun.worker.local_blobs import LocalBlobs
-from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore, read_cached_file
+from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore
+from forerun.worker.page_cache import read_cached_file
 from tests.harness.coroutines import run_async
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import os
 import stat
-from collections import OrderedDict
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -12,6 +11,7 @@ from weakref import WeakValueDictionary
 from forerun.blobs.files import hash_file
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.spec import ExternalFile
+from forerun.lru import LruCache
 from forerun.net.messages import ErrorKind
 from forerun.worker.command.files import FileVersion, drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.request import ExecutionError
@@ -35,7 +35,7 @@ class InPlaceVerifier:
     """
 
     def __init__(self) -> None:
-        self._verified: OrderedDict[InPlaceFile, None] = OrderedDict()  # Least recently used first.
+        self._verified: LruCache[InPlaceFile, bool] = LruCache(_MAX_VERIFIED_FILE_COUNT)
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def verify_files(self, files: Sequence[ExternalFile]) -> dict[str, InPlaceFile]:
@@ -60,16 +60,13 @@ class InPlaceVerifier:
                 raise ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
 
     def is_verified(self, file: InPlaceFile) -> bool:
-        if is_verified := file in self._verified:
-            self._verified.move_to_end(file)
-        return is_verified
+        return bool(self._verified.get(file))
 
     async def _hash_files(self, files: list[InPlaceFile]) -> None:
         cacheable_files = [file for file in files if not is_recently_changed(file.version.ctime_ns)]
         await run_blocking(_check_digests, files)
-        self._verified.update(dict.fromkeys(cacheable_files))
-        while len(self._verified) > _MAX_VERIFIED_FILE_COUNT:
-            self._verified.popitem(last=False)
+        for file in cacheable_files:
+            self._verified[file] = True
 
 
 def _inspect_files(files: Sequence[ExternalFile]) -> dict[str, InPlaceFile]:

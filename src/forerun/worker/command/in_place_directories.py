@@ -1,18 +1,18 @@
 """Checks the directories of in-place files that one mount can stand for."""
 
 import os
-from collections import OrderedDict
 from typing import NamedTuple
 
 from forerun.blocking import run_blocking
 from forerun.job.spec import ExternalFile
+from forerun.lru import LruCache
 from forerun.net.messages import ErrorKind
 from forerun.worker.command.files import FileVersion, get_version
 from forerun.worker.command.in_place import InPlaceFile, InPlaceVerifier
 from forerun.worker.mounts.tree import read_status
 from forerun.worker.request import ExecutionError
 
-_MAX_CACHED_FILE_COUNT = 200_000
+_MAX_CACHED_FILE_COUNT = 400_000  # Two directories of the largest size.
 
 
 class InPlaceDirectory(NamedTuple):
@@ -36,20 +36,19 @@ class InPlaceDirectoryVerifier:
 
     def __init__(self, file_verifier: InPlaceVerifier) -> None:
         self._file_verifier = file_verifier
-        # By first entry, least recently used first.
-        self._directories: OrderedDict[ExternalFile, InPlaceDirectory] = OrderedDict()
+        # By first entry.
+        self._directories: LruCache[ExternalFile, InPlaceDirectory] = LruCache(
+            _MAX_CACHED_FILE_COUNT, lambda directory: len(directory.entries)
+        )
 
     async def verify_directory(self, name: str, entries: tuple[ExternalFile, ...]) -> InPlaceDirectory | None:
         """Return the directory that holds entries, if any, or raise ExecutionError if a file differs from its pin."""
-        if (directory := self._directories.get(entries[0])) and directory.entries == entries:
-            self._directories.move_to_end(entries[0])
-            if await run_blocking(directory.is_unchanged):
-                return directory
+        directory = self._directories.get(entries[0])
+        if directory and directory.entries == entries and await run_blocking(directory.is_unchanged):
+            return directory
         files = await self._file_verifier.verify_files(entries)
         directory = await run_blocking(_match_directory, name, entries, files)
         if directory is not None and all(map(self._file_verifier.is_verified, files.values())):
-            while sum(len(each.entries) for each in self._directories.values()) > _MAX_CACHED_FILE_COUNT:
-                self._directories.popitem(last=False)
             self._directories[entries[0]] = directory
         return directory
 

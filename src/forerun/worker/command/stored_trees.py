@@ -1,12 +1,12 @@
 """Runs a task whose stored directories this worker has already built, at a cost that is independent of their size."""
 
-from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Hashable
 from contextlib import ExitStack, suppress
 
 from msgspec.structs import asdict
 
 from forerun.job.spec import CommandSpec, ExternalFile, list_output_rules
+from forerun.lru import LruCache
 from forerun.worker.command.external_files import ExpansionRequiredError, ExternalLayout, SpecWithLayout
 from forerun.worker.command.shared_files import SharedFiles
 from forerun.worker.request import ExecutionRequest, ExecutionResult
@@ -23,7 +23,7 @@ class StoredTreeCache:
 
     def __init__(self, shared_files: SharedFiles) -> None:
         self._shared_files = shared_files
-        self._layouts: OrderedDict[Hashable, ExternalLayout] = OrderedDict()
+        self._layouts: LruCache[Hashable, ExternalLayout] = LruCache(_MAX_LAYOUT_COUNT)
 
     async def run_request(
         self, request: ExecutionRequest, expand_spec: ExpandSpec, execute_request: ExecuteRequest
@@ -35,15 +35,12 @@ class StoredTreeCache:
         key = tuple(spec.directories), tuple(spec.mtime_ranks), stored_flags, request.settings.confined
         with ExitStack() as holds, suppress(ExpansionRequiredError):
             if (layout := self._layouts.get(key)) and not _has_inner_outputs(spec) and self._hold_trees(layout, holds):
-                self._layouts.move_to_end(key)
                 request.spec = SpecWithLayout(**asdict(spec), earlier_layout=layout)
                 return await execute_request(request, [tree.origin for tree in layout.stored_trees.values()])
         expanded = request.spec = SpecWithLayout(**asdict(await expand_spec(request, spec)))
         result = await execute_request(request, [])
         if (layout := expanded.layout) and _has_only_trees(spec, layout):
             self._layouts[key] = layout.copy_trees(layout.single_files.files)
-            if len(self._layouts) > _MAX_LAYOUT_COUNT:
-                self._layouts.popitem(last=False)
         return result
 
     def _hold_trees(self, layout: ExternalLayout, holds: ExitStack) -> bool:

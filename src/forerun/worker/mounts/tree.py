@@ -8,6 +8,8 @@ from collections import deque
 from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
+from forerun.concurrency import split_batches
+
 # A directory with this entry is the cache of a worker, perhaps of another worker or cluster.
 CACHE_MARKER = ".forerun-cache"
 
@@ -90,8 +92,7 @@ def walk_mount(
                 paths.append(path)
         if marker not in entries:
             yield Directory(root + directory, status, ignored_names)
-        for start in range(0, len(paths), _MAX_GROUP_FILES):
-            group_paths = paths[start : start + _MAX_GROUP_FILES]
+        for group_paths in split_batches(paths, _MAX_GROUP_FILES):
             for path in group_paths:
                 on_visit(root + path, False)
             yield from _group_files(root, group_paths)

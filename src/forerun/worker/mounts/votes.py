@@ -6,6 +6,7 @@ import math
 from collections.abc import Awaitable, Callable
 from hashlib import sha256
 
+from forerun.concurrency import split_batches
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.sink.file_pins import FILE_KEY_BYTES, MAX_VOTE_COUNT, MountKey, VoteDigests, VoteOutcome
 from forerun.sink.pool import StorePool, retry_write
@@ -57,8 +58,8 @@ class MountVotes:
         """Return the refused ones among the paths in digests."""
         paths = [path for path, digest in digests.items() if self._pinned_digests.get(path) != digest]
         refused_paths = []
-        for start in range(0, len(paths), MAX_VOTE_COUNT):
-            paths_by_key = {self.compute_file_key(path): path for path in paths[start : start + MAX_VOTE_COUNT]}
+        for batch in split_batches(paths, MAX_VOTE_COUNT):
+            paths_by_key = {self.compute_file_key(path): path for path in batch}
             outcome = await self._send_votes(self._key, {key: digests[path] for key, path in paths_by_key.items()})
             if outcome is None:
                 self.has_run_ended, self.refused_paths, self._unpinned_paths = True, set(), set()
