@@ -57,7 +57,7 @@ class InProcessCluster:
                 get_disk_usage=lambda: 0.0,
             )
             self._workers[name] = WorkerSlots(effects, Random(0), 1, 1024)
-            self._workers[name].add_link(SCHEDULER)
+            self._workers[name].add_scheduler(SCHEDULER)
             self._scheduler.add_worker(Hello(name, name, 1, 1024, name))
         job = JobRecord(
             "job", 1, "job", b"", b"", compiled.manifest.task_count, partition_count, True, "running", 1, 0, 0

@@ -28,13 +28,14 @@ from experiments.broadcast.tree import use_tree
 from forerun.blobs import pieces
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import NodeConfig, load_cluster_config
-from forerun.job.spec import JobSettings, SyntheticSpec
 from forerun.machine import limit_malloc_arenas, retain_transfer_buffers
+from forerun.net.messages import PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, OutputFile
 from forerun.worker import downloads, inputs, swarm
 from forerun.worker.executor import Executor
-from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.inputs import plan_inputs
+from forerun.worker.request import ExecutionError
 
 MB = 1_000_000
 FIRST_PORT = 12_100
@@ -79,8 +80,7 @@ def receive_raw(host):
 
 async def fetch_blobs(executor, digests, mb, source):
     outputs = [FileSet([OutputFile("output", digest, mb * MB)], "task", True, [source]) for digest in digests]
-    request = ExecutionRequest(1, 0, 0, SyntheticSpec(""), JobSettings(), outputs, [], 0, 0, None)
-    plan = await executor._pin_inputs(request.partition_key, request.input_tasks, request.inputs, [])
+    plan = await plan_inputs(PartitionKey(1, 0), outputs)
     async with executor._fetcher.hold_inputs(plan):
         pass
 

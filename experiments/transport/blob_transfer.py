@@ -1,6 +1,6 @@
 """Times blob transfers between two processes against sha256sum on the same file.
 
-python experiments/transport/blob_transfer.py [--mib 2048 | --readers 300]
+python -m experiments.transport.blob_transfer [--mib 2048 | --readers 300]
 """
 
 import argparse
@@ -15,8 +15,8 @@ from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
 import uvloop
-from compare import start_process
 
+from experiments.transport.compare import start_process
 from forerun.blobs.client import BlobClient
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import hash_file, run_disk_io
@@ -26,6 +26,7 @@ from forerun.cluster.certificates import create_authority, issue_credentials
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
+from tests.harness.blob_files import write_blob
 
 SMALL_BLOB_COUNT = 4096
 SMALL_BLOB_BYTES = 8192
@@ -70,7 +71,7 @@ async def measure_transfers(root, source, client, address, mib):
         with report_speed("upload", mib):
             await client.upload_blobs(address, "0" * 32, {digest: target.get_path(digest)})
         target.delete_blob(digest)
-    digests = [await source.write_blob(os.urandom(SMALL_BLOB_BYTES)) for _ in range(SMALL_BLOB_COUNT)]
+    digests = [await write_blob(source, os.urandom(SMALL_BLOB_BYTES)) for _ in range(SMALL_BLOB_COUNT)]
     small_mib = SMALL_BLOB_COUNT * SMALL_BLOB_BYTES >> 20
     with report_speed("small, one a call", small_mib):
         for digest in digests:
@@ -86,7 +87,7 @@ async def read_concurrently(credentials, address, digest, reader_count):
 
 
 def measure_fan_out(source, credentials, address, reader_count):
-    digest = uvloop.run(source.write_blob(os.urandom(FAN_OUT_MIB << 20)))
+    digest = uvloop.run(write_blob(source, os.urandom(FAN_OUT_MIB << 20)))
     arguments = (credentials, address, digest, reader_count // FAN_OUT_PROCESS_COUNT)
     with report_speed(f"{reader_count} readers", reader_count * FAN_OUT_MIB):
         for process in [start_process(read_concurrently, *arguments) for _ in range(FAN_OUT_PROCESS_COUNT)]:

@@ -64,3 +64,10 @@ def make_reads_hang(path):
     finally:
         os.close(os.open(f"/proc/self/fd/{handle}", os.O_RDWR))
         os.close(handle)
+
+
+async def write_blob(directory, data):
+    """Add data to a BlobDirectory, and return its digest."""
+    digest = sha256(data).digest()
+    await directory.write_blobs({digest: data})
+    return digest

@@ -29,7 +29,7 @@ from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, ListJobs, LogEntry, 
 from forerun.sink.records import Assignment, CommitBatch, Counters, JobRecord, Ownership, PartitionSummary
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.ordering.entries import REQUEST_ID_BYTES, append_entry
-from tests.harness.blob_files import list_blobs
+from tests.harness.blob_files import list_blobs, write_blob
 from tests.harness.cluster import ProcessCluster
 from tests.harness.coroutines import TIMEOUT_S, wait_until
 from tests.harness.network import LoopbackNetwork
@@ -193,7 +193,7 @@ async def serve_worker_blobs(cluster, contents):
     with closing(
         Listener("127.0.0.1:0", cluster.get_config(Role.WORKER).credentials, server.get_acceptors())
     ) as listener:
-        yield [f"127.0.0.1:{listener.port}"], [await directory.write_blob(content) for content in contents]
+        yield [f"127.0.0.1:{listener.port}"], [await write_blob(directory, content) for content in contents]
 
 
 class LogWriter:

@@ -71,12 +71,12 @@ class WorkerProcess(Process):
 
     def add_endpoint(self, endpoint):
         self._endpoints[endpoint.peer_name] = endpoint
-        self.slots.add_link(endpoint.peer_name)
+        self.slots.add_scheduler(endpoint.peer_name)
         endpoint.send_frame([self.hello, Draining()] if self.is_draining else [self.hello])
 
     def remove_endpoint(self, endpoint):
         del self._endpoints[endpoint.peer_name]
-        self.slots.remove_link(endpoint.peer_name)
+        self.slots.remove_scheduler(endpoint.peer_name)
         self._run_step()
         self.start_routine(self._network.dial_node(self, endpoint.peer_name))
 

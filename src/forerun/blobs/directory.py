@@ -7,7 +7,6 @@ import re
 import shutil
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack
-from hashlib import sha256
 from pathlib import Path
 from typing import TypeVar
 
@@ -44,11 +43,6 @@ class BlobDirectory:
 
     def delete_blob(self, digest: bytes) -> None:
         self.get_path(digest).unlink(missing_ok=True)
-
-    async def write_blob(self, data: bytes) -> bytes:
-        digest = (await run_disk_io(sha256, data)).digest()
-        await self.write_blobs({digest: data})
-        return digest
 
     async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
         """Write the data of each digest. Raises DigestMismatchError, and writes nothing, if one does not match."""

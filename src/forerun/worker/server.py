@@ -180,14 +180,14 @@ class WorkerServer:
 
     def add_connection(self, scheduler: str, connection: Connection) -> None:
         self._connections[scheduler] = connection
-        self._slots.add_link(scheduler)
+        self._slots.add_scheduler(scheduler)
         on_close = partial(self._remove_connection, scheduler)
         connection.start(_DECODER, partial(self._receive_frame, scheduler), on_close, MAX_FRAME_BYTES)
         connection.send(self._greeting)
 
     def _remove_connection(self, scheduler: str) -> None:
         del self._connections[scheduler]
-        self._slots.remove_link(scheduler)
+        self._slots.remove_scheduler(scheduler)
         self._run_step()
 
     def _receive_frame(self, scheduler: str, messages: list[ToWorker]) -> None:

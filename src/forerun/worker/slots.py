@@ -111,11 +111,11 @@ class WorkerSlots:
         """Return the connected schedulers that own a partition here."""
         return {partition.owner for partition in self._partitions.by_key.values() if partition.owner is not None}
 
-    def add_link(self, scheduler: str) -> None:
+    def add_scheduler(self, scheduler: str) -> None:
         self._foreign_slots[scheduler] = 0
         self._occupancy_at = -inf
 
-    def remove_link(self, scheduler: str) -> None:
+    def remove_scheduler(self, scheduler: str) -> None:
         """The scheduler's executions continue, for its next connection or its successor."""
         del self._foreign_slots[scheduler]
         self._partitions.detach_owner(scheduler)

@@ -24,6 +24,7 @@ from forerun.net.tls import Role
 from forerun.outputs import FileSet, OutputFile
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
+from tests.harness.blob_files import write_blob
 
 JOB_KEY = 7
 FIRST_INPUT_TASK = 1000
@@ -120,7 +121,7 @@ class Harness:
         return self.workers[-1]
 
     def store_file(self, name, data, executable=False):
-        return ExternalFile(name, self.runner.run(self.store_blobs.write_blob(data)), len(data), executable)
+        return ExternalFile(name, self.runner.run(write_blob(self.store_blobs, data)), len(data), executable)
 
     def share_file(self, name, data):
         path = self.directory / name

@@ -19,7 +19,7 @@ from forerun.blobs.uploads import register_upload_handlers
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import AccessDeniedError, RpcServer
 from forerun.net.tls import Role
-from tests.harness.blob_files import make_reads_fail, make_reads_hang
+from tests.harness.blob_files import make_reads_fail, make_reads_hang, write_blob
 
 GROUP = "0" * 32
 LARGE_BYTES = 5 * CHUNK_BYTES + 7
@@ -86,7 +86,7 @@ async def test_each_source_supplies_the_blobs_that_it_has(network, tmp_path):
     addresses = []
     for index, data in enumerate(blobs.values()):
         directory, address = start_server(network, tmp_path / str(index))
-        await directory.write_blob(data)
+        await write_blob(directory, data)
         addresses.append(address)
     assert await create_client(network).read_blobs(blobs, addresses) == blobs
     with pytest.raises(BlobUnavailableError, match=create_blob(3)[0].hex()):
@@ -98,7 +98,7 @@ async def test_each_source_supplies_the_blobs_that_it_has(network, tmp_path):
 async def test_corrupt_copy_is_refused_and_deleted_at_its_source(network, tmp_path, size, method):
     digest, data = create_blob(size)
     source, address = start_server(network, tmp_path / "source")
-    await source.write_blob(data)
+    await write_blob(source, data)
     corrupt_blob(source, digest)
     target = BlobDirectory(tmp_path / "target")
     arguments = {
@@ -125,7 +125,7 @@ async def test_stalled_source_is_abandoned_and_then_tried_last(network, tmp_path
     digest, data = create_blob(LARGE_BYTES)
     stalled_address = start_mock_server(network, {request_type: stall_request, ProbeServer: stall_request})
     healthy, healthy_address = start_server(network, tmp_path / "healthy")
-    await healthy.write_blob(data)
+    await write_blob(healthy, data)
     client = create_client(network, stall_timeout_s=3)
     assert await client.read_blobs([digest], [stalled_address, healthy_address]) == {digest: data}
     assert stalled_requests
@@ -175,7 +175,7 @@ async def test_roles_limit_reads_and_writes(network, tmp_path, size):
     with pytest.raises(AccessDeniedError):
         await create_client(network, Role.WORKER).upload_blobs(address, GROUP, {digest: data})
     assert list_files(directory.root) == []
-    await directory.write_blob(data)
+    await write_blob(directory, data)
     with pytest.raises(AccessDeniedError):
         await create_client(network, Role.SCHEDULER).read_blobs([digest], [address])
 
@@ -187,7 +187,7 @@ async def test_full_disk_is_distinct_from_a_missing_blob(network, tmp_path, monk
         raise OSError(errno.ENOSPC, "No space left on device")
 
     source, address = start_server(network, tmp_path / "source")
-    digest = await source.write_blob(create_blob(size)[1])
+    digest = await write_blob(source, create_blob(size)[1])
     target = BlobDirectory(tmp_path / "target")
     monkeypatch.setattr(PartialFile, "append_chunk", append_part_of_chunk)
     with pytest.raises(DiskFullError):
@@ -201,7 +201,7 @@ async def test_fetch_replaces_a_corrupt_local_copy(network, tmp_path):
     digest, data = create_blob(100)
     source, address = start_server(network, tmp_path / "source")
     target = BlobDirectory(tmp_path / "target")
-    await asyncio.gather(source.write_blob(data), target.write_blob(data))
+    await asyncio.gather(write_blob(source, data), write_blob(target, data))
     corrupt_blob(target, digest)
     await create_client(network).copy_blobs([digest], [address], target)
     assert target.get_path(digest).read_bytes() == data
@@ -209,7 +209,7 @@ async def test_fetch_replaces_a_corrupt_local_copy(network, tmp_path):
 
 async def test_verification_deletes_a_corrupt_blob(tmp_path):
     directory = BlobDirectory(tmp_path / "blobs")
-    digest = await directory.write_blob(b"data")
+    digest = await write_blob(directory, b"data")
     corrupt_blob(directory, digest)
     assert not await directory.verify_blob(digest)
     assert list_files(tmp_path) == []
@@ -217,7 +217,7 @@ async def test_verification_deletes_a_corrupt_blob(tmp_path):
 
 async def test_restart_keeps_blobs_and_removes_partial_files(tmp_path):
     directory = BlobDirectory(tmp_path)
-    digest = await directory.write_blob(b"data")
+    digest = await write_blob(directory, b"data")
     PartialFile(directory.temporary_directory).append_chunk(b"da")
     assert BlobDirectory(tmp_path).list_digests() == [digest]
     assert list_files(tmp_path) == [directory.get_path(digest)]
@@ -227,8 +227,8 @@ async def test_restart_keeps_blobs_and_removes_partial_files(tmp_path):
 async def test_hanging_read_delays_neither_its_reader_nor_other_blobs(network, tmp_path, size):
     (hanging, hanging_address), (healthy, healthy_address) = (start_server(network, tmp_path / name) for name in "ab")
     digest, data = create_blob(size)
-    await asyncio.gather(hanging.write_blob(data), healthy.write_blob(data))
-    other_digest = await hanging.write_blob(b"other")
+    await asyncio.gather(write_blob(hanging, data), write_blob(healthy, data))
+    other_digest = await write_blob(hanging, b"other")
     with make_reads_hang(hanging.get_path(digest)):
         async with asyncio.timeout(60):
             for _ in range(3):
@@ -240,7 +240,7 @@ async def test_hanging_read_delays_neither_its_reader_nor_other_blobs(network, t
 
 async def test_source_that_hangs_outside_a_file_read_is_abandoned(network, tmp_path):
     (hanging, hanging_address), (healthy, healthy_address) = (start_server(network, tmp_path / name) for name in "ab")
-    digest = await healthy.write_blob(b"data")
+    digest = await write_blob(healthy, b"data")
     release = threading.Event()
     hanging.read_entries = lambda digests: release.wait()
     try:
@@ -252,7 +252,7 @@ async def test_source_that_hangs_outside_a_file_read_is_abandoned(network, tmp_p
 
 async def test_slow_disk_is_waited_for_if_no_other_source_has_the_blob(network, tmp_path, monkeypatch):
     (slow, slow_address), (_, empty_address) = (start_server(network, tmp_path / name) for name in "ab")
-    digest = await slow.write_blob(b"data")
+    digest = await write_blob(slow, b"data")
     pread = os.pread
     monkeypatch.setattr(os, "pread", lambda *arguments: time.sleep(1.5 * SLOW_READ_S) or pread(*arguments))
     assert await create_client(network).read_blobs([digest], [slow_address, empty_address]) == {digest: b"data"}
@@ -260,7 +260,7 @@ async def test_slow_disk_is_waited_for_if_no_other_source_has_the_blob(network, 
 
 async def test_unreadable_blob_is_deleted_and_reported_as_missing(network, tmp_path):
     directory, address = start_server(network, tmp_path)
-    digest = await directory.write_blob(b"data")
+    digest = await write_blob(directory, b"data")
     make_reads_fail(directory.get_path(digest))
     assert not await directory.verify_blob(digest)
     with pytest.raises(BlobUnavailableError, match=f"{address}: missing"):

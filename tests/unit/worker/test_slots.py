@@ -51,7 +51,7 @@ class WorkerHarness:
         effects.list_replicas.return_value = []
         self.slots = WorkerSlots(effects, Random(0), slots, memory_mb=1000)
         for scheduler in "ab":
-            self.slots.add_link(scheduler)
+            self.slots.add_scheduler(scheduler)
 
     def send_message(self, message, scheduler="a"):
         self.slots.receive_messages(scheduler, [message])
@@ -205,7 +205,7 @@ def test_executions_and_results_outlive_their_connection_until_they_are_discarde
         worker.dispatch_execution(execution_id)
     worker.run_until(2.5)
     worker.send_message(Discard([1]))
-    worker.slots.remove_link("a")
+    worker.slots.remove_scheduler("a")
     worker.run_until(3.5)
     assert worker.define_partition("b", epoch=2) == [2, 3, 4, 5]
     assert worker.run_until(6) == [1, 2, 4, 5]

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import forerun
 from forerun.blocking import run_blocking, wait_for_completion
+from forerun.concurrency import TaskSet
 from forerun.worker.command.launcher.protocol import (
     FORK_MESSAGE,
     INTERCEPTING_MESSAGE,
@@ -103,7 +104,7 @@ class Launcher:
         self._connection_counts: Counter[_LauncherProcess] = Counter()
         self._lock = asyncio.Lock()
         self._idle_timer: asyncio.TimerHandle | None = None
-        self._stops: set[asyncio.Task[None]] = set()
+        self._stop_tasks = TaskSet()
 
     @asynccontextmanager
     async def start_supervisor(self, standard_fds: Sequence[int] = ()) -> AsyncIterator[SupervisorConnection]:
@@ -134,7 +135,7 @@ class Launcher:
 
     async def close(self) -> None:
         self._retire_process()
-        await asyncio.gather(*self._stops)
+        await self._stop_tasks.wait_for_tasks()
 
     async def _pass_descriptors(self, fds: list[int]) -> "_LauncherProcess":
         """A failed start is not cached, so a repaired host needs no restart of the worker."""
@@ -164,9 +165,7 @@ class Launcher:
     def _stop_if_replaced(self, process: "_LauncherProcess") -> None:
         if process is not self._process and not self._connection_counts[process]:
             del self._connection_counts[process]
-            stop = asyncio.create_task(run_blocking(process.stop))
-            self._stops.add(stop)
-            stop.add_done_callback(self._stops.discard)
+            self._stop_tasks.start_task(run_blocking(process.stop))
 
 
 class _LauncherProcess:
