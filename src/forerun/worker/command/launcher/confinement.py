@@ -32,7 +32,7 @@ class Confinement:
 
     def __init__(self, configuration_directory: str, private_paths: list[str]) -> None:
         linux.unshare_namespaces(linux.CLONE_NEWNS)
-        self._mount_namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+        self._empty_namespace_fd = _create_empty_namespace()
         self._pid_namespace_fd = os.open("/proc/self/ns/pid", os.O_RDONLY)
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
@@ -80,11 +80,8 @@ class Confinement:
         for name in _DEVICES:
             linux.clear_mount_attributes(f"{_ROOT}/dev/{name}", linux.MOUNT_ATTR_NODEV)
         linux.clear_mount_attributes(f"{_ROOT}/dev/pts", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NODEV)
-        if launch.interception_level:
-            self._enter_detached_root()
-        else:
-            linux.replace_root(_ROOT)
-        os.close(self._mount_namespace_fd)
+        self._enter_root(is_detached=bool(launch.interception_level))
+        os.close(self._empty_namespace_fd)
         os.close(self._pid_namespace_fd)
         linux.drop_capabilities()
         linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # The command cannot trace this process or open its files.
@@ -105,16 +102,34 @@ class Confinement:
             with suppress(FileNotFoundError):
                 linux.bind_tree(source, _ROOT + path)
 
-    def _enter_detached_root(self) -> None:
-        """Make a copy of the sandbox the root directory. It has no parent mount, and is in no process's namespace.
+    def _enter_root(self, is_detached: bool) -> None:
+        """Make a copy of the sandbox the root directory, in a mount namespace that has none of the host's mounts.
 
-        Linux refuses to rename or delete a mount point only within the mount's own namespace. From outside it, `mv`,
-        `rm`, `gunzip` and `sed -i` treat a mounted file like any other.
+        pivot_root would visit every thread of the host while it holds the lock that all mount calls need.
+
+        Linux refuses to rename or delete a mount point only within the mount's own namespace. A detached copy is in no
+        process's namespace, so `mv`, `rm`, `gunzip` and `sed -i` treat a mounted file like any other. Only an attached
+        copy lets a command create user namespaces.
         """
-        root_fd = linux.clone_tree(_ROOT)  # Keeps the mounts attached until this process exits.
-        linux.enter_namespace(self._mount_namespace_fd)
+        root_fd = linux.clone_tree(_ROOT)  # Keeps a detached copy mounted until this process exits.
+        linux.enter_namespace(self._empty_namespace_fd)
+        if not is_detached:
+            linux.unshare_namespaces(linux.CLONE_NEWNS)
+            linux.attach_tree(root_fd, "/")
         os.fchdir(root_fd)
         os.chroot(".")
+
+
+def _create_empty_namespace() -> int:
+    """Return the descriptor of a new mount namespace whose only mount is an empty, read-only and private tmpfs."""
+    with open("/proc/self/ns/mnt", "rb", buffering=0) as own_namespace:
+        linux.unshare_namespaces(linux.CLONE_NEWNS)
+        namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+        linux.mount_filesystem("tmpfs", _TEMPLATE)
+        linux.restrict_tree(_TEMPLATE, linux.MOUNT_ATTR_RDONLY)
+        linux.replace_root(_TEMPLATE)
+        linux.enter_namespace(own_namespace.fileno())
+    return namespace_fd
 
 
 def _create_device_directory(path: str) -> None:

@@ -27,7 +27,9 @@ _MNT_DETACH = 2
 _AT_FDCWD = -100
 _AT_RECURSIVE = 0x8000
 _OPEN_TREE_CLONE = 1
-_SYS_OPEN_TREE, _SYS_MOUNT_SETATTR = 428, 442  # Equal on all current architectures. glibc wraps them only since 2.36.
+_MOVE_MOUNT_F_EMPTY_PATH = 4
+# Equal on all current architectures. glibc wraps them only since 2.36.
+_SYS_OPEN_TREE, _SYS_MOVE_MOUNT, _SYS_MOUNT_SETATTR = 428, 429, 442
 _CAPABILITY_VERSION_3 = 0x2008_0522
 _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
@@ -89,6 +91,11 @@ def bind_tree(source: str, destination: str) -> None:
 def clone_tree(path: str) -> int:
     """Return the descriptor of a copy of the mounts at and below path, in an anonymous mount namespace."""
     return _call_libc("syscall", _SYS_OPEN_TREE, _AT_FDCWD, path, _OPEN_TREE_CLONE | _AT_RECURSIVE | os.O_CLOEXEC)
+
+
+def attach_tree(tree_fd: int, destination: str) -> None:
+    """Mount the result of clone_tree at destination."""
+    _call_libc("syscall", _SYS_MOVE_MOUNT, tree_fd, "", _AT_FDCWD, destination, _MOVE_MOUNT_F_EMPTY_PATH)
 
 
 def detach_tree(path: str) -> None:
