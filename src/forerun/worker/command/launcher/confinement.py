@@ -9,6 +9,7 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.configuration import ConfigurationCopy
+from forerun.worker.command.launcher.network import NetworkNamespacePool
 from forerun.worker.command.launcher.protocol import Launch, Mount
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
@@ -34,6 +35,7 @@ class Confinement:
         linux.unshare_namespaces(linux.CLONE_NEWNS)
         self._empty_namespace_fd = _create_empty_namespace()
         self._pid_namespace_fd = os.open("/proc/self/ns/pid", os.O_RDONLY)
+        self._network_namespaces = NetworkNamespacePool()
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
                 linux.set_process_option(linux.PR_CAPBSET_DROP, capability)
@@ -47,16 +49,15 @@ class Confinement:
         self.configuration.refresh_copy()
 
     def fork_supervisor(self) -> int:
-        """Like os.fork, but the child is PID 1 of a new PID namespace."""
+        """Like os.fork, but the child is PID 1 of a new PID namespace, and has its own network namespace."""
         self.configuration.refresh_copy()
         linux.enter_namespace(self._pid_namespace_fd)  # Undoes the previous unshare, without which this one fails.
         linux.unshare_namespaces(linux.CLONE_NEWPID)
-        return os.fork()
+        return self._network_namespaces.fork_in_namespace()
 
     def create_sandbox(self) -> None:
         """In a supervisor, prepare what does not depend on the command."""
-        linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWNET | linux.CLONE_NEWIPC)
-        linux.enable_loopback()
+        linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWIPC)
         linux.mount_filesystem("tmpfs", _ROOT, "mode=755")
         for name in ("proc", "dev"):
             os.mkdir(f"{_ROOT}/{name}")
