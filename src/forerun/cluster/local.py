@@ -238,6 +238,7 @@ def _create_node_config(state: ClusterState, node: NodeRecord) -> NodeConfig:
         memory_mb=state.size.memory_mb,
         disk_mb=state.size.disk_mb,
         host=node.name,  # With one failure domain for the machine, no task could be audited.
+        scans_host_at_start=node.name == list_worker_names(1)[0],  # The other workers share its scan.
         corrupt_rate=state.size.corrupt_rates.get(node.name, 0.0),
         slowdown=state.size.slowdowns.get(node.name, 1.0),
     )

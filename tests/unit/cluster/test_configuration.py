@@ -9,10 +9,11 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from forerun.cluster import logs, options
+from forerun.cluster import local, logs, options
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.ports import reserve_ports
 from forerun.cluster.provision import TLS_SERVER_NAME, create_cluster_files
+from forerun.cluster.state import read_state
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.metrics import Sample, serve_metrics
@@ -160,3 +161,10 @@ def test_metrics_are_served_only_to_a_peer_with_a_certificate(directory):
     context.load_cert_chain(directory / "metrics/certificate.pem", directory / "metrics/key.pem")
     text = asyncio.run(scrape_metrics(context))
     assert '# TYPE forerun_tasks_total counter\nforerun_tasks_total{job="a\\"b"} 3.0' in text
+
+
+def test_one_local_worker_scans_the_host_while_the_cluster_starts(tmp_path):
+    local.LocalCluster(tmp_path).create(ClusterOptions(workers=3))
+    state = read_state(tmp_path)
+    configs = [local._create_node_config(state, node) for node in state.nodes]
+    assert [config.role for config in configs if config.scans_host_at_start] == [Role.WORKER]
