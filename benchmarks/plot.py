@@ -9,11 +9,10 @@ import matplotlib.pyplot as plt
 import numpy as np
 
 DIRECTORY = Path(__file__).parent
-MEAN_TASK_S = 0.009
 LABELS = {
-    "speculation": "speculating",
-    "waiting": "waiting for audits",
-    "faults": "speculating; a store, a scheduler\nand 60 workers lost at 30 s",
+    "lab": "speculating",
+    "lab-waiting": "waiting for audits",
+    "lab-faults": "speculating; a store, a scheduler\nand 60 workers lost at 48 s",
 }
 
 
@@ -21,24 +20,24 @@ def read_table(name):
     return np.genfromtxt(DIRECTORY / "results" / f"{name}.csv", delimiter=",", names=True)
 
 
-def plot_timelines(slot_axes, frontier_axes):
+def plot_timelines(rate_axes, frontier_axes):
     for name, label in LABELS.items():
         timeline = read_table(name)
         samples = timeline[::3]
         execution_rates = np.diff(samples["execution"]) / np.diff(samples["time_s"])
-        slot_axes.plot(samples["time_s"][1:], execution_rates * MEAN_TASK_S, label=label)
-        frontier_axes.plot(timeline["time_s"], timeline["committed"] / 1e6, label=label)
-    slot_axes.set(title="Slot use on 600 machines", xlabel="seconds", ylabel="executions/s x 9 ms", ylim=(0, 650))
-    frontier_axes.set(title="Commit frontier", xlabel="seconds", ylabel="million tasks committed")
+        rate_axes.plot(samples["time_s"][1:], execution_rates, label=label)
+        frontier_axes.plot(timeline["time_s"], timeline["committed"] / 1000, label=label)
+    rate_axes.set(title="lab on 600 machines", xlabel="seconds", ylabel="executions/s")
+    frontier_axes.set(title="Its commit frontier", xlabel="seconds", ylabel="thousand tasks committed")
     frontier_axes.legend(loc="lower right", fontsize="small")
 
 
 def plot_rollback(axes):
-    timeline = read_table("speculation")
+    timeline = read_table("nightly")
     start = timeline[timeline["time_s"] < 16]
     for column in "unverified", "invalidated", "committed":
         axes.plot(start["time_s"], start[column] / 1000, marker=".", label=column)
-    axes.set(title="The reference's rollback, sampled twice a second", xlabel="seconds", ylabel="thousand tasks")
+    axes.set(title="The main job's largest rollback, sampled twice a second", xlabel="seconds", ylabel="thousand tasks")
     axes.legend(fontsize="small")
 
 

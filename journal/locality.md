@@ -126,3 +126,23 @@ that changed their scheduler. That job has no run without faults to compare with
 `nightly --samples 4000 --output-bytes 16384` on 60 workers took 3.2 ms of worker CPU and 0.43 ms of scheduler CPU per task
 (shared machine, load 90). At 2 million tasks that is more than 32 cores supply. A third of the scheduler's time is
 placement, one execution at a time, and a quarter is sending small frames. Releases now wait for the next frame.
+
+## The result on 600 machines
+
+At a75aa8c: 600 one-core workers, 16 one-core schedulers, three two-core stores, seed 51. Each row is one run, and every
+ledger was checked. The model takes 79.4 s for `lab`. The forecast from 150 workers was 105 to 111 s.
+
+| Job | Caches | Time | Moved | Largest rollback, and its containment |
+| --- | --- | --- | --- | --- |
+| `lab` | Empty | 109.2 s; 128.6 s with seed 5 before these changes | 228 GB; 331 GB before | 4,057 attempts, 547 ms |
+| `lab --speculation off` | Warm, which favours it | 190.4 s | 289 GB | |
+| `lab`; the etcd leader's store, a scheduler and 60 workers lose power at 48 s | Empty | 119.9 s | 265 GB | 702 attempts, 199 ms |
+| `nightly --work cpu` | | 84.1 s | | 65,998 attempts, 149 ms |
+
+- `lab` still commits nothing for 15 s: the reference is built, spread, fails its audit and is spread again. The tail after
+  the last busy slot fell from 35 s to about 12 s. In between, 600 slots finish about 5,200 executions/s.
+- The faults cost 10.7 s. A tenth of the slots over the remaining 48 busy seconds explains 5.3 s. 596 outputs were
+  recomputed. The lost scheduler's partition committed again after 3.7 s, and the others within 1.3 s.
+- Containment is the slowest of 600 acknowledgements, each from a machine whose one core also runs the task and the network.
+  Only 4 tainted executions started in the 547 ms. The 56 ms that was measured earlier did not wait for every worker. The
+  slowest workers were not traced.

@@ -32,7 +32,7 @@ kernel: 600 interpreters each wake for a few dozen microseconds of work on cold 
 
 ## Every slot-second of the main job
 
-From the timeline of the CPU-bound run on 600 machines (`benchmarks/results/speculation.csv`), in seconds of all 600 slots:
+From the timeline of the CPU-bound run on 600 machines (`benchmarks/results/speculation.csv` at db27b0b), in seconds of all 600 slots:
 
 | Use | Seconds |
 | --- | --- |

@@ -140,7 +140,7 @@ async def test_upgrade_waits_while_a_majority_of_logs_is_unreadable(tmp_path, re
         await check_upgrade(cluster)
 
 
-@pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.4.15", "etcd Version: 3.6.0", "other"])
+@pytest.mark.parametrize("output", ["etcd Version: 3.3.25", "etcd Version: 3.4.15", "etcd Version: 3.7.0", "other"])
 def test_unsupported_etcd_on_path_is_refused(tmp_path, monkeypatch, output):
     (tmp_path / "etcd").write_text(f"#!/bin/sh\necho {output}\n")
     (tmp_path / "etcd").chmod(0o755)

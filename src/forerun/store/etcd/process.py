@@ -28,7 +28,8 @@ _TERMINATION_TIMEOUT_S = 0.3  # Enough for a leader to transfer its leadership.
 
 SNAPSHOT_INTERVAL_ENTRIES = 5_000
 _MIN_VERSION = (3, 4, 16)
-_END_VERSION = (3, 6)  # The first with which the tests have not run.
+_END_VERSION = (3, 7)  # 0.1.0.dev0 allowed 3.6, and only that version can read the directories that it wrote.
+_FIRST_UNTESTED_VERSION = "3.6"
 _VERSION_TIMEOUT_S = 60
 
 # Flags that are passed as environment variables, because etcd ignores a variable that its version does not know.
@@ -61,9 +62,9 @@ class EtcdProgram(NamedTuple):
 
 
 def find_etcd() -> EtcdProgram:
-    """Return etcd from PATH, or else the newest supported one on conda-forge. Refuses an unsupported version."""
+    """Return etcd from PATH, or else the newest tested one on conda-forge. Refuses an unsupported version."""
     minimum, end = (".".join(map(str, version)) for version in (_MIN_VERSION, _END_VERSION))
-    program = find_program("etcd", f"etcd >={minimum},<{end}")
+    program = find_program("etcd", f"etcd >={minimum},<{_FIRST_UNTESTED_VERSION}")
     try:
         result = subprocess.run([program, "--version"], capture_output=True, env={}, timeout=_VERSION_TIMEOUT_S)
     except (OSError, subprocess.TimeoutExpired) as error:
