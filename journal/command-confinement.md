@@ -177,7 +177,8 @@ CPU samples from `perf record`, in ms per execution with one mounted input, at l
 | `open_tree` and `chroot` instead of `pivot_root`, which visits every thread of the host | 3.2 in that call | 0.1 |
 | Reuse a scratch directory and its untouched temporary directories | 7.6 in the worker | 5.1 |
 
-A sandbox without mounted inputs keeps `pivot_root`, so that its commands can create user namespaces. The launcher and the
+A sandbox without mounted inputs kept `pivot_root`, so that its commands could create user namespaces, until
+[a profile](sandbox-cpu.md) showed its price. The launcher and the
 supervisor still take 8.8: page faults after the fork 2.2, Python 2.0, new namespaces 1.2. A supervisor that served many
 commands would avoid most of that, but would keep its capabilities while they run. It was not built.
 

@@ -10,50 +10,47 @@ import psutil
 import pytest
 
 from forerun.worker.command.launcher import server
-from forerun.worker.command.launcher.protocol import FORK_MESSAGE, ProcessResult
+from forerun.worker.command.launcher.protocol import FORK_MESSAGE, START_MESSAGE, Launch, ProcessResult, encode_message
 
-# Each supervisor waits in create_sandbox, as if for the kernel's mount lock, until it reads a byte from the socket
-# that is its stdout. The launcher reports there when it forks (f) and when it waits for a permit (w).
+# Each supervisor waits in blocking_method, as if for the kernel's mount lock, until it reads a byte from the socket
+# that is its stdout. The same socket reports that a supervisor blocks (b), and that the launcher waits for a permit (w).
 BLOCKING_LAUNCHER_SCRIPT = """
-import os, select
+import os
+from unittest.mock import Mock
 from forerun.worker.command.launcher import server
 
-class BlockingConfinement:
-    def __init__(self, *_):
-        pass
+def block_supervisor(*_):
+    os.write(1, b"b")
+    os.read(1, 1)
 
-    def fork_supervisor(self):
-        os.write(1, b"f")
-        return os.fork()
-
-    def create_sandbox(self):
-        os.read(1, 1)
-
-def report_wait(readers, writers, errors, timeout_s, wait=select.select):
+def report_wait(limiter, timeout_s, update_permits=server._StartLimiter._update_permits):
     if timeout_s:
         os.write(1, b"w")
-    return wait(readers, writers, errors, timeout_s)
+    update_permits(limiter, timeout_s)
 
-server.Confinement, select.select, server._START_TIMEOUT_S = BlockingConfinement, report_wait, {timeout_s}
+server.Confinement = lambda *_: Mock(fork_supervisor=os.fork, {blocking_method}=block_supervisor)
+server._StartLimiter._update_permits, server._START_TIMEOUT_S = report_wait, {timeout_s}
 server.serve_worker(["/etc"])
 """
 
 
 class BlockingLauncher:
-    def __init__(self, stack, timeout_s):
+    def __init__(self, stack, blocking_method, timeout_s):
         (self._requests, stdin), (self._events, stdout) = socket.socketpair(), socket.socketpair()
-        script = BLOCKING_LAUNCHER_SCRIPT.format(timeout_s=timeout_s)
+        script = BLOCKING_LAUNCHER_SCRIPT.format(blocking_method=blocking_method, timeout_s=timeout_s)
         with stdin, stdout:
             stack.enter_context(subprocess.Popen([sys.executable, "-c", script], stdin=stdin, stdout=stdout))
         for each in (self._requests, self._events):
             stack.enter_context(each).settimeout(60)
         self._stack = stack
 
-    def request_supervisor(self):
+    def request_supervisor(self, sends_launch=True):
         connection, supervisor_end = socket.socketpair()
         with supervisor_end:
             socket.send_fds(self._requests, [FORK_MESSAGE], [supervisor_end.fileno()])
         connection.settimeout(60)
+        if sends_launch:
+            connection.sendall(encode_message(Launch(["/bin/true"], {}, "/", None, 1, 0, 10, [], 0)))
         return self._stack.enter_context(connection)
 
     def read_events(self, count):
@@ -65,28 +62,32 @@ class BlockingLauncher:
     def take_all_permits(self):
         for _ in range(server._MAX_STARTING_COUNT):
             self.request_supervisor()
-        assert self.read_events(server._MAX_STARTING_COUNT) == "f" * server._MAX_STARTING_COUNT
+        assert self.read_events(server._MAX_STARTING_COUNT) == "b" * server._MAX_STARTING_COUNT
 
     def read_remaining_events(self):
         self._events.shutdown(socket.SHUT_RD)
         return self._events.recv(4096).decode()
 
 
-@pytest.fixture
-def start_launcher():
+def run_script(connection):
+    connection.sendall(START_MESSAGE)
+    with connection.makefile("rb") as stream:
+        return ProcessResult(*marshal.load(stream)).exit_status
+
+
+@pytest.fixture(params=["create_sandbox", "enter_sandbox"])
+def start_launcher(request):
     with ExitStack() as stack:
-        yield lambda timeout_s=600: BlockingLauncher(stack, timeout_s)
+        yield lambda timeout_s=600: BlockingLauncher(stack, request.param, timeout_s)
 
 
-def test_launcher_forks_one_supervisor_for_each_created_sandbox_at_the_limit(start_launcher):
+def test_launcher_at_the_limit_forks_only_after_a_sandbox_is_complete(start_launcher):
     launcher = start_launcher()
     launcher.take_all_permits()
-    for _ in range(3):
-        launcher.request_supervisor()
+    launcher.request_supervisor()
     assert launcher.read_events(1) == "w"
-    for _ in range(2):
-        launcher.unblock_supervisors(1)
-        assert launcher.read_events(2) == "fw"
+    launcher.unblock_supervisors(1)
+    assert "b" in iter(lambda: launcher.read_events(1), "")
 
 
 def test_request_that_is_cancelled_in_the_queue_gets_no_supervisor(start_launcher):
@@ -94,19 +95,24 @@ def test_request_that_is_cancelled_in_the_queue_gets_no_supervisor(start_launche
     launcher.take_all_permits()
     for _ in range(20):
         launcher.request_supervisor().close()
-    last_connection = launcher.request_supervisor()
-    last_connection.sendall(marshal.dumps(()))
     launcher.unblock_supervisors(100)
-    with last_connection.makefile("rb") as stream:
-        assert ProcessResult(*marshal.load(stream)).outcome == "lost"
-    assert launcher.read_remaining_events().count("f") == 1
+    assert run_script(launcher.request_supervisor()) == 0
+    assert launcher.read_remaining_events().count("b") == 1
 
 
 def test_stopped_supervisors_delay_the_next_one_only_until_the_timeout(start_launcher):
     launcher = start_launcher(timeout_s=0.01)
     launcher.take_all_permits()
     launcher.request_supervisor()
-    assert launcher.read_events(2) == "wf"
+    assert "b" in iter(lambda: launcher.read_events(1), "")
+
+
+def test_supervisor_that_waits_for_staging_holds_no_permit(start_launcher):
+    launcher = start_launcher()
+    launcher.unblock_supervisors(100)
+    for _ in range(2 * server._MAX_STARTING_COUNT):
+        launcher.request_supervisor(sends_launch=False)
+    assert run_script(launcher.request_supervisor()) == 0
 
 
 def wait_for_supervisors(harness, worker):

@@ -29,26 +29,38 @@ _TIOCSCTTY = 0x540E
 _EXIT_DELAY_S = 0.025  # An exit unmounts the sandbox, which would compete for the CPU with the next command's start.
 _MAX_STARTING_COUNT = 4
 _START_TIMEOUT_S = 1.0  # A supervisor may be a stopped process.
+_SUSPEND_PERMIT, _RESUME_PERMIT = b"s", b"r"
 
 
 class _StartLimiter:
-    """Bounds the supervisors that create their namespaces at once.
+    """Delays the next fork while _MAX_STARTING_COUNT supervisors are creating namespaces or mounts.
 
     They all queue for one lock of the kernel, and a worker can cancel executions faster than that admits them.
     """
 
     def __init__(self) -> None:
-        self._readers: list[int] = []
+        self._poller = select.poll()
+        self._active_readers: set[int] = set()
 
     def acquire_permit(self) -> int:
-        """Return a descriptor. The permit is released when every process has closed it."""
-        timeout_s = _START_TIMEOUT_S if len(self._readers) >= _MAX_STARTING_COUNT else 0
-        for reader in select.select(self._readers, [], [], timeout_s)[0]:
-            self._readers.remove(reader)
-            os.close(reader)
+        """Return a descriptor that accepts _SUSPEND_PERMIT and _RESUME_PERMIT. Its last close releases the permit."""
+        deadline = time.monotonic() + _START_TIMEOUT_S
+        self._update_permits(0)
+        while len(self._active_readers) >= _MAX_STARTING_COUNT and (timeout_s := deadline - time.monotonic()) > 0:
+            self._update_permits(timeout_s)
         reader, writer = os.pipe()
-        self._readers.append(reader)
+        self._poller.register(reader, select.POLLIN)
+        self._active_readers.add(reader)
         return writer
+
+    def _update_permits(self, timeout_s: float) -> None:
+        for reader, events in self._poller.poll(1000 * timeout_s):
+            self._active_readers.discard(reader)
+            if events & select.POLLHUP:
+                self._poller.unregister(reader)
+                os.close(reader)
+            elif os.read(reader, 2).endswith(_RESUME_PERMIT):
+                self._active_readers.add(reader)
 
 
 def serve_worker(arguments: list[str]) -> None:
@@ -148,12 +160,14 @@ def _run_command(
             confinement.create_sandbox()
     except OSError as error:
         return ProcessResult("no-sandbox", str(error))
-    os.close(permit_fd)
+    os.write(permit_fd, _SUSPEND_PERMIT)  # The worker sends the Launch after staging, which can take minutes.
     stream = connection.makefile("rb")
     launch = Launch(*marshal.load(stream))
+    os.write(permit_fd, _RESUME_PERMIT)
     try:
         if confinement is not None:
             confinement.enter_sandbox(launch)
+        os.close(permit_fd)
         if standard_fds:  # A shell cannot be restarted, so a write to a mounted input fails instead.
             launch = launch._replace(interception_level=InterceptionLevel.NONE)
         supervisor = Supervisor(launch, connection.fileno(), Interceptor(launch) if intercepts else None)
