@@ -49,7 +49,7 @@ Two alternating runs at load averages of 63-72, in ms per execution. Kernel thre
 | Without `pivot_root` | 30.5, 28.1 | 1.8, 1.7 | 18.5, 18.4 | 2.8, 2.5 |
 | Also reusing network namespaces | 30.5, 27.1 | 2.4, 2.3 | 16.9, 17.1 | 1.9, 0.8 |
 
-The first gain grows with the host's threads and concurrent sandboxes. A worker alone on one core will see little of it.
+The first gain grows with the host's threads and concurrent sandboxes. A worker alone on one core should see little of it, which was not measured.
 
 ## What did not help
 
@@ -78,3 +78,8 @@ The `failed-commands` case with 1,000 failing commands, on 12 workers with 8 slo
 | No limit | 49.4 | 342 | 280 |
 | The first limit | 51.6 | 335 | 259 |
 | Also the two changes above | 21.4, 18.3 | 305, 351 | 206, 211 |
+| The same, later, on a busier host | 32.4, 40.3 | 320, 280 | 188, 165 |
+| Also the longer permit, alternating with the previous row | 29.9, 24.5 | 156, 202 | 37, 38 |
+
+At this size the queue stays bounded even without a limit, so these runs do not reproduce the 7,300 processes. The limit itself is
+tested with supervisors that block on demand.

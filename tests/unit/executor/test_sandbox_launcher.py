@@ -13,7 +13,7 @@ from forerun.worker.command.launcher import server
 from forerun.worker.command.launcher.protocol import FORK_MESSAGE, START_MESSAGE, Launch, ProcessResult, encode_message
 
 # Each supervisor waits in blocking_method, as if for the kernel's mount lock, until it reads a byte from the socket
-# that is its stdout. The same socket reports that a supervisor blocks (b), and that the launcher waits for a permit (w).
+# that is its stdout. That socket reports that a supervisor blocks (b), and that the launcher waits for a permit (w).
 BLOCKING_LAUNCHER_SCRIPT = """
 import os
 from unittest.mock import Mock
