@@ -12,9 +12,10 @@ python -m experiments.promise_check --seed 1 --cluster client.json           # f
 
 It exits 1 on a violation and keeps the history and logs. The seed determines the jobs and the faults, but not their timing.
 
-There have been three checks. The [first](#first-check) used random faults only, and missed three ways to lose committed
+There have been four checks. The [first](#first-check) used random faults only, and missed three ways to lose committed
 results. The [second](#second-check) followed the rewrite of the scheduler and the sink, and began by reading the code.
 The [third](#third-check) covered reuse, omitted inputs, images, group exports and the new file handling of the workers.
+The [fourth](#fourth-check) covered early starts, probes, pins of large mounted files, inline limits and the batched fast paths.
 
 ## Promises
 
@@ -63,6 +64,74 @@ The third added:
 - A cohort task that must omit exactly the failing task and the task that it blocks.
 - Priorities, whose effect on the order is not checked.
 
+The fourth added:
+
+- Job files that are padded to 7 MiB and list their sources first, so that they start early on an idle cluster.
+- A mount for half of the jobs, with three sparse files of 3 GiB that commands open.
+- An external file of 65 MiB for 15% of the jobs, which travels on an upload stream.
+- Jobs of 34,000 tasks, whose outputs of 3,900 bytes exceed their inline limit.
+
+## Fourth check
+
+Reading the changes from 47ad5d8 to 3feddf0 predicted 28, 30, 31 and 32, and a test reproduced each before its fix. Defect 29
+appeared because one case of the test for 28 still failed. The random runs showed none of them.
+
+| | Broken | Input and effect | Fix |
+| --- | --- | --- | --- |
+| 28 | Omission | 22 of 24 hosts fail a task at once. Their errors reached the limit of 16 domains while the other execution was running on a healthy host, and the sample was omitted. | An omission waits for every running probe. |
+| 29 | Omission | Two quick errors of the audit cancelled the primary on the only healthy host. No probe returned there, and the sample was omitted. | Such a host is probed first. |
+| 30 | One version of a mount | A backup saves a job, and later another that shares its pin set and has added pins. The restore kept the older copy, so the second job could continue on another version of a large file. | Pins are merged. A job whose pins contradict the set, or were too many to save, refuses every version. |
+| 31 | Restore | 90,000 pins and 32 summaries of 25 KB exceeded the 2 MiB of one command. The restore stopped at that job. | Such a job is restored without its timeline and group counts. |
+| 32 | Invariant 12 | A store's last observation of an ended job was not newer than the stored history. It stayed pending, so a write was due forever. | Such an observation is dropped. |
+
+These held, in one run each on real processes:
+
+| Area | Cases |
+| --- | --- |
+| Inline limit | A job of 40,904 tasks waits with 301 committed intermediates of 3,900 bytes on workers. A rolling restart recomputed nothing. Nor did `cancel`, SIGKILL of every worker and scheduler, and `retry`. With empty disks, 602 outputs were recomputed with the right bytes. |
+| Reuse across limits | A small job reuses a large one, and the reverse, and then every worker loses its disk. |
+| Early start | One early execution has ended and the other runs. Every scheduler is killed after the claim; the first one's worker is killed; another job with the same id and another variable is submitted first. |
+| Upload streams | A receiver is killed, or stopped, within a file of 300 MiB, and another store then loses its disk. The submission took 3 s and 35 s. |
+| Pins | A restored job refuses a changed large file. This is now a fault test. |
+
+Wrong guesses: a recomputation under another inline limit keeps its layout; the level window cannot launch with speculation
+off; a preloaded claim that is equal but not identical still confirms its commits; and a job with mounts cannot claim an
+early execution before they are pinned.
+
+Each history lasted 150 s, with 3 schedulers and 5 workers on one loaded machine. `--time-scale` was 0.5, or 0.25 for seed 54.
+None had a violation. Seed 50 used the earlier jobs, seeds 50 and 51 preceded the fixes, and seed 64 was selected because it
+starts with a large job. Claims were counted by one line added to a copy of the worker.
+
+| Seed | Commit | Stores | Clients | Faults | Damaged store files | Jobs | Commits | Reused | Jobs of 34,000 tasks | With large files | With streams | Claimed early executions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 50 | 3e7dee6 | 3 | 3 | 32 | 320 | 27 | 16,638 | 1,892 | 0 | 0 | 0 | 0 |
+| 51 | 4d0215c | 3 | 1 | 28 | 76 | 8 | 4,478 | 804 | 0 | 1 | 2 | 16 |
+| 52 | 59cf953 | 5 | 3 | 28 | 599 | 23 | 16,883 | 796 | 0 | 5 | 4 | 2 |
+| 53 | a75aa8c | 3 | 2 | 30 | 164 | 16 | 62,413 | 909 | 1 | 2 | 2 | 6 |
+| 54 | f432048 | 3 | 1 | 51 | 0 | 10 | 104,303 | 7,357 | 2 | 1 | 2 | 2 |
+| 64 | f432048 | 3 | 2 | 25 | 158 | 12 | 71,185 | 29,310 | 2 | 2 | 1 | 0 |
+| 55 | db7a15b | 5 | 2 | 26 | 267 | 12 | 72,275 | 57,050 | 0 | 3 | 1 | 0 |
+| 56 | 3feddf0 | 3 | 1 | 29 | 59 | 10 | 5,490 | 2,543 | 0 | 1 | 0 | 4 |
+
+Of the simulator's seeds 910,000 to 917,999, one failed at a75aa8c. In 914,066 a scheduler gave a partition to an idle peer
+after 10 s, as documented, and the check counted that as a needless takeover. It now accepts exactly that case.
+
+The review of the changed tests found no existing fault test with changed limits, timing, workload or seed. The simulator
+had begun to let 16 terminations justify a failure even on unverified inputs, which was tightened. The reduced search of the
+stores' start-up is now compared with the full one only for omitted states, because its new reduction adds some.
+
+Still open:
+
+- A fault that 16 domains share, and that neither the programs' fingerprint nor a sibling's success reveals, omits a sample
+  although a healthy host exists. This happened to a task without siblings on 40 simulated hosts, of which 38 were faulty.
+- Large mounted files are pinned one at a time. By reading, an update of two files that keeps both sizes can leave a job with
+  the old version of one and the new version of the other, if it has finished with the first before it opens the second.
+- In a group's own scripts and paths, another group's name is not recognized if it is one letter or at most two digits. The
+  group's ids and published files are exported as they are.
+
+The level window, bulk reuse, redaction and the deletion of released outputs were read, and met only their own tests and
+the random faults. Nothing ran on separate machines.
+
 ## Third check
 
 Reading the code predicted every defect below, and an aimed input confirmed it. The random runs showed none: each needs a
@@ -100,16 +169,9 @@ These held, in one run each on a local cluster:
 Seeds 42 and 43 followed the last fix. The checker first refused the history of seed 40, because it still required a line
 for an omitted input. The same history passed once that rule was corrected.
 
-Still open:
-
-- Reuse ignores the times of fully hashed mounted files, so `ls -t` on a mount can be stale. It also misses a file that is
-  added to `/usr` and deleted again.
-- A single hidden EINTR is left to the audit.
-- A machine's fault is recognized by its signal or its message. One that shows only as an exit status in two domains still
-  omits a sample.
-- A group's own external files and output names are exported as they are, even if they name another sample. So is a script
-  that names a sample from which it does not descend.
-- A synthetic task that gains its first command consumer runs again needlessly.
+This check left five findings open. Reuse now covers the times of mounted files and a file that is added to `/usr` and
+deleted again, a single lost call restarts its command, and a synthetic task that gains a command consumer is reused. What
+remains of the other two, machine faults and names in group exports, is listed under the [fourth check](#fourth-check).
 
 Piecewise transfers and in-memory packs were read, and no fault was aimed at them beyond the random kills and corrupted blobs.
 Everything ran on one machine.
@@ -144,8 +206,9 @@ Still open:
 
 - Workers keep their reports in memory only. A rolling restart of the workers followed by a failover repeats uncommitted
   attempts and their descendants: 66 extra attempts in 20 simulated jobs of 25 tasks.
-- On separate machines, 2 of 6 healthy workers were quarantined. Concurrent jobs had injected failure rates from 0 to 30%,
-  and the comparison between workers pools all jobs, which is the probable cause.
+
+On separate machines, 2 of 6 healthy workers were quarantined, probably because the comparison between workers pooled jobs
+with failure rates from 0 to 30%. Workers are now compared within steps, which was tested only in the simulator.
 
 Wrong guesses: a failover alone does not preempt long executions, and workers that redial a scheduler whose machine was
 unreachable still arrive in time for adoption. A backup with three running jobs restored into a new cluster, where they
@@ -153,8 +216,8 @@ reached their expected states.
 
 The review of the changed tests found P3 and P4 as strict as adoption allows. Three checks had become weaker than
 necessary and were tightened: one recomputation excused every later preemption, the faulty worker never misreported a
-recomputation's sizes, and no error arrived while its duplicate ran. One remains: after a failover, the random runs accept
-a needless rollback of an adopted attempt's consumers in another partition. One scripted test covers that.
+recomputation's sizes, and no error arrived while its duplicate ran. A fourth, which accepted a needless rollback of an
+adopted attempt's consumers in another partition, was tightened in ed0cfce.
 
 ### Recorded histories
 
