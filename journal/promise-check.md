@@ -73,7 +73,7 @@ The fourth added:
 
 ## Fourth check
 
-Reading the changes from 47ad5d8 to 3feddf0 predicted 28, 30, 31 and 32, and a test reproduced each before its fix. Defect 29
+Reading the changes from 47ad5d8 to 339835c predicted 28, 30, 31 and 32, and a test reproduced each before its fix. Defect 29
 appeared because one case of the test for 28 still failed. The random runs showed none of them.
 
 | | Broken | Input and effect | Fix |
@@ -94,7 +94,7 @@ These held, in one run each on real processes:
 | Upload streams | A receiver is killed, or stopped, within a file of 300 MiB, and another store then loses its disk. The submission took 3 s and 35 s. |
 | Pins | A restored job refuses a changed large file. This is now a fault test. |
 
-Wrong guesses: a recomputation under another inline limit keeps its layout; the level window cannot launch with speculation
+Four suspicions were wrong: a recomputation under another inline limit keeps its layout; the level window cannot launch with speculation
 off; a preloaded claim that is equal but not identical still confirms its commits; and a job with mounts cannot claim an
 early execution before they are pinned.
 
