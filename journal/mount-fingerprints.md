@@ -57,6 +57,12 @@ audit fails. Each result carries checksums of up to 64 files, by which the sched
 With two domains that disagree, the accepted one gets no further execution, so repairing its file would change nothing. Workers
 therefore repeat every vote that is not pinned each 2 s.
 
+Pins of single files missed an update of two files that keeps both sizes, if the job had finished with the first before it
+opened the second. Having every voter hash all pinned files would close that, but a job with a file per sample would then read
+the whole mount on every host. So a worker first asks which of the files written since the submission have votes, and votes on
+those. Voting on all written files instead would pin the update, and undoing it would no longer let the job continue.
+Copies that differed before the job are still compared only in the files that commands open on them.
+
 Comparing ctimes at `--reuse` is not enough, because a file can change between the submission and its first read in the new
 job. The new job shares the pin set of its source.
 

@@ -124,8 +124,8 @@ Still open:
 
 - A fault that 16 domains share, and that neither the programs' fingerprint nor a sibling's success reveals, omits a sample
   although a healthy host exists. This happened to a task without siblings on 40 simulated hosts, of which 38 were faulty.
-- Large mounted files are pinned one at a time. By reading, an update of two files that keeps both sizes can leave a job with
-  the old version of one and the new version of the other, if it has finished with the first before it opens the second.
+  It falls under the assumption that two domains do not make the same mistake. Probing every domain would take a task that
+  fails after an hour 300 hours on 600 hosts.
 - In a group's own scripts and paths, another group's name is not recognized if it is one letter or at most two digits. The
   group's ids and published files are exported as they are.
 

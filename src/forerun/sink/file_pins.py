@@ -23,6 +23,7 @@ class VoteDigests(Struct, tag=True):
     mount: MountKey
     domain_names: list[str]  # Workers that share one of these share a failure domain.
     digests: dict[bytes, bytes]  # By file key.
+    queried_keys: list[bytes] = []
 
 
 class VoteOutcome(Struct, frozen=True):
@@ -31,3 +32,5 @@ class VoteOutcome(Struct, frozen=True):
     pin_set: bytes
     unpinned_keys: set[bytes]  # No other domain has voted on these yet.
     refused_keys: set[bytes]  # These differ from their pin, or from every vote of the other domains.
+    voted_keys: set[bytes]  # Those of queried_keys that have a pin or a vote.
+    job_submitted_at: float

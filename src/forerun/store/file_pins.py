@@ -37,11 +37,13 @@ class RecordVotes(Struct, tag=True):
     mount: MountKey
     domain_names: list[str]
     digests: dict[bytes, bytes]
+    queried_keys: list[bytes]
 
     def execute(self, transaction: Transaction) -> VoteOutcome | None:
-        sizes = {len(value) for item in self.digests.items() for value in item}
-        if len(self.digests) > MAX_VOTE_COUNT or sizes - {FILE_KEY_BYTES}:
-            raise InvalidInputError(f"digests may have {MAX_VOTE_COUNT} keys and values of {FILE_KEY_BYTES} bytes each")
+        keys = [*self.digests, *self.queried_keys]
+        sizes = set(map(len, [*keys, *self.digests.values()]))
+        if len(keys) > MAX_VOTE_COUNT or sizes - {FILE_KEY_BYTES}:
+            raise InvalidInputError(f"a vote may have {MAX_VOTE_COUNT} keys and values of {FILE_KEY_BYTES} bytes each")
         current = get_assignment(transaction, self.mount.job_key)
         if current is None or (current.job.run, current.job.state) != (self.mount.run, "running"):
             return None
@@ -50,16 +52,17 @@ class RecordVotes(Struct, tag=True):
             pin_set = sha256(msgpack.encode((job.id, job.submitted_at, job.run, path))).digest()[:_PIN_SET_ID_BYTES]
             attach_pin_sets(transaction, job.key, {path: PinSet(pin_set, b"")})
         if pin_set == _LOST_PIN_SET.id:
-            return VoteOutcome(pin_set, set(), set(self.digests))
-        outcome = VoteOutcome(pin_set, set(), set())
-        buckets = {index: _read_bucket(transaction, pin_set, index) for index in {key[0] for key in self.digests}}
+            return VoteOutcome(pin_set, set(), set(self.digests), set(), job.submitted_at)
+        buckets = {index: _read_bucket(transaction, pin_set, index) for index in {key[0] for key in keys}}
+        voted_keys = {key for key in self.queried_keys if key in buckets[key[0]]}
+        outcome = VoteOutcome(pin_set, set(), set(), voted_keys, job.submitted_at)
         for key, digest in self.digests.items():
             entry = buckets[key[0]][key] = self._add_vote(buckets[key[0]].get(key, []), digest)
             if entry != digest:
                 is_only_vote = isinstance(entry, list) and len(entry) == 1
                 (outcome.unpinned_keys if is_only_vote else outcome.refused_keys).add(key)
-        for index, bucket in buckets.items():
-            transaction.put_record(_BUCKETS, _format_bucket_key(pin_set, index), bucket)
+        for index in {key[0] for key in self.digests}:
+            transaction.put_record(_BUCKETS, _format_bucket_key(pin_set, index), buckets[index])
         return outcome
 
     def _add_vote(self, entry: bytes | list[_Vote], digest: bytes) -> bytes | list[_Vote]:

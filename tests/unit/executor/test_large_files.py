@@ -18,8 +18,8 @@ def root(tmp_path, monkeypatch):
     """A mount whose files are all large. Each worker is a failure domain."""
     job = (records := JobRecords()).create_job("job")
 
-    async def send_votes(client, key, digests):
-        return records.cast_votes(job, key.path, [str(id(client))], digests)
+    async def send_votes(client, key, digests, queried_keys):
+        return records.cast_votes(job, key.path, [str(id(client))], digests, queried_keys)
 
     monkeypatch.setattr(votes.VoteClient, "send_votes", send_votes)
     monkeypatch.setattr(votes, "REPEAT_INTERVAL_S", 0.01)
@@ -103,3 +103,20 @@ def test_digest_does_not_depend_on_holes(tmp_path):
             os.pwrite(file.fileno(), b"x", offset)
         digests.append(large_files._hash_blocks(bytes(path)))
     assert digests[0] == digests[1] != digests[2]
+
+
+def test_update_of_two_files_is_refused_although_no_command_opens_both(harness, worker, peer, root):
+    first = create_pinned_command(worker, root, f"cat {root}/data/read > out")
+    second = create_pinned_command(worker, root, f"cat {root}/data/unread > out")
+    for each in worker, peer:
+        each.run(first)
+    for name in "read", "unread":
+        rewrite_file(root / "data" / name, "v1", "v2")
+    late_worker = harness.start_worker()
+    with pytest.raises(ExecutionError, match=f"mounted file '{root}/data/read' differs"):
+        late_worker.run(second)
+
+    for name in "read", "unread":
+        rewrite_file(root / "data" / name, "v2", "v1")
+    harness.wait_until(lambda: query_mount(late_worker, root) == second.mount_fingerprints[str(root)])
+    assert late_worker.run(second).output.files[0].data.endswith(b"v1\n")

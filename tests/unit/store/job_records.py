@@ -26,5 +26,5 @@ class JobRecords:
         image = JobImage(Assignment(job, [Ownership()]), [PartitionSummary()], [0], pin_sets=pin_sets or {})
         return self.run_command(CreateJob(image, [[]], 0, {}))
 
-    def cast_votes(self, job, path, domain_names, digests):
-        return self.run_command(RecordVotes(MountKey(job.key, job.run, path), domain_names, digests))
+    def cast_votes(self, job, path, domain_names, digests, queried_keys=()):
+        return self.run_command(RecordVotes(MountKey(job.key, job.run, path), domain_names, digests, queried_keys))

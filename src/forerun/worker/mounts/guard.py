@@ -24,6 +24,15 @@ class GuardedMount(NamedTuple):
     state: MountState  # Before the execution. It may be out of date from the start.
     open_position: int
 
+    async def hash_files(self, state: MountState, paths: list[bytes] | None) -> tuple[dict[bytes, bytes], MountState]:
+        digests, state = await self.monitor.hash_large_files(state, paths)
+        _check_unchanged(self.path, state, self.state)
+        return digests, state
+
+    async def cast_votes(self, digests: dict[bytes, bytes]) -> None:
+        if refused_paths := await self.votes.cast_votes(digests):
+            raise build_file_error(self.path, refused_paths[0])
+
 
 class MountGuard:
     """mounts are sorted by path."""
@@ -38,14 +47,16 @@ class MountGuard:
     async def check_mounts(self) -> None:
         """Raise ExecutionError unless the command, which has ended, saw only the job's version of each mount."""
         self.is_checked = True
-        for path, monitor, votes, first_state, open_position in self._mounts:
+        for mount in self._mounts:
+            path, monitor, votes, first_state, open_position = mount
             _check_unchanged(path, state := await monitor.read_state(), first_state)
             digests: dict[bytes, bytes] = {}
             if state.snapshot.large_file_parents and (paths := monitor.list_opened_files(open_position)) != []:
-                digests, state = await monitor.hash_large_files(state, paths)
-                _check_unchanged(path, state, first_state)
-                if refused_paths := await votes.cast_votes(digests):
-                    raise build_file_error(path, refused_paths[0])
+                digests, state = await mount.hash_files(state, paths)
+                if rewritten_paths := await votes.list_rewritten_files(state, digests):
+                    rewritten_digests, state = await mount.hash_files(state, rewritten_paths)
+                    await mount.cast_votes(rewritten_digests)
+                await mount.cast_votes(digests)
             self._stamps.append(state.stamp if state.stamp == first_state.stamp else _CHANGED_STAMP)
             self._pin_sets.append(votes.pin_set if digests else b"")
             self._digests.update((votes.compute_file_key(name), digest) for name, digest in digests.items())

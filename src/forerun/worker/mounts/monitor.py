@@ -109,6 +109,17 @@ class MountMonitor:
         self._scanner.large_file_opens.read_events()
         return self._scanner.large_file_opens.list_opened_files(position)
 
+    async def list_written_files(self, state: MountState, min_ctime: float) -> list[bytes]:
+        """Return the paths of the large files whose ctime is at least min_ctime."""
+
+        def list_files() -> list[bytes]:
+            statuses = ((path, read_status(path)) for path in list_candidate_files(state.snapshot))
+            return [
+                path for path, each in statuses if each.st_ctime >= min_ctime and state.snapshot.is_large(path, each)
+            ]
+
+        return await self._threads.start_call(list_files)
+
     async def hash_large_files(
         self, state: MountState, paths: list[bytes] | None, is_rehash: bool = False
     ) -> tuple[dict[bytes, bytes], MountState]:
