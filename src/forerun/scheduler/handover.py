@@ -1,7 +1,7 @@
 """Decides when to offer a partition to another scheduler, which then takes it over as after a failure.
 
 Each scheduler gossips its utilization and the time that it spends per task. With its remaining tasks, those give the
-time that it still needs. A move must shorten the longer of the two schedulers' times by more than the pause it causes.
+time that it still needs. A move must shorten the longer of the two schedulers' times, including the takeover's own.
 """
 
 from collections import deque
@@ -11,15 +11,17 @@ from typing import NamedTuple
 from forerun.net.messages import PartitionKey
 from forerun.net.peer_messages import Demand
 
-SAMPLE_COUNT = 5  # The measurements span this many liveness checks.
+UTILIZATION_SAMPLE_COUNT = 5  # One sample is taken at each liveness check.
+COST_SAMPLE_COUNT = 16  # The time per task is too noisy over a shorter window.
 MIN_SAMPLED_TASKS = 200
 OVERLOAD_UTILIZATION = 0.8
 # A busy scheduler handles larger batches, so it limits the job only if its slots idle despite a backlog.
 MAX_OVERLOAD_SLOT_UTILIZATION = 0.7
-MIN_OVERLOAD_S = 1.5  # Longer than the measurements span, so that one burst of work moves nothing.
+MIN_OVERLOAD_S = 1.5  # Longer than the utilization's window, so that one burst of work moves nothing.
 MIN_GAIN_S = 2.0
 MIN_GAIN_FRACTION = 0.2
-MOVE_INTERVAL_S = 1.5  # Between two moves that involve one scheduler, so that each is measured before the next.
+TAKEOVER_DURATION_S = 2.0  # To load a large partition and adopt its results.
+MOVE_INTERVAL_S = 4.0  # Between two moves that involve one scheduler, so that each is measured before the next.
 OFFER_INTERVAL_S = 0.5
 # A scheduler that is not overloaded still gives a partition to one that has none, so that less fails at once. It waits
 # this long first, and does so only if the job has longer than that to run.
@@ -44,7 +46,7 @@ class HandoverPlanner:
         self._name = name
         self._remaining_counts: dict[PartitionKey, int] = {}
         self._produced_count = 0
-        self._samples: deque[_Sample] = deque(maxlen=SAMPLE_COUNT)
+        self._samples: deque[_Sample] = deque(maxlen=COST_SAMPLE_COUNT)
         self._overloaded_since = inf
         self._task_rate = 0.0
         self._unused_since: dict[str, float] = {}  # For the schedulers without a partition.
@@ -65,18 +67,17 @@ class HandoverPlanner:
             self._changed_at = now
         self._produced_count += sum(max(previous.get(key, 0) - count, 0) for key, count in remaining_counts.items())
         self._samples.append(_Sample(now, busy_s, slot_busy_s, self._produced_count))
-        started_at, started_busy_s, started_slot_busy_s, started_count = self._samples[0]
+        first_index = max(len(self._samples) - UTILIZATION_SAMPLE_COUNT, 0)
+        started_at, started_busy_s, started_slot_busy_s, started_count = self._samples[first_index]
         if now > started_at:
-            task_count, spent_s = self._produced_count - started_count, busy_s - started_busy_s
-            cost_s = spent_s / task_count if task_count >= MIN_SAMPLED_TASKS else self.load.task_cost_s
-            self.load = SchedulerLoad(spent_s / (now - started_at), cost_s)
-            self._task_rate = task_count / (now - started_at)
+            self.load = SchedulerLoad((busy_s - started_busy_s) / (now - started_at), self._estimate_task_cost_s())
+            self._task_rate = (self._produced_count - started_count) / (now - started_at)
             has_idle_slots = slot_busy_s - started_slot_busy_s < MAX_OVERLOAD_SLOT_UTILIZATION * (now - started_at)
             is_overloaded = self.load.utilization >= OVERLOAD_UTILIZATION and has_idle_slots and has_backlog
             self._overloaded_since = min(self._overloaded_since, now) if is_overloaded else inf
 
     def accept_offer(self, now: float) -> bool:
-        if now < self._accepted_at + MOVE_INTERVAL_S:
+        if now < max(self._accepted_at, self._changed_at) + MOVE_INTERVAL_S:
             return False
         self._accepted_at = now
         return True
@@ -99,6 +100,11 @@ class HandoverPlanner:
             self._offered_at[move[0]] = now
         return move
 
+    def _estimate_task_cost_s(self) -> float:
+        first, last = self._samples[0], self._samples[-1]
+        task_count = last.produced_count - first.produced_count
+        return (last.busy_s - first.busy_s) / task_count if task_count >= MIN_SAMPLED_TASKS else self.load.task_cost_s
+
     def _plan_load_shedding(self, peers: dict[str, Demand]) -> tuple[str, PartitionKey] | None:
         own_cost_s, own_count = self.load.task_cost_s, sum(self._remaining_counts.values())
         best_s = own_count * own_cost_s - max(MIN_GAIN_S, MIN_GAIN_FRACTION * own_count * own_cost_s)
@@ -109,7 +115,7 @@ class HandoverPlanner:
             cost_s = demand.task_cost_s if is_measured else min(demand.task_cost_s or inf, own_cost_s)
             peer_count = sum(demand.remaining_counts.values())
             for key, count in self._remaining_counts.items():
-                duration_s = max((own_count - count) * own_cost_s, (peer_count + count) * cost_s)
+                duration_s = max((own_count - count) * own_cost_s, (peer_count + count) * cost_s + TAKEOVER_DURATION_S)
                 if duration_s < best_s:
                     best_s, best_move = duration_s, (name, key)
         return best_move
