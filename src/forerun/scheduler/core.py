@@ -276,6 +276,7 @@ class Scheduler:
     def apply_assignments(self, assignments: Assignments) -> None:
         if assignments.revision >= self.partitions.assignments.revision:
             self.partitions.apply_assignments(assignments)
+            self._ownership.record_assignments(assignments)
             self._shares.set_jobs([assignment.job for assignment in assignments.jobs])
             self._claim_partitions()
             self._update_quarantines()

@@ -16,6 +16,9 @@ GOSSIPING_TIMEOUT_BEATS = 20  # It is alive but reaches no stores or no workers.
 UNREACHABLE_TIMEOUT_BEATS = 20  # It reaches the stores and workers, but not this scheduler.
 MAX_BACKOFF = 16.0
 BACKOFF_DECAY = 0.995
+# Adoption blocks the new owner's event loop. If that expired it, each successor would block and expire in turn.
+ADOPTED_TASKS_PER_BEAT = 10_000
+ADOPTION_WINDOW_BEATS = 20  # The adoption starts within this many beats after the claim.
 
 
 @dataclass
@@ -28,6 +31,8 @@ class _PeerLiveness:
     expired: bool = False
     backoff: float = 1
     departed_incarnation: int = 0
+    adoption_beats: int = 0  # Extends SILENT_TIMEOUT_BEATS after it has taken a partition over.
+    beats_since_takeover: int = 0  # Only those in which its own heartbeat advanced.
 
     def is_suspected(self) -> bool:
         return self.expired or min(self.missed_beats, self.silent_beats) >= DISCONNECTED_TIMEOUT_BEATS * self.backoff
@@ -36,7 +41,7 @@ class _PeerLiveness:
         if not self.connected:
             return DISCONNECTED_TIMEOUT_BEATS * self.backoff
         is_silent = self.silent_beats >= DISCONNECTED_TIMEOUT_BEATS
-        return (SILENT_TIMEOUT_BEATS if is_silent else GOSSIPING_TIMEOUT_BEATS) * self.backoff
+        return (SILENT_TIMEOUT_BEATS + self.adoption_beats if is_silent else GOSSIPING_TIMEOUT_BEATS) * self.backoff
 
 
 class OwnershipTracker:
@@ -47,6 +52,7 @@ class OwnershipTracker:
         self._name = name
         self._heartbeat = Heartbeat(incarnation, 0, 0)
         self._peers = {peer: _PeerLiveness() for peer in scheduler_names if peer != name}
+        self._epochs: dict[tuple[int, int], int] = {}  # By job key and partition.
 
     def is_own(self, ownership: Ownership) -> bool:
         return ownership.scheduler == self._name and ownership.incarnation == self._heartbeat.incarnation
@@ -58,6 +64,18 @@ class OwnershipTracker:
     def record_departure(self, name: str, incarnation: int) -> None:
         peer = self._peers[name]
         peer.expired, peer.departed_incarnation = True, incarnation
+
+    def record_assignments(self, assignments: Assignments) -> None:
+        """Extend the timeout of each peer that has just taken a partition over, in proportion to its size."""
+        previous_epochs, self._epochs = self._epochs, {}
+        for assignment in assignments.jobs:
+            job = assignment.job
+            for index, ownership in enumerate(assignment.owners):
+                self._epochs[job.key, index] = ownership.epoch
+                peer = self._peers.get(ownership.scheduler or "")
+                if peer and 0 < previous_epochs.get((job.key, index), 0) < ownership.epoch:
+                    peer.adoption_beats += job.task_count // (job.partition_count * ADOPTED_TASKS_PER_BEAT)
+                    peer.beats_since_takeover = 0
 
     def build_heartbeat(self, worker_count: int) -> Heartbeat:
         self._heartbeat = Heartbeat(self._heartbeat.incarnation, self._heartbeat.sequence + 1, worker_count)
@@ -84,6 +102,9 @@ class OwnershipTracker:
             peer.missed_beats = 0
             peer.unreachable_beats += 1
             peer.expired = False
+            peer.beats_since_takeover += 1
+            if peer.beats_since_takeover >= ADOPTION_WINDOW_BEATS:
+                peer.adoption_beats = 0
         return [name for name, peer in self._peers.items() if peer.expired]
 
     def find_claimable(self, assignments: Assignments) -> Iterator[Claim]:

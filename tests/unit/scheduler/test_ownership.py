@@ -4,6 +4,8 @@ from types import SimpleNamespace
 import pytest
 
 from forerun.scheduler.ownership import (
+    ADOPTED_TASKS_PER_BEAT,
+    ADOPTION_WINDOW_BEATS,
     DISCONNECTED_TIMEOUT_BEATS,
     SILENT_TIMEOUT_BEATS,
     UNREACHABLE_TIMEOUT_BEATS,
@@ -89,3 +91,26 @@ def test_claim_is_predicted_before_the_timeout_and_until_the_owner_is_heard(trac
     assert [claim.ownership for claim in tracker.predict_claims(assignments)] == [Ownership("a", 1, 5)]
     tracker.record_contact("b", connected=True)
     assert not tracker.predict_claims(assignments)
+
+
+@pytest.mark.parametrize(
+    ("previous_owner", "elapsed_beats", "is_connected", "expected_beats"),
+    [
+        (Ownership("a", 1, 1), ADOPTION_WINDOW_BEATS - 1, True, SILENT_TIMEOUT_BEATS + 18),
+        (Ownership("a", 1, 1), ADOPTION_WINDOW_BEATS, True, SILENT_TIMEOUT_BEATS),
+        (Ownership("a", 1, 1), 1, False, DISCONNECTED_TIMEOUT_BEATS),
+        (Ownership(), 1, True, SILENT_TIMEOUT_BEATS),
+    ],
+)
+def test_timeout_is_longer_only_for_a_connected_peer_that_may_be_adopting(
+    tracker, previous_owner, elapsed_beats, is_connected, expected_beats
+):
+    job = SimpleNamespace(key=0, task_count=18 * ADOPTED_TASKS_PER_BEAT, partition_count=1)
+    new_owner = Ownership("b", 2, previous_owner.epoch + 1)
+    for revision, owner in enumerate([previous_owner, new_owner, new_owner]):
+        tracker.record_assignments(Assignments(revision, [Assignment(job, [owner])]))
+    for index in range(elapsed_beats):
+        exchange_heartbeat(tracker, heartbeat := Heartbeat(2, 2 + index, 4))
+    tracker.record_contact("b", is_connected)
+
+    assert count_beats_until_lost(tracker, repeat(heartbeat)) == expected_beats
