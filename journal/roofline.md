@@ -150,7 +150,43 @@ A second cluster, with the job growing in proportion (375,000 tasks per schedule
   Partitions have equal sizes and are never moved from a healthy owner, so the slowest machine sets the makespan. That does
   not explain everything, since the steady rate was about 340,000 tasks/s; the rest was not profiled.
 
-Giving faster schedulers more partitions is the obvious next design. It was not built.
+[Handover](adoption.md#handover) then gave faster schedulers more partitions, and two runs a side showed 76 to 94%.
+
+### A longer series
+
+That figure did not hold. This series used `nightly --time-scale 0`, 60 one-core workers and one-core schedulers.
+
+At 3feddf0 one scheduler ran `--samples 10000` in 15.0, 14.4 and 15.3 s, or 33,500 tasks/s. Its machine was average:
+`state_machines.py nightly --samples 1000 --time-scale 0` took 16.3 µs per task there, and 12.3 to 22.6 µs on the sixteen, with
+a mean of 15.9. Sixteen schedulers ran `--samples 120000`:
+
+| Handover rule | Timeout during adoption | Cores per store | Makespan, s | Submission, s | Efficiency |
+| --- | --- | --- | --- | --- | --- |
+| 3feddf0 | 1.75 s | 2 | 26.6, 37.4, 34.2 | 11.5, 10.6, 10.2 | 30-42% |
+| No load shedding | 1.75 s | 2 | 24.1, 22.5 | 7.9, 10.2 | 46-50% |
+| e483eaf | 1.75 s | 2 | 20.0, 25.4, 25.5 | 9.8, 9.9, 9.2 | 44-56% |
+| 3feddf0 | Extended | 2 | 24.6, 22.2, 28.5 | 10.2, 9.3, 9.7 | 39-50% |
+| e483eaf | Extended (2038830) | 2 | 20.4 | 10.2 | 55% |
+| e483eaf | Extended (2038830) | 6 | 20.8, 21.5, 20.1 | 10.4, 10.0, 7.9 | 52-56% |
+
+Every job succeeded. Ledgers were checked for one scheduler, the first run of the first row and the fifth row; no worker was
+quarantined after those. The variants ran in sequence while the hosts' load varied, so differences of a few seconds may be noise.
+
+- **Handover acted on noise.** The time per task was measured over one second, and a takeover inflated it, so a receiver soon
+  offered a partition itself. The first run had 13 moves, and three partitions moved twice. The window is now four seconds, a move is charged
+  two seconds, and a scheduler that has just lost a partition declines offers. The last row had 3, 5 and 6 moves.
+- **Adoption outlasted the failure timeout.** It is one event, which took up to 2.4 s when the stores lagged. In both of the
+  slowest runs, one partition changed owner every 3 s, five or six times, without a commit. The backoff after a false suspicion
+  is per peer, so it does little among sixteen. A connected new owner now gets one more heartbeat for each 10,000 tasks of the
+  partition, and the fourth row had no such sequence. In exchange, a machine that goes silent within 5 s of a takeover is
+  detected later: by 3 s for 125,000 tasks. Adoption in slices would avoid that, and was not built.
+- **The stores were a wrong guess for the makespan.** With two cores they were up to 90% busy, and up to 1.6 million results
+  awaited their commit. Six cores cut that backlog below 100,000 and adoption to at most 0.4 s, but not the best makespan.
+- **The rest is mostly cost per task.** In the last run a scheduler's core was saturated for about 16 of the 20 s: 43 µs per
+  task, against 30 µs alone. A tenth of that was steal time. The single scheduler also slowed, to 27,400 and 30,500 tasks/s,
+  while the other fifteen machines ran `state_machines.py`; against those runs the efficiency is 60 to 65%. A scheduler that has
+  finished its partitions still uses about 15% of its core until the job ends, which was not attributed. A profile of a busy one
+  was flat, with 14% in sending frames.
 
 ## What did not help
 
