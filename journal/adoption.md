@@ -83,6 +83,7 @@ from 310 to 350 B per task. It now needs 20% and 2 s.
 With 60 workers and instant tasks, one scheduler verified 24,300 and 27,800 tasks/s, and 16 unequal ones 338,000 and 365,000:
 76 to 94% efficiency, against 50 to 63% with fixed owners at db27b0b. Handovers adopted 108,000 and 119,000 of the 6 million
 attempts. Two runs per side on machines whose speeds vary do not separate handover's gain from the draw of machines.
+[A longer series](roofline.md#a-longer-series) gave 30 to 42%, and 52 to 56% after two fixes.
 
 ## Loading before the claim
 

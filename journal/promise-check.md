@@ -130,7 +130,31 @@ Still open:
   group's ids and published files are exported as they are.
 
 The level window, bulk reuse, redaction and the deletion of released outputs were read, and met only their own tests and
-the random faults. Nothing ran on separate machines.
+the random faults.
+
+### Partitions and power loss
+
+Two histories were recorded with `--cluster` at 1635330, one after the other on the same 13 virtual machines: 3 stores,
+3 schedulers, 6 workers with 4 slots, and the client. A power loss dropped unsynced writes. Neither history had a violation, no
+node logged a traceback or a `critical` line, and no worker was quarantined.
+
+| Seed | `--duration` | Partitions | Power losses | Of every store, scheduler, worker | Jobs | Jobs of 34,000 tasks | Commits | Reused | Adopted |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 71 | 240, the first 40 s without faults | 11, two of them one-way | 15 | 6, 0, 0 | 37 | 0 | 47,037 | 10,914 | 117 |
+| 64 | 200 | 8 | 8 | 5, 1, 1 | 25 | 3 | 167,471 | 48,530 | 1,658 |
+
+With `--cluster`, jobs have no mounts and no backup is restored. The checker does not know the outages' times, so of P4 it checks
+only that acknowledged jobs survive. Every node returned after its fault.
+
+T13 was repeated at 2038830 with `benchmarks/interruptions.py --task-s 60 --cluster FILE`, on 60 workers and 16 schedulers, one
+run each. Every ledger was correct, and no attempt was replaced or recomputed.
+
+| Fault | Time beyond 60 s | Extra executions |
+| --- | --- | --- |
+| Every worker cut off from 31 s to 35 s | 0.22 s | 3 |
+| Every worker cut off from 31 s to 91 s | 32.4 s | 6 |
+| Every scheduler killed for 4 s | 0.16 s | 0 |
+| Every worker killed at 16 s and started at 20 s | 21.6 s | The killed ones |
 
 ## Third check
 
