@@ -27,3 +27,13 @@ scheduler knows which outputs can go.
 The first rule passed a test with `--disk-mb 40` on a large disk, and only the real small filesystem showed the fault. The
 second is also simpler, because transfer time never falls inside a slot. Its cost is that a worker whose budget is used
 runs one fetching execution at a time.
+
+## Space that eviction does not free at once
+
+Twelve tasks with a stored file of 25 MB each, on disks of 40 MiB, failed once in a full run of the tests. The failure's message
+was not kept. Twelve repetitions all succeeded, but with 29 to 52 attempts, so the test had been passing on its retries.
+
+A download started as soon as the cache had evicted enough. Two things can still occupy the space then: the pieces of a cancelled
+execution's download, which continues for 0.3 s, and an evicted file that a dying sandbox has mounted. A download that does not fit
+now cancels the former, and waits up to 1 s for the latter. The two were not measured separately. All twelve repetitions then
+needed exactly 12 attempts, and the test now bounds that count.

@@ -29,5 +29,7 @@ def test_stored_files_that_fit_one_at_a_time(cluster, task_count, size):
     inputs = [task["id"] for task in tasks]
     statements = ["head -c 30000000 /dev/zero > scratch", "sort -u inputs/*/output > output"]
     job = SubmittedJob(cluster, [*tasks, create_command("last", *statements, inputs=inputs)])
-    assert job.run_to_end().committed_count == task_count + 1
+    report = job.run_to_end()
+    assert report.committed_count == task_count + 1
+    assert report.attempt_count < 2 * report.committed_count
     assert job.read_outputs() == {"last": f"{size}\n"}

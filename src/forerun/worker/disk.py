@@ -1,7 +1,9 @@
 """The free space and the budget of a worker's disk, and whether the task or the worker is at fault when it runs out."""
 
+import asyncio
 import re
 import shutil
+import time
 from pathlib import Path
 
 from forerun.blocking import CHUNK_BYTES
@@ -15,6 +17,9 @@ MIN_FREE_BYTES = 10 << 30
 CACHE_FRACTION = 0.75
 RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
 MAX_DIRTY_BYTES = 2 << 30
+
+_SPACE_TIMEOUT_S = 1.0
+_SPACE_POLL_INTERVAL_S = 0.02
 
 
 class DiskSpaceError(ExecutionError):
@@ -48,6 +53,12 @@ class Disk:
             return shutil.disk_usage(self._directory).free
         except OSError:
             return 0
+
+    async def wait_for_space(self, size: int) -> None:
+        """An evicted blob keeps its space until the kernel has destroyed the last sandbox that mounted it."""
+        deadline = time.monotonic() + _SPACE_TIMEOUT_S
+        while size > self.get_free_bytes() and time.monotonic() < deadline:
+            await asyncio.sleep(_SPACE_POLL_INTERVAL_S)
 
     def check_space(self, subject: str, size: int) -> None:
         """Raise ExecutionError if size bytes cannot fit, before writing them fails the other executions too."""

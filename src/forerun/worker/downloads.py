@@ -54,6 +54,10 @@ class DownloadTable:
             raise errors[0]
         return [address for task in tasks if not task.cancelled() for address in task.result()]
 
+    async def cancel_abandoned(self) -> None:
+        """Free the disk space of the downloads that no execution waits for."""
+        await cancel_tasks([self._tasks[digest] for digest in self._timers])
+
     async def close(self) -> None:
         await cancel_tasks(self._tasks.values())
 

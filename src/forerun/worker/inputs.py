@@ -209,6 +209,10 @@ class InputFetcher:
             large_digests = [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]
             corrupt_senders = []
             if large_digests and self._is_worker:
+                large_bytes = sum(plan.files[digest].size for digest in large_digests)
+                if large_bytes > self._cache.disk.get_free_bytes():
+                    await self._downloads.cancel_abandoned()
+                    await self._cache.disk.wait_for_space(large_bytes)
                 corrupt_senders = await self._downloads.download_blobs(large_digests, sources, client, count_bytes)
             # A large blob that is still missing is read from one source at a time, which names each one's failure.
             digests = target.select_missing(digests)
