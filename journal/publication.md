@@ -112,3 +112,16 @@ the connections before the burst. Handshakes took a fifth of the fetchers' sampl
 
 After `os.memfd_create` had returned once, we compared `dir()` of the system modules in both builds instead of forbidding that one
 name. This found `os.RWF_NOWAIT` in the workers' reads of packs. `tests/unit/test_portability.py` now forbids such names.
+
+## Reports of 64 KiB after the early start
+
+At 20eb28c, alternating on the development machine. In parentheses: the CPU-seconds that its host withheld during the command.
+
+| Seed | Plain, s | `--report-bytes 65536`, s |
+| --- | --- | --- |
+| 1 | 82.9 (not recorded) | 84.2 (16) |
+| 2 | 84.2 (280) | 91.9 (579) |
+| 3 | 86.9 (450) | 92.2 (574) |
+
+A separate run with `status` polling took 86.3 s, shortly after a plain one of about 82.1 s. These runs neither show nor exclude
+the 5% target. The median on a dedicated machine had been 3.3% before the early start.

@@ -73,3 +73,16 @@ steps as its thread pools fill after a burst: store-0 went from 16 threads to 40
 
 No worker is faulty in this workload beyond the uniform 0.5% of injected audit failures. One was quarantined twice in the
 first run, once in 19 jobs at 49ecc3e, and never in the final run. It cost capacity and no result.
+
+## The night in real time
+
+`run.py nightly --time-scale 1 --workers 600 --slots 1 --seed 31` ran once at 47ad5d8. Other work kept the machine's load average
+at 50 to 130, and once near 4,000.
+
+It took 7,941 s, and the ledger had no violation. That is 79.4 s on the compressed scale, where that commit took 86 s: submission
+and overhead shrink a hundredfold. The slots were busy for 114 minutes, and the last audits took 18 more. All 600 workers stayed
+healthy, 5,813 attempts were adopted, and nothing was recomputed.
+
+CPU time did not shrink with the rate. The eight schedulers used 1.9 cores on average, or 7.6 ms per task against 0.2 ms when
+compressed, and the workers 2.1 cores. Frames of one execution and the pings of 4,800 connections are the likely causes. It was
+not profiled.
