@@ -13,7 +13,7 @@ from pathlib import Path
 from forerun import Client, Job, Report, Result
 from forerun.cluster.local import LocalCluster, run_local_cluster
 from forerun.cluster.options import ClusterOptions
-from forerun.worker.synthetic import compute_output
+from forerun.worker.synthetic.outputs import compute_output
 
 WORKER_COUNT = 3
 GIB = 1 << 30

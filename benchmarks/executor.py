@@ -22,7 +22,7 @@ from unittest.mock import patch
 import psutil
 import uvloop
 
-from forerun.job.spec import SyntheticSpec
+from forerun.job.format.spec import SyntheticSpec
 from forerun.worker.request import Slot
 from tests.unit.executor.harness import JOB_KEY, Harness, Worker, create_command, create_request
 

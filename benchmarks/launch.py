@@ -17,8 +17,8 @@ from msgspec.structs import replace
 
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import NodeConfig, load_cluster_config
-from forerun.job.directories import DIRECTORY_FORMAT, DirectoryManifest
-from forerun.job.spec import CommandSpec, ExternalDirectory, ExternalFile, JobSettings
+from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
+from forerun.job.format.spec import CommandSpec, ExternalDirectory, ExternalFile, JobSettings
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output
 from forerun.worker.executor import Executor

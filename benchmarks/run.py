@@ -37,7 +37,7 @@ from platformdirs import user_cache_path
 from forerun import Client, Report
 from forerun.atomic import open_atomically
 from forerun.cli.progress import show_progress
-from forerun.client.commits import iterate_batches
+from forerun.client.reading.commits import iterate_batches
 from forerun.cluster.local import LocalCluster, run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.state import NodeRecord

@@ -16,14 +16,14 @@ from types import SimpleNamespace
 
 from msgspec import msgpack
 
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import compile_tasks
-from forerun.net.messages import FromWorker, Hello, ToWorker
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph
+from forerun.messages.worker import FromWorker, Hello, ToWorker
 from forerun.partition.components import StoredPartition
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
 from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import Assignment, Assignments, Counters, JobRecord, Ownership
-from forerun.worker.slots import WorkerSlots
+from forerun.worker.slots.machine import WorkerSlots
 from forerun.workloads.generate import Workload
 
 SCHEDULER = "scheduler-0"

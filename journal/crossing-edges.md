@@ -70,7 +70,7 @@ in a C++ port of the model, which was not kept.
 The limit was right and the estimate wrong. Four times the limit gained only 2 to 5 s. Exact exposure needs a sketch with every
 output and a message for every audit, and was not built. Counting levels is nearly as good, but the right number depends on the
 graph, and fan-in does not predict it. So a partition measures how ancestry widens on 32 of its own tasks when it is loaded
-(`partition/level_window.py`). It finds 5, 13, 27, 48 on the stencil, where the truth is 5, 13, 25, 41.
+(`partition/launch/level_window.py`). It finds 5, 13, 27, 48 on the stencil, where the truth is 5, 13, 25, 41.
 
 On new seeds (11-14) in `experiments/policy`, as makespan in seconds and extra attempts:
 

@@ -51,7 +51,7 @@ simulator already finished the job. The omissions had two other causes:
 | --- | --- |
 | Count an error only where a sibling has succeeded | Rejected: a task without siblings could never be omitted. |
 | Try every domain | Rejected by arithmetic: a typo in 40,000 tasks would run 24 million times on 600 hosts. |
-| After the last retry, keep the attempt open and direct it to machines that differ | Chosen (`partition/attribution.py`). Siblings and fingerprints only select further machines, so a wrong grouping costs executions and no result. |
+| After the last retry, keep the attempt open and direct it to machines that differ | Chosen (`partition/failures/attribution.py`). Siblings and fingerprints only select further machines, so a wrong grouping costs executions and no result. |
 
 A probe uses no retry and cancels no partner. It ends because each round adds a domain, at most 16, or counts as
 repeated, at most 24 times. On equal hosts that have run the step, a bad sample costs about two further executions. The

@@ -23,7 +23,7 @@ The budget is about half a second for 2M tasks.
 | mesh | 72.34 / 13.87 | 918.16 / 1.03 | 916.41 / 1.00 |
 
 Ranges of lines are hard to beat on a generator's own order, and fail on anything else. Hashing needs good groups. The
-third column is the product (`job/partitioning.py` describes it). It rests on one observation: an edge between two tasks
+third column is the product (`job/compile/partitioning.py` describes it). It rests on one observation: an edge between two tasks
 of low degree is private to a sample, and an edge at a reference or a join is not. Adding edges in order of degree
 therefore recovers samples, batches and panels with no hint. On the full main job it gives 20,831 remote inputs whether
 groups are right, absent or random, and whether or not lines are shuffled.

@@ -13,8 +13,8 @@ from pathlib import Path
 
 from msgspec import Struct, json
 
-from forerun.job.paths import INPUTS_DIRECTORY
-from forerun.job.spec import CommandSpec
+from forerun.job.format.paths import INPUTS_DIRECTORY
+from forerun.job.format.spec import CommandSpec
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 
 

@@ -13,7 +13,7 @@ from msgspec import msgpack
 
 from benchmarks.peers.backend import Backend, Launch
 from benchmarks.peers.execution import SPEC_DECODER, Result, compute_ledger_digest
-from forerun.job.graph import PartitionGraph
+from forerun.job.format.graph import PartitionGraph
 
 RemoteOutputs = list[tuple[int, bytes]]  # Task index and verified output.
 Event = bytes | RemoteOutputs | BaseException

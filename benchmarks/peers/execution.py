@@ -8,9 +8,9 @@ from hashlib import sha256
 from msgspec import msgpack
 
 from benchmarks.peers.commands import OUTPUT_DECODER, execute_command
-from forerun.job.spec import CommandSpec, JobSettings, SyntheticSpec, TaskSpec
-from forerun.worker.burner import burn_thread_cpu
-from forerun.worker.synthetic import FaultInjector, compute_output, corrupt_output
+from forerun.job.format.spec import CommandSpec, JobSettings, SyntheticSpec, TaskSpec
+from forerun.worker.synthetic.burner import burn_thread_cpu
+from forerun.worker.synthetic.outputs import FaultInjector, compute_output, corrupt_output
 
 # Both peers pass one bytes object faster than any structure, so requests and results are encoded tuples.
 Request = tuple[int, int, bool, bytes, bytes, bytes]  # Node, attempt number, is_audit, settings, spec, joined inputs.

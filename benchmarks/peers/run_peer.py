@@ -23,10 +23,10 @@ from msgspec import Struct, json, msgpack
 from benchmarks.peers.backend import Backend, Launch
 from benchmarks.peers.coordinator import Coordinator, Event
 from benchmarks.peers.isolation import require_isolation
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import compile_job_file
-from forerun.job.partitioning import LARGE_JOB_TASK_COUNT
-from forerun.job.spec import JobSettings, SyntheticSpec
+from forerun.job.compile.compiler import compile_job_file
+from forerun.job.compile.partitioning import LARGE_JOB_TASK_COUNT
+from forerun.job.format.codec import decode_graph
+from forerun.job.format.spec import JobSettings, SyntheticSpec
 
 OFFLINE_ENVIRONMENT = {"RAY_USAGE_STATS_ENABLED": "0", "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0"}
 # A variable that is already set overrides these. See journal/peers.md.

@@ -29,13 +29,13 @@ from forerun.blobs import pieces
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import NodeConfig, load_cluster_config
 from forerun.machine import limit_malloc_arenas, retain_transfer_buffers
-from forerun.net.messages import PartitionKey
+from forerun.messages.worker import PartitionKey
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, OutputFile
-from forerun.worker import downloads, inputs, swarm
 from forerun.worker.executor import Executor
-from forerun.worker.inputs import plan_inputs
 from forerun.worker.request import ExecutionError
+from forerun.worker.transfer import downloads, inputs, swarm
+from forerun.worker.transfer.inputs import plan_inputs
 
 MB = 1_000_000
 FIRST_PORT = 12_100

@@ -4,7 +4,7 @@ from contextlib import ExitStack
 from unittest.mock import patch
 
 from forerun.blobs import pieces
-from forerun.worker import downloads, swarm
+from forerun.worker.transfer import downloads, swarm
 
 
 class TreeDownload(swarm.SwarmDownload):

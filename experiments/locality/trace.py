@@ -13,9 +13,9 @@ import time
 from pathlib import Path
 
 from forerun.outputs import FileSet
-from forerun.worker.downloads import DownloadTable
-from forerun.worker.queue import ExecutionQueue
-from forerun.worker.slots import WorkerSlots
+from forerun.worker.slots.machine import WorkerSlots
+from forerun.worker.slots.queue import ExecutionQueue
+from forerun.worker.transfer.downloads import DownloadTable
 
 SAMPLE_INTERVAL_S = 1.0
 

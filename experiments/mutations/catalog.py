@@ -36,30 +36,36 @@ MUTATIONS = {
         "partition/reactor", "self.parts.specs.read_task_id(attempt.vertex)", "output.task_id"
     ),
     "accept-superseded-attempt": edit_source(
-        "partition/rollbacks", "withdraw_executions(own,", "withdraw_executions([],"
+        "partition/failures/rollbacks", "withdraw_executions(own,", "withdraw_executions([],"
     ),
     "accept-old-epoch-messages": edit_source(
-        "partition/edges", "return subscription.owner.epoch == envelope.sender_epoch and is_in_sequence", "return True"
+        "partition/edges/handler",
+        "return subscription.owner.epoch == envelope.sender_epoch and is_in_sequence",
+        "return True",
     ),
-    "reuse-attempt-numbers": edit_source("partition/replay", "(claim.ownership.epoch - 1) * ATTEMPTS_PER_EPOCH", "0"),
-    "announce-before-commit": edit_source("partition/exports", "== COMMITTED else", ">= COMMITTED - 1 else"),
+    "reuse-attempt-numbers": edit_source(
+        "partition/takeover/replay", "(claim.ownership.epoch - 1) * ATTEMPTS_PER_EPOCH", "0"
+    ),
+    "announce-before-commit": edit_source("partition/edges/exports", "== COMMITTED else", ">= COMMITTED - 1 else"),
     "confirm-fenced-append": edit_source(
         "scheduler/core", "self.partitions.abandon_partition(claim)", "self.confirm_commit(claim)"
     ),
     "drop-epoch-fence": Edit("tests/simulation/sink.py", "if not self._is_current(claim) or append", "if append"),
     "snapshot-supersedes-everything": edit_source(
-        "partition/edges", "if tasks.get_attempt_id(each) not in current_ids", ""
+        "partition/edges/handler", "if tasks.get_attempt_id(each) not in current_ids", ""
     ),
-    "snapshot-omits-running-attempts": edit_source("partition/edges", ".union(snapshot.running_ids)", ""),
+    "snapshot-omits-running-attempts": edit_source("partition/edges/handler", ".union(snapshot.running_ids)", ""),
     "audit-in-same-domain": edit_source("placement/selection", "yield {excluded_domain}\n", "yield set()\n"),
     "accept-results-from-one-domain": edit_source(
-        "partition/attempts", "partner.domain != site.domain and partner.worker != site.worker", "True"
+        "partition/state/attempts", "partner.domain != site.domain and partner.worker != site.worker", "True"
     ),
     "count-speculative-errors": edit_source(
-        "partition/failures", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
+        "partition/failures/handler", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
     ),
-    "one-domain-fails-a-task": edit_source("partition/retries", "if len(kinds) > 1 else None", "if kinds else None"),
-    "omit-published-output": edit_source("partition/commits", "(is_published | (outputs", "((outputs"),
+    "one-domain-fails-a-task": edit_source(
+        "partition/failures/retries", "if len(kinds) > 1 else None", "if kinds else None"
+    ),
+    "omit-published-output": edit_source("partition/commit/pipeline", "(is_published | (outputs", "((outputs"),
     "trust-recomputed-output": edit_source(
         "partition/reactor", "digest == parts.outputs.get_digest(attempt.vertex)", "True"
     ),
@@ -70,31 +76,33 @@ MUTATIONS = {
         "partition/reactor", "self.parts.imports.reset_subscriptions(scheduler)", "pass"
     ),
     "never-report-consumed": edit_source(
-        "partition/imports", "self._send_if_synchronized(partition, Consumed(tasks))", "pass"
+        "partition/edges/imports", "self._send_if_synchronized(partition, Consumed(tasks))", "pass"
     ),
-    "ignore-memory": edit_source("worker/slots", " or dispatch.memory_mb > self._free_memory_mb", ""),
-    "revoke-in-every-job": edit_source("worker/slots", "partition.key.job_key == job_key and ", ""),
+    "ignore-memory": edit_source("worker/slots/machine", " or dispatch.memory_mb > self._free_memory_mb", ""),
+    "revoke-in-every-job": edit_source("worker/slots/machine", "partition.key.job_key == job_key and ", ""),
     # Adoption
     "adopt-logged-supersession": edit_source(
-        "partition/adoption", "return attempt_id in self._superseded_ids", "return False"
+        "partition/takeover/adoption", "return attempt_id in self._superseded_ids", "return False"
     ),
     "adopt-what-an-earlier-owner-omitted": edit_source(
-        "partition/adoption", "if get_attempt_epoch(attempt_id) < self._adoption_epoch and", "if False and"
+        "partition/takeover/adoption", "if get_attempt_epoch(attempt_id) < self._adoption_epoch and", "if False and"
     ),
     "adopt-without-inputs": edit_source(
-        "partition/adoption", "tasks.states[each] in (RUNNING, COMMITTED) for", "True for"
+        "partition/takeover/adoption", "tasks.states[each] in (RUNNING, COMMITTED) for", "True for"
     ),
     "adopt-any-remote-input": edit_source(
-        "partition/builder", "[numbers[each] for each in input_vertices if", "[1 for each in input_vertices if"
+        "partition/launch/builder", "[numbers[each] for each in input_vertices if", "[1 for each in input_vertices if"
     ),
-    "launch-before-adoption-is-logged": edit_source("partition/commits", "self._is_adoption_logged and self", "self"),
+    "launch-before-adoption-is-logged": edit_source(
+        "partition/commit/pipeline", "self._is_adoption_logged and self", "self"
+    ),
     "replace-before-supersession-is-logged": edit_source(
-        "partition/commits",
+        "partition/commit/pipeline",
         "        self._superseded += attempts\n",
         "        self._tasks.reopen_tasks([each.vertex for each in attempts], self._min_attempt_number)\n",
     ),
     "log-only-the-root-of-a-rollback": edit_source(
-        "partition/commits", "for attempt in self._superseded],", "for attempt in self._superseded[:1]],"
+        "partition/commit/pipeline", "for attempt in self._superseded],", "for attempt in self._superseded[:1]],"
     ),
     "replace-adopted-attempt-in-its-epoch": edit_source(
         "lineage/tasks", "if numbers[vertex] < min_attempt_number:", "if False:"
@@ -103,49 +111,57 @@ MUTATIONS = {
         "scheduler/reports", "tables.executions.request_executions(adopted, role)", "pass"
     ),
     "ignore-inventoried-pins": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
-    "never-discard-results": edit_source("partition/commits", "self._instructions.discard_results(", "len("),
+    "never-discard-results": edit_source("partition/commit/pipeline", "self._instructions.discard_results(", "len("),
     "trust-recomputed-sizes": edit_source(
-        "partition/outputs", "return not isinstance(output, FileSet) or", "return True or"
+        "partition/state/outputs", "return not isinstance(output, FileSet) or", "return True or"
     ),
-    "apply-part-of-a-snapshot": edit_source("partition/imports", "if not part.is_last:", "if False:"),
+    "apply-part-of-a-snapshot": edit_source("partition/edges/imports", "if not part.is_last:", "if False:"),
     # Omissions
-    "omit-any-failure": edit_source("partition/omissions", "elif is_omissible:", "elif True:"),
+    "omit-any-failure": edit_source("partition/failures/omissions", "elif is_omissible:", "elif True:"),
     "omit-machine-faults": edit_source(
-        "partition/failures", "error.message, False, error", "error.message, True, error"
+        "partition/failures/handler", "error.message, False, error", "error.message, True, error"
     ),
-    "omit-one-too-many": edit_source("partition/omissions", ">= limit:", ">= limit + bool(limit):"),
+    "omit-one-too-many": edit_source("partition/failures/omissions", ">= limit:", ">= limit + bool(limit):"),
     "omit-before-it-is-logged": edit_source(
-        "partition/omissions",
+        "partition/failures/omissions",
         "self.unlogged += [",
         "tasks.confirm_omissions([each for each, _ in edges]); [",
     ),
-    "omission-outside-input-digest": edit_source("partition/commits", "input_digests[row] = omissions", "omissions"),
-    "retry-runs-omitted-input": edit_source("partition/omissions", "if not self._kept_failures:", "if True:"),
+    "omission-outside-input-digest": edit_source(
+        "partition/commit/pipeline", "input_digests[row] = omissions", "omissions"
+    ),
+    "retry-runs-omitted-input": edit_source("partition/failures/omissions", "if not self._kept_failures:", "if True:"),
     "retry-keeps-uncommitted-omissions": edit_source(
-        "partition/replay", "if batch.run == claim.job.run for each in batch.omissions", "for each in batch.omissions"
+        "partition/takeover/replay",
+        "if batch.run == claim.job.run for each in batch.omissions",
+        "for each in batch.omissions",
     ),
     # Reuse
-    "reuse-on-any-inputs": edit_source("partition/candidates", "startswith(input_digest,", 'startswith(b"",'),
-    "reuse-in-bulk-on-any-inputs": edit_source("partition/candidates", "return is_equal", "return is_equal | True"),
+    "reuse-on-any-inputs": edit_source("partition/reuse/candidates", "startswith(input_digest,", 'startswith(b"",'),
+    "reuse-in-bulk-on-any-inputs": edit_source(
+        "partition/reuse/candidates", "return is_equal", "return is_equal | True"
+    ),
     "reuse-ignores-spec": edit_source("client/reuse/identity", "tasks[~is_equal | (", "tasks[("),
     "reuse-ignores-environment": edit_source("client/reuse/identity", "(job.settings != earlier.settings)", "False"),
     "reuse-ignores-resources": edit_source(
         "client/reuse/identity", "add_reason(has_other_resources, Reason.RESOURCES)", "pass"
     ),
     "reuse-ignores-host-programs": edit_source("client/reuse/identity", "if has_same_programs or", "if True or"),
-    "reuse-ignores-pinned-mounts": edit_source("partition/reuse", "not expected.items() <= pinned.items()", "False"),
+    "reuse-ignores-pinned-mounts": edit_source(
+        "partition/reuse/handler", "not expected.items() <= pinned.items()", "False"
+    ),
     "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= len(self.job_ids)", "= 0"),
-    "commit-reused-result-at-once": edit_source("partition/frontier", "if vertex in held or", "if"),
+    "commit-reused-result-at-once": edit_source("partition/commit/frontier", "if vertex in held or", "if"),
     "hold-ignores-other-inputs": edit_source(
-        "partition/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
+        "partition/reuse/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
     ),
     "plan-ignores-other-inputs": edit_source(
         "client/reuse/planner", "concatenate([job.list_consumers(tasks), ", "concatenate(["
     ),
-    "recompute-small-reused-result": edit_source("partition/candidates", "if is_inline and", "if False and"),
-    "hold-for-ever": edit_source("partition/reuse", "if not may_wait or self", "if self"),
+    "recompute-small-reused-result": edit_source("partition/reuse/candidates", "if is_inline and", "if False and"),
+    "hold-for-ever": edit_source("partition/reuse/handler", "if not may_wait or self", "if self"),
     "rollback-keeps-stored-mark": edit_source(
-        "partition/rollbacks", "self._outputs.unmark_published(superseded)", "pass"
+        "partition/failures/rollbacks", "self._outputs.unmark_published(superseded)", "pass"
     ),
-    "replay-forgets-stored-results": edit_source("partition/outputs", "set(log.stored_vertices)", "set()"),
+    "replay-forgets-stored-results": edit_source("partition/state/outputs", "set(log.stored_vertices)", "set()"),
 }

@@ -9,8 +9,8 @@ from zlib import crc32
 
 import numpy as np
 
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph
 from forerun.workloads.generate import Workload
 
 PARTITION_COUNT = 16

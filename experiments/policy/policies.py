@@ -9,8 +9,8 @@ import numpy as np
 from experiments.policy.model import Simulation
 from experiments.policy.orders import ORDERS, WIDE_JOIN_FAN_IN
 from experiments.policy.scenarios import TIME_SCALE
-from forerun.partition.level_window import LevelWindow, measure_ancestry_widths
-from forerun.partition.policy import MIN_WINDOW_REMOTE_SHARE
+from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
+from forerun.partition.launch.policy import MIN_WINDOW_REMOTE_SHARE
 from forerun.workloads.generate import MAX_AUDIT_MS, MIN_AUDIT_MS
 
 INFINITY = float("inf")

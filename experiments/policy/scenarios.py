@@ -5,8 +5,8 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from experiments.policy.model import Graph
-from forerun.job.codec import decode_names
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_names
 from forerun.workloads.generate import WORKLOADS, TaskFactory, generate_nightly, generate_storm
 
 TIME_SCALE = 0.01

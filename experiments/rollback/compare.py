@@ -13,12 +13,12 @@ from experiments.rollback.variants import VARIANTS, create_delay_edits
 from experiments.tradeoffs.harness import Harness, compile_workload, create_parser, print_row, start_harness
 from forerun import Client
 from forerun.client.api import PreparedJob
-from forerun.client.monitor import ClusterMonitor
-from forerun.client.report import Rollback, merge_rollbacks
+from forerun.client.status.monitor import ClusterMonitor
+from forerun.client.status.report import Rollback, merge_rollbacks
 from forerun.config import load_cluster_config
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from forerun.lineage.tags import MAX_HUBS
-from forerun.net.status import GetStatus, SchedulerStatus
+from forerun.messages.status import GetStatus, SchedulerStatus
 from forerun.workloads.generate import Task, Workload
 
 POLL_INTERVAL_S = 0.3

@@ -12,7 +12,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from forerun.job.spec import JobSettings
+from forerun.job.format.spec import JobSettings
 from forerun.programs import find_program
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.launcher.protocol import Launch

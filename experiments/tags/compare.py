@@ -19,7 +19,7 @@ from experiments.tags.scenarios import SCENARIOS
 from experiments.tags.shared import DirectDependencies, HandleAndHubs, NearestHubs, RangeRevocation, RestartedHubs
 from experiments.tags.trace import VERIFIED, Trace, record_trace
 from experiments.tags.transitive import BloomFilters, DependencyVectors, IdSets, RoaringBitmaps
-from forerun.job.graph import HUB_FLAG
+from forerun.job.format.graph import HUB_FLAG
 
 SCHEMES = {
     "id-sets": IdSets,

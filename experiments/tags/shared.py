@@ -11,7 +11,7 @@ from msgspec import msgpack
 from experiments.tags.scenarios import SLOT_COUNT
 from experiments.tags.scheme import ID_BYTES, Revocation, Scheme
 from experiments.tags.trace import Trace, create_lineage
-from forerun.job.graph import HUB_FLAG
+from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tags import HUB_BYTES, contains_hub, encode_hub, split_hubs
 
 

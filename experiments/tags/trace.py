@@ -10,9 +10,9 @@ from forerun.lineage.records import Lineage
 from experiments.policy.model import AUDIT_PASSED, LAUNCH, Graph, simulate
 from experiments.policy.policies import parse_policy
 from experiments.tags.scenarios import FAILURE_RATE, PARTITION_COUNT, SLOT_COUNT, TIME_SCALE, Scenario
-from forerun.job.codec import decode_graph, decode_names
-from forerun.job.compiler import compile_tasks
-from forerun.job.graph import PartitionGraph
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph, decode_names
+from forerun.job.format.graph import PartitionGraph
 from forerun.workloads.generate import TaskFactory
 
 # Event kinds beyond the model's. AUDIT_FAILED is followed by one SUPERSEDED for the task and each descendant.

@@ -5,20 +5,20 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from forerun.client.api import Client, Result, start_local_cluster
-    from forerun.client.cluster_status import ClusterStatus
-    from forerun.client.explain import Explanation
+    from forerun.client.export.ledger import LedgerEntry
+    from forerun.client.export.verify import Verification, verify_ledger
     from forerun.client.groups.ancestry import GroupLedger
     from forerun.client.groups.status import GroupStatus
-    from forerun.client.ledger import LedgerEntry
-    from forerun.client.report import Failure, Report
     from forerun.client.reuse.preview import ReusePreview
-    from forerun.client.task_logs import TaskLogs
-    from forerun.client.verify import Verification, verify_ledger
-    from forerun.client.waiting import WaitTimeoutError
+    from forerun.client.status.cluster import ClusterStatus
+    from forerun.client.status.explain import Explanation
+    from forerun.client.status.report import Failure, Report
+    from forerun.client.status.task_logs import TaskLogs
+    from forerun.client.submit.waiting import WaitTimeoutError
     from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
-    from forerun.job.builder import Job, TaskGroup
-    from forerun.job.sample_sheet import Lane, Sample, read_sample_sheet
-    from forerun.job.values import File, Task, TaskPath
+    from forerun.job.builder.job import Job, TaskGroup
+    from forerun.job.builder.values import File, Task, TaskPath
+    from forerun.job.samples.sheet import Lane, Sample, read_sample_sheet
 
 __all__ = [
     "Client",
@@ -52,20 +52,20 @@ __all__ = [
 # Imported on first use, because every worker process imports this package and none may load numpy.
 _NAMES_BY_MODULE = {
     "forerun.client.api": ["Client", "Result", "start_local_cluster"],
-    "forerun.client.explain": ["Explanation"],
+    "forerun.client.status.explain": ["Explanation"],
     "forerun.client.groups.ancestry": ["GroupLedger"],
     "forerun.client.groups.status": ["GroupStatus"],
-    "forerun.client.ledger": ["LedgerEntry"],
-    "forerun.client.cluster_status": ["ClusterStatus"],
-    "forerun.client.report": ["Failure", "Report"],
+    "forerun.client.export.ledger": ["LedgerEntry"],
+    "forerun.client.status.cluster": ["ClusterStatus"],
+    "forerun.client.status.report": ["Failure", "Report"],
     "forerun.client.reuse.preview": ["ReusePreview"],
-    "forerun.client.task_logs": ["TaskLogs"],
-    "forerun.client.verify": ["Verification", "verify_ledger"],
-    "forerun.client.waiting": ["WaitTimeoutError"],
+    "forerun.client.status.task_logs": ["TaskLogs"],
+    "forerun.client.export.verify": ["Verification", "verify_ledger"],
+    "forerun.client.submit.waiting": ["WaitTimeoutError"],
     "forerun.errors": ["ClusterUnavailableError", "ForerunError", "InvalidInputError"],
-    "forerun.job.builder": ["Job", "TaskGroup"],
-    "forerun.job.sample_sheet": ["Lane", "Sample", "read_sample_sheet"],
-    "forerun.job.values": ["File", "Task", "TaskPath"],
+    "forerun.job.builder.job": ["Job", "TaskGroup"],
+    "forerun.job.samples.sheet": ["Lane", "Sample", "read_sample_sheet"],
+    "forerun.job.builder.values": ["File", "Task", "TaskPath"],
 }
 
 if not TYPE_CHECKING:

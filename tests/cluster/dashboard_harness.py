@@ -12,12 +12,12 @@ from unittest.mock import patch
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from forerun.client.monitor import ClusterMonitor
+from forerun.client.status.monitor import ClusterMonitor
 from forerun.config import Member
 from forerun.dashboard.server import run_dashboard
 from forerun.errors import InvalidInputError
-from forerun.job.compiler import compile_tasks
-from forerun.net.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
+from forerun.job.compile.compiler import compile_tasks
+from forerun.messages.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, StoreStatus
 from tests.harness.support import TIMEOUT_S
 
@@ -65,7 +65,7 @@ class StubMonitor(ClusterMonitor):
     """Replaces the sink and the scheduler: 1,000 workers run a job of 2M tasks and 1M levels in two partitions."""
 
     def __init__(self):
-        with patch("forerun.client.monitor.SinkClient", return_value=self):
+        with patch("forerun.client.status.monitor.SinkClient", return_value=self):
             super().__init__(SimpleNamespace(schedulers=[Member("scheduler-0", "unused:1")], credentials=None))
         self.status_count = 0
         self.job = JobRecord("deep", 1, MARKUP, b"", b"", 2_000_000, 2, True, "running", 1, 1.0, time.time())

@@ -9,7 +9,7 @@ import pytest
 import forerun
 from forerun import InvalidInputError, Job
 from forerun.client.api import PreparedJob
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from forerun.workloads.generate import Workload
 from tests.harness.support import wait_until
 
@@ -131,7 +131,7 @@ def test_local_cluster_works_inside_a_running_event_loop():
 
 
 def test_export_of_several_groups_of_files(client, tmp_path, monkeypatch):
-    monkeypatch.setattr("forerun.client.files.MAX_STAGED_FILES", 250)
+    monkeypatch.setattr("forerun.client.export.files.MAX_STAGED_FILES", 250)
     job = Job()
     for index in range(260):
         job.add_synthetic(f"sample{index}", output_bytes=5000 if index % 10 == 0 else 16)

@@ -9,8 +9,8 @@ import pytest
 from forerun import Client, File, InvalidInputError, Job
 from forerun.config import load_cluster_config
 from forerun.net.tls import Role
-from forerun.worker.pin_log import PinLog
-from forerun.worker.synthetic import compute_output
+from forerun.worker.cache.pin_log import PinLog
+from forerun.worker.synthetic.outputs import compute_output
 from tests.harness.support import TIMEOUT_S, run_forerun, wait_until
 from tests.unit.executor.harness import count_processes, create_sleep_command
 

@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from forerun import Client, InvalidInputError, Job
-from forerun.worker.downloads import MIN_SWARM_BYTES
+from forerun.worker.transfer.downloads import MIN_SWARM_BYTES
 from tests.harness.support import TIMEOUT_S, start_forerun
 from tests.images import create_base_layer, create_image, create_tar
 

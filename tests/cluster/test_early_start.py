@@ -10,8 +10,8 @@ import psutil
 import pytest
 
 from forerun import InvalidInputError
-from forerun.job.compiler import MIN_EARLY_START_CHUNK_COUNT
-from forerun.job.reader import CHUNK_BYTES
+from forerun.job.compile.compiler import MIN_EARLY_START_CHUNK_COUNT
+from forerun.job.format.reader import CHUNK_BYTES
 from tests.harness.support import wait_until
 
 PADDING = (" " * (CHUNK_BYTES - 1) + "\n") * (MIN_EARLY_START_CHUNK_COUNT + 2)

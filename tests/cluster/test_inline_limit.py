@@ -7,10 +7,10 @@ from hashlib import shake_256
 import pytest
 
 from forerun import Client
-from forerun.client.commits import iterate_batches
+from forerun.client.reading.commits import iterate_batches
 from forerun.config import load_cluster_config
 from forerun.outputs import MAX_INLINE_BYTES, FileSet
-from forerun.partition.builder import JOB_INLINE_BYTES
+from forerun.partition.launch.builder import JOB_INLINE_BYTES
 from forerun.sink.client import SinkClient
 
 PRODUCER_IDS = [f"producer-{index}" for index in range(60)]

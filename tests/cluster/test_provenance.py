@@ -230,7 +230,7 @@ def test_explain_names_the_failures_that_block_a_task(client, tmp_path):
 
 
 def test_report_summarizes_the_ledger_by_step(client, job_id, monkeypatch):
-    monkeypatch.setattr("forerun.client.steps.MAX_IMPLICIT_TASK_COUNT", 5)
+    monkeypatch.setattr("forerun.client.status.steps.MAX_IMPLICIT_TASK_COUNT", 5)
     assert client.get_report(job_id).steps is None
     steps = {step.step: step for step in client.get_report(job_id, steps=True).steps}
     results = client.iterate_results(job_id, published_only=False)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from forerun.blobs.protocol import ReadBlobs, WriteBlobs
 from forerun.errors import BlobUnavailableError, FencedError, InvalidInputError
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from forerun.net.rpc import AccessDeniedError
 from forerun.net.tls import Role, create_context
 from forerun.sink import blob_protocol, protocol

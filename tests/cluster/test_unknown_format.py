@@ -1,5 +1,5 @@
 from forerun import Job
-from forerun.job import codec
+from forerun.job.format import codec
 from tests.harness.support import wait_until
 
 

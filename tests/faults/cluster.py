@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from forerun import Client
-from forerun.worker.packs import PackStore
+from forerun.worker.cache.packs import PackStore
 from tests.faults.checker import find_violations, summarize_history
 from tests.faults.history import HistoryFile
 from tests.faults.load import Load, read_all_jobs

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import psutil
 
 from forerun.client.api import PreparedJob
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from tests.harness.support import read_ledger, run_forerun, wait_until, write_job_file
 
 _BARRIER_ARGUMENTS = ["sleep", "86400"]

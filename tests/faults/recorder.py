@@ -8,7 +8,7 @@ from msgspec import json
 
 from forerun import Client, ClusterUnavailableError, InvalidInputError
 from forerun.client.api import PreparedJob
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from tests.faults.history import Operation, Record
 from tests.harness.support import wait_until, write_job_file
 

@@ -8,11 +8,11 @@ import sys
 from contextlib import suppress
 
 from forerun.config import load_cluster_config
+from forerun.messages.peer import PeerHello
+from forerun.messages.worker import Draining, Hello
 from forerun.net.address import parse_address
 from forerun.net.framing import MAX_FRAME_BYTES, encode_frame
 from forerun.net.handshake import GREETING
-from forerun.net.messages import Draining, Hello
-from forerun.net.peer_messages import PeerHello
 from forerun.net.tls import Role, create_context
 from tests.faults.load import DAY_MS, create_task, generate_tasks
 from tests.faults.recorder import retry_operation

@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from forerun.net.messages import ErrorKind
-from forerun.partition.retries import ATTEMPT_LIMITS
+from forerun.messages.worker import ErrorKind
+from forerun.partition.failures.retries import ATTEMPT_LIMITS
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.load import create_task, generate_tasks
 from tests.faults.recorder import retry_operation

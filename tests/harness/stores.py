@@ -17,7 +17,7 @@ from forerun.cluster.ports import is_port_free
 from forerun.cluster.provision import PORTS_PER_STORE
 from forerun.config import load_cluster_config
 from forerun.errors import ClusterUnavailableError
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcClient, RpcServer
 from forerun.net.tls import Role

@@ -1,12 +1,12 @@
-"""The simulated counterpart of forerun.client.early_start."""
+"""The simulated counterpart of forerun.client.submit.early_start."""
 
 from math import ceil
 
 from msgspec import msgpack
 
-from forerun.job.spec import JobSettings, SourceTask
-from forerun.net.early_start import RENEWAL_INTERVAL_S, StartSources
-from forerun.partition.specs import SpecTable
+from forerun.job.format.spec import JobSettings, SourceTask
+from forerun.messages.early_start import RENEWAL_INTERVAL_S, StartSources
+from forerun.partition.state.specs import SpecTable
 
 
 def start_sources(cluster, job, job_id, duration_s, scheduler="scheduler-0"):

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from forerun.net.messages import RECOMPUTE, ErrorKind
+from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs

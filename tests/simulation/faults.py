@@ -3,8 +3,8 @@
 from functools import partial
 from math import inf
 
-from forerun.net.messages import ErrorKind
-from forerun.net.peer_messages import Offer
+from forerun.messages.peer import Offer
+from forerun.messages.worker import ErrorKind
 from tests.simulation.sink import SINK_NAME
 
 OWNER_ISOLATION_S = 4.0

@@ -21,7 +21,7 @@ STATE_NAMES = {
 
 STATE_MACHINE_PACKAGES = (
     "forerun.lineage.",
-    "forerun.net.peer_messages",
+    "forerun.messages.peer",
     "forerun.partition.",
     "forerun.placement.",
     "forerun.scheduler.",

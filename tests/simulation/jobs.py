@@ -8,11 +8,11 @@ from hashlib import sha256
 from msgspec import Struct, json
 from msgspec.structs import replace
 
-from forerun.job.codec import decode_graph, decode_names
-from forerun.job.compiler import compile_tasks
-from forerun.job.graph import HUB_FLAG
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph, decode_names
+from forerun.job.format.graph import HUB_FLAG
 from forerun.outputs import MAX_INLINE_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
-from forerun.worker.synthetic import compute_output, corrupt_output
+from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 
 BLOB_BYTES = 1 << 20
 SHARED_FILE = OutputFile("shared", sha256(b"shared").digest(), BLOB_BYTES)

@@ -7,8 +7,8 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH, TASK_BITS, make_attempt_id, split_hubs
-from forerun.net.messages import AUDIT, PRIMARY
-from forerun.net.status import ExplainTasks
+from forerun.messages.status import ExplainTasks
+from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
 from tests.simulation.internals import PartitionProbe

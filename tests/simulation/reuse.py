@@ -9,7 +9,7 @@ from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
-from forerun.job.spec import SANDBOX_VERSION
+from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.sink.records import CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs
 

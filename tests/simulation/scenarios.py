@@ -1,6 +1,6 @@
 """Building blocks of the scripted scenarios. Every check of the random runs applies to them too."""
 
-from forerun.net.messages import AUDIT, PRIMARY
+from forerun.messages.worker import AUDIT, PRIMARY
 from tests.simulation import internals
 from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.jobs import make_synthetic

@@ -4,13 +4,13 @@ from copy import deepcopy
 
 from msgspec import msgpack
 
-from forerun.job.reuse import REUSE_PLAN_FORMAT
-from forerun.net.messages import FromWorker
-from forerun.net.peer_messages import PeerHello, PeerMessage, Preempt, split_frames
-from forerun.net.status import GetStatus
+from forerun.job.format.reuse import REUSE_PLAN_FORMAT
+from forerun.messages.peer import PeerHello, PeerMessage, Preempt, split_frames
+from forerun.messages.status import GetStatus
+from forerun.messages.worker import FromWorker
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Append
-from forerun.partition.replay import collect_omitted_tasks
+from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S

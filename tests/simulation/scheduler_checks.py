@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from forerun.lineage.tags import TASK_MASK
-from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKind, Failure, Hello, Inventory, Report
+from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKind, Failure, Hello, Inventory, Report
 from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
 from tests.simulation.jobs import list_blobs

@@ -1,7 +1,7 @@
 """Checks of what the sink is sent and what it holds."""
 
 from forerun.lineage.tags import make_attempt_id
-from forerun.net.messages import AUDIT, PRIMARY
+from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import DIGEST_BYTES, OMITTED_DIGEST, FileSet, combine_input_digests, compute_output_digest
 from tests.simulation.jobs import list_blobs
 from tests.simulation.omission_checks import check_omissions, find_lost_tasks

@@ -1,6 +1,6 @@
 """Placement of executions with small inputs."""
 
-from forerun.net.messages import AUDIT, PRIMARY
+from forerun.messages.worker import AUDIT, PRIMARY
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
 

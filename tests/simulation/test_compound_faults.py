@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from forerun.net.messages import AUDIT, RECOMPUTE, ErrorKind
+from forerun.messages.worker import AUDIT, RECOMPUTE, ErrorKind
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     finish_job,

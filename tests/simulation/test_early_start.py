@@ -2,7 +2,7 @@
 
 import pytest
 
-from forerun.net.early_start import LEASE_S
+from forerun.messages.early_start import LEASE_S
 from tests.simulation.early_start import start_sources
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (

@@ -4,7 +4,7 @@ from functools import partial
 
 import pytest
 
-from forerun.net.messages import AUDIT, PRIMARY
+from forerun.messages.worker import AUDIT, PRIMARY
 from tests.simulation.jobs import BLOB_BYTES, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from forerun.net.messages import PRIMARY
+from forerun.messages.worker import PRIMARY
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from forerun.net.messages import AUDIT, PRIMARY
+from forerun.messages.worker import AUDIT, PRIMARY
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from forerun.net.messages import ErrorKind
-from forerun.partition.omissions import KEPT_FAILED_MESSAGE, NOT_OMISSIBLE_MESSAGE
+from forerun.messages.worker import ErrorKind
+from forerun.partition.failures.omissions import KEPT_FAILED_MESSAGE, NOT_OMISSIBLE_MESSAGE
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from forerun.client.report import merge_rollbacks
+from forerun.client.status.report import merge_rollbacks
 from forerun.lineage.tags import MAX_HUBS
 from tests.simulation.jobs import Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (

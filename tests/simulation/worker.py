@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 from msgspec import msgpack
 
-from forerun.net.messages import (
+from forerun.messages.worker import (
     COMPARE,
     Drained,
     Draining,
@@ -24,7 +24,7 @@ from forerun.net.messages import (
     ToWorker,
 )
 from forerun.worker.request import ExecutionError
-from forerun.worker.slots import WorkerSlots
+from forerun.worker.slots.machine import WorkerSlots
 from tests.simulation import internals
 from tests.simulation.events import Process
 from tests.simulation.executor import Executor

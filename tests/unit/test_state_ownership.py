@@ -9,7 +9,7 @@ import forerun
 
 ROOT = Path(forerun.__file__).parent
 PATHS = sorted(
-    path for package in ("lineage", "partition", "placement", "scheduler") for path in (ROOT / package).glob("*.py")
+    path for package in ("lineage", "partition", "placement", "scheduler") for path in (ROOT / package).rglob("*.py")
 )
 MUTATORS = {
     *("add", "append", "appendleft", "clear", "difference_update", "discard", "extend", "extendleft", "insert"),

@@ -1,6 +1,6 @@
 """Serves large blobs in pieces of CHUNK_BYTES, also while they arrive, and introduces their downloaders to each other.
 
-worker/swarm.py is the client. See journal/broadcast.md.
+worker/transfer/swarm.py is the client. See journal/broadcast.md.
 """
 
 import asyncio

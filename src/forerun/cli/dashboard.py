@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from forerun.cli.options import ClusterOption
-from forerun.client.monitor import ClusterMonitor
+from forerun.client.status.monitor import ClusterMonitor
 from forerun.config import load_cluster_config
 from forerun.dashboard.server import run_dashboard
 

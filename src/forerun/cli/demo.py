@@ -12,7 +12,7 @@ from forerun.cli.options import SchedulersOption, SpeculationOption, StoresOptio
 from forerun.cli.output import print_lines
 from forerun.cli.verify import print_verification
 from forerun.client.api import start_local_cluster
-from forerun.client.verify import verify_ledger
+from forerun.client.export.verify import verify_ledger
 from forerun.cluster.options import ClusterOptions
 from forerun.machine import get_core_count
 from forerun.workloads.check_ledger import find_violations, load_job, read_json_lines

@@ -6,8 +6,8 @@ from datetime import datetime
 from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption, TaskIdArgument
 from forerun.cli.output import format_table, format_usage, indent_text, print_value
 from forerun.client.api import Client
-from forerun.client.explain import Explanation
-from forerun.client.ledger import Tools
+from forerun.client.export.ledger import Tools
+from forerun.client.status.explain import Explanation
 
 MAX_LISTED_TASKS = 50
 

@@ -21,9 +21,9 @@ from forerun.cli.output import print_lines
 from forerun.cli.progress import show_progress
 from forerun.cli.reports import format_group_status, format_report, write_report
 from forerun.client.api import Client, generate_job_id
-from forerun.client.destinations import check_output_file
-from forerun.client.report import Report
-from forerun.client.waiting import WaitTimeoutError
+from forerun.client.export.destinations import check_output_file
+from forerun.client.status.report import Report
+from forerun.client.submit.waiting import WaitTimeoutError
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 
 

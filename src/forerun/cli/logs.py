@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from forerun.cli.options import ClusterOption, JobIdArgument, JsonOption, TaskIdArgument
 from forerun.cli.output import format_usage, indent_text, print_value
 from forerun.client.api import Client
-from forerun.client.task_logs import TaskLogs
+from forerun.client.status.task_logs import TaskLogs
 
 
 def show_logs(

@@ -10,7 +10,7 @@ from itertools import accumulate
 
 from forerun.cli.output import format_duration, print_lines
 from forerun.cli.reports import format_notice
-from forerun.client.report import Report
+from forerun.client.status.report import Report
 from forerun.text import escape_text
 
 STALL_THRESHOLD_S = 5.0

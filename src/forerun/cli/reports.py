@@ -7,10 +7,10 @@ from pathlib import Path
 
 from forerun.atomic import open_atomically
 from forerun.cli.output import format_duration, format_json, format_table, format_time, indent_text
-from forerun.client.explain import TaskStatus
 from forerun.client.groups.status import GroupStatus
-from forerun.client.notices import Notice
-from forerun.client.report import Failure, FailureCause, Report, Rollback, StepSummary
+from forerun.client.status.explain import TaskStatus
+from forerun.client.status.notices import Notice
+from forerun.client.status.report import Failure, FailureCause, Report, Rollback, StepSummary
 from forerun.text import format_quantity
 
 MAX_PRINTED_FAILURES = 10

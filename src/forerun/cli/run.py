@@ -25,8 +25,8 @@ from forerun.cli.options import (
 )
 from forerun.cli.output import print_lines
 from forerun.client.api import Client, generate_job_id, prepare_job
-from forerun.client.destinations import check_output_file, create_output_directory
-from forerun.client.requirements import check_local_requirements
+from forerun.client.export.destinations import check_output_file, create_output_directory
+from forerun.client.submit.requirements import check_local_requirements
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.errors import InvalidInputError

@@ -20,17 +20,17 @@ from forerun.cli.reports import (
     format_notice,
     format_report,
 )
-from forerun.client.catalog import JobCatalog
-from forerun.client.cluster_status import ClusterStatus
-from forerun.client.failures import FailureList, select_failures
 from forerun.client.groups.status import GroupStatus, get_group_status
-from forerun.client.index import JobIndex
-from forerun.client.lookup import MAX_MATCHES, Lookup, look_up_name
-from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
-from forerun.client.report import Report
+from forerun.client.reading.catalog import JobCatalog
+from forerun.client.reading.index import JobIndex
+from forerun.client.status.cluster import ClusterStatus
+from forerun.client.status.failures import FailureList, select_failures
+from forerun.client.status.lookup import MAX_MATCHES, Lookup, look_up_name
+from forerun.client.status.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
+from forerun.client.status.report import Report
 from forerun.config import load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
-from forerun.net.status import WorkerStatus
+from forerun.messages.status import WorkerStatus
 
 T = TypeVar("T")
 

@@ -7,8 +7,8 @@ import typer
 
 from forerun.cli.options import JobFileArgument, JsonOption
 from forerun.cli.output import print_value
-from forerun.job.compiler import compile_job_file
-from forerun.job.shape import JobShape, compute_shape
+from forerun.job.compile.compiler import compile_job_file
+from forerun.job.compile.shape import JobShape, compute_shape
 
 
 def validate_job(

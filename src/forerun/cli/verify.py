@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from forerun.cli.output import print_lines
-from forerun.client.verify import Verification, verify_ledger
+from forerun.client.export.verify import Verification, verify_ledger
 
 
 def verify_results(

@@ -10,38 +10,38 @@ from pathlib import Path
 from subprocess import CompletedProcess
 from typing import TYPE_CHECKING, BinaryIO, Self
 
-from forerun.client.catalog import JobCatalog
-from forerun.client.cluster_status import ClusterStatus
-from forerun.client.commits import iterate_commits
-from forerun.client.early_start import run_sources
-from forerun.client.explain import Explanation, explain_task
-from forerun.client.export import export_results
-from forerun.client.files import check_inline_data, open_file_exporter
+from forerun.client.export.exporter import export_results
+from forerun.client.export.files import check_inline_data, open_file_exporter
+from forerun.client.export.ledger import LedgerEntry
 from forerun.client.groups.ancestry import GroupLedger, read_group_ledger
 from forerun.client.groups.export import write_crate, write_group
 from forerun.client.groups.status import GroupStatus, get_group_status, wait_for_group
-from forerun.client.index import JobIndex
-from forerun.client.ledger import LedgerEntry
 from forerun.client.loop_thread import LoopThread, call_outside_loop
-from forerun.client.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
-from forerun.client.report import Report
+from forerun.client.reading.catalog import JobCatalog
+from forerun.client.reading.commits import iterate_commits
+from forerun.client.reading.index import JobIndex
 from forerun.client.reuse.preview import ReusePreview
-from forerun.client.task_logs import TaskLogs, read_task_logs
-from forerun.client.waiting import watch_job
+from forerun.client.status.cluster import ClusterStatus
+from forerun.client.status.explain import Explanation, explain_task
+from forerun.client.status.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
+from forerun.client.status.report import Report
+from forerun.client.status.task_logs import TaskLogs, read_task_logs
+from forerun.client.submit.early_start import run_sources
+from forerun.client.submit.waiting import watch_job
 from forerun.cluster.options import ClusterOptions, ClusterSize
 from forerun.cluster.state import read_state
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
-from forerun.job.spec import SourceTask
-from forerun.net.early_start import StartSources
+from forerun.job.format.spec import SourceTask
+from forerun.messages.early_start import StartSources
 from forerun.outputs import OutputFile, create_directory_entry
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
 
 if TYPE_CHECKING:
     from forerun.client.reuse.submission import Planner
-    from forerun.job.builder import Job
-    from forerun.job.compiler import CompiledJob, Listeners
+    from forerun.job.builder.job import Job
+    from forerun.job.compile.compiler import CompiledJob, Listeners
 
 StrPath = str | os.PathLike[str]
 
@@ -58,7 +58,7 @@ class PreparedJob:
 
 
 def prepare_job(job: "Job | StrPath", scheduler_count: int, listeners: "Listeners | None" = None) -> PreparedJob:
-    from forerun.job.compiler import compile_job_file  # Only a submission pays for importing the compiler.
+    from forerun.job.compile.compiler import compile_job_file  # Only a submission pays for importing the compiler.
 
     started_at = time.monotonic()
     if isinstance(job, str | os.PathLike):
@@ -164,7 +164,7 @@ class Client:
             prepared, upload_key = self._prepare_submission(job, job_id, not reuse, stack)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
-                from forerun.client.requirements import check_local_requirements
+                from forerun.client.submit.requirements import check_local_requirements
 
                 check_local_requirements(compiled, self._local_size)
             if plan_job:
@@ -197,7 +197,7 @@ class Client:
 
         With starts_early, the job's source tasks start meanwhile, and their leases are renewed until stack closes.
         """
-        from forerun.job.compiler import Listeners
+        from forerun.job.compile.compiler import Listeners
 
         def start_sources(settings: bytes, tasks: list[SourceTask]) -> None:
             stack.callback(self._loop.start(run_sources(self._monitor, StartSources(job_id, settings, tasks))).cancel)
@@ -246,11 +246,11 @@ class Client:
 
         The shell runs script, whose output is returned, or else uses this process's stdin, stdout and stderr.
         """
-        from forerun.client import debug  # Imports the worker, which no other method needs.
+        from forerun.client.debug import shell  # Imports the worker, which no other method needs.
 
         index = self._open_index(job_id)
-        return debug.run_shell(
-            lambda fds: self._loop.run(debug.debug_task(self._config, self._monitor, index, task_id, fds)), script
+        return shell.run_shell(
+            lambda fds: self._loop.run(shell.debug_task(self._config, self._monitor, index, task_id, fds)), script
         )
 
     def explain_task(self, job_id: str, task_id: str) -> Explanation:

@@ -7,8 +7,8 @@ from contextlib import closing
 
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError
+from forerun.messages.status import GetStatus, SchedulerStatus
 from forerun.net.rpc import RpcClient
-from forerun.net.status import GetStatus, SchedulerStatus
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
 from forerun.sink.records import StoreStatus

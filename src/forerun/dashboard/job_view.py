@@ -5,13 +5,13 @@ from collections.abc import Iterable, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forerun.client.failures import select_failures
-from forerun.client.index import JobIndex
-from forerun.client.monitor import ClusterMonitor, NodeStatuses
-from forerun.client.report import Failure, FailureCause, Report, Rollback, merge_rollbacks
+from forerun.client.reading.index import JobIndex
+from forerun.client.status.failures import select_failures
+from forerun.client.status.monitor import ClusterMonitor, NodeStatuses
+from forerun.client.status.report import Failure, FailureCause, Report, Rollback, merge_rollbacks
 from forerun.lineage.tags import TASK_BITS, TASK_MASK
+from forerun.messages.status import GetStatus, LevelCounts, PartitionStatus
 from forerun.monitoring.history import select_counters, select_live_partitions
-from forerun.net.status import GetStatus, LevelCounts, PartitionStatus
 from forerun.sink.records import JobRecord, PartitionSummary
 
 MAX_ROLLBACKS = 7

@@ -7,11 +7,11 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, json
 
-from forerun.client.catalog import JobCatalog
-from forerun.client.index import JobIndex
-from forerun.client.lookup import Lookup, look_up_name
-from forerun.client.monitor import ClusterMonitor
-from forerun.client.report import Report
+from forerun.client.reading.catalog import JobCatalog
+from forerun.client.reading.index import JobIndex
+from forerun.client.status.lookup import Lookup, look_up_name
+from forerun.client.status.monitor import ClusterMonitor
+from forerun.client.status.report import Report
 from forerun.dashboard.job_view import FailurePage, JobDetails, build_failure_page, read_details
 from forerun.dashboard.query_cache import QueryCache
 from forerun.sink.records import JobRecord, PartitionSummary

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from forerun.client.monitor import ClusterMonitor
+from forerun.client.status.monitor import ClusterMonitor
 from forerun.cluster.ports import LOOPBACK_HOST
 from forerun.dashboard.queries import DashboardQueries, Parameters
 from forerun.errors import ForerunError, InvalidInputError

@@ -34,7 +34,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forerun.job.arrays import RaggedArray
-from forerun.job.graph import HUB_FLAG, PartitionGraph
+from forerun.job.format.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.edges import remove_entries
 from forerun.lineage.tags import TASK_BITS, HubTable, encode_hub, make_attempt_id
 

@@ -9,8 +9,8 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from forerun.formats import StoredFormat
+from forerun.messages.status import PartitionStatus, SchedulerStatus
 from forerun.monitoring.incidents import ClusterHealth, Incident, update_incidents
-from forerun.net.status import PartitionStatus, SchedulerStatus
 from forerun.sink.records import Counters, JobRecord, PartitionSummary
 
 MAX_POINTS = 240

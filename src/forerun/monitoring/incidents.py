@@ -7,7 +7,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forerun.net.status import SchedulerStatus
+from forerun.messages.status import SchedulerStatus
 from forerun.sink.quorum import compute_majority
 from forerun.sink.records import StoreStatus
 

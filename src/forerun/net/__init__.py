@@ -1,1 +1,1 @@
-"""Message types, framing, mutual TLS and connections."""
+"""Framing, mutual TLS, connections and RPC."""

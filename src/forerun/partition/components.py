@@ -2,32 +2,32 @@
 
 from typing import NamedTuple
 
-from forerun.job.graph import PartitionGraph
-from forerun.job.manifest import JobManifest
-from forerun.job.reuse import ReusePlan
+from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.manifest import JobManifest
+from forerun.job.format.reuse import ReusePlan
 from forerun.lineage.tasks import TaskTable, narrow_integers
-from forerun.net.messages import DefinePartition
-from forerun.partition.adoption import Adoption
-from forerun.partition.attempts import AttemptTable
-from forerun.partition.builder import DispatchBuilder
-from forerun.partition.commits import CommitPipeline
-from forerun.partition.exports import Exports
-from forerun.partition.failures import FailureHandler
-from forerun.partition.frontier import Frontier
-from forerun.partition.holds import HoldTable
-from forerun.partition.imports import Imports
+from forerun.messages.worker import DefinePartition
+from forerun.partition.commit.frontier import Frontier
+from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.commit.publication import Publisher
+from forerun.partition.edges.exports import Exports
+from forerun.partition.edges.imports import Imports
+from forerun.partition.failures.handler import FailureHandler
+from forerun.partition.failures.omissions import Omissions
+from forerun.partition.failures.recovery import Recovery
+from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Claim, Instructions, Replicas
-from forerun.partition.omissions import Omissions
-from forerun.partition.outputs import OutputTable
-from forerun.partition.policy import ReadyQueue
-from forerun.partition.publication import Publisher
-from forerun.partition.recovery import Recovery
-from forerun.partition.replay import replay_log
-from forerun.partition.rollbacks import Rollbacks
-from forerun.partition.specs import SpecTable
-from forerun.partition.statistics import Statistics
-from forerun.partition.steps import StepTable
-from forerun.partition.throttle import ExposureEstimator
+from forerun.partition.launch.builder import DispatchBuilder
+from forerun.partition.launch.policy import ReadyQueue
+from forerun.partition.launch.throttle import ExposureEstimator
+from forerun.partition.reuse.holds import HoldTable
+from forerun.partition.state.attempts import AttemptTable
+from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.specs import SpecTable
+from forerun.partition.state.statistics import Statistics
+from forerun.partition.state.steps import StepTable
+from forerun.partition.takeover.adoption import Adoption
+from forerun.partition.takeover.replay import replay_log
 from forerun.sink.records import CommitBatch, Counters
 
 

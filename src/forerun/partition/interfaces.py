@@ -5,12 +5,12 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from forerun.net.messages import Cause, Message, PartitionKey
-from forerun.net.peer_messages import EdgeMessage
-from forerun.partition.attempts import Attempt
-from forerun.partition.attribution import CapableWorker
-from forerun.partition.retries import Site
-from forerun.partition.steps import StepVerdicts
+from forerun.messages.peer import EdgeMessage
+from forerun.messages.worker import Cause, Message, PartitionKey
+from forerun.partition.failures.attribution import CapableWorker
+from forerun.partition.failures.retries import Site
+from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.steps import StepVerdicts
 from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
 
 PublishedBlobs = dict[bytes, tuple[int, list[str]]]  # Blob digest -> (size, workers' blob addresses).

@@ -7,11 +7,11 @@ import numpy as np
 
 from forerun.lineage import tasks as states
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
-from forerun.net.status import LevelCounts, PartitionStatus, TaskExplanation, TaskState
-from forerun.partition.attempts import Attempt
+from forerun.messages.status import LevelCounts, PartitionStatus, TaskExplanation, TaskState
 from forerun.partition.components import Components
-from forerun.partition.imports import SubscriptionState
+from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.reactor import PartitionReactor
+from forerun.partition.state.attempts import Attempt
 
 SLOW_COMMIT_S = 1.0
 MAX_LEVEL_BINS = 32  # Keeps the cost of a reply independent of the graph's depth.

@@ -2,10 +2,11 @@
 
 from collections.abc import Container, Sequence
 
-from forerun.job.graph import COMMAND_FLAG
+from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
 from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
-from forerun.net.messages import (
+from forerun.messages.peer import Envelope
+from forerun.messages.worker import (
     AUDIT,
     PRIMARY,
     Contained,
@@ -16,15 +17,14 @@ from forerun.net.messages import (
     InventoryEntry,
     Result,
 )
-from forerun.net.peer_messages import Envelope
 from forerun.outputs import FileSet, Output, compute_output_digest
-from forerun.partition.attempts import CLOSED, Attempt, EndedExecution
 from forerun.partition.components import Components, StoredPartition
-from forerun.partition.edges import apply_envelope
+from forerun.partition.edges.handler import apply_envelope
+from forerun.partition.failures.retries import Site
 from forerun.partition.interfaces import Claim, Instructions, Replicas
-from forerun.partition.outputs import BlobOutput
-from forerun.partition.retries import Site
-from forerun.partition.reuse import ResultReuse
+from forerun.partition.reuse.handler import ResultReuse
+from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution
+from forerun.partition.state.outputs import BlobOutput
 from forerun.sink.records import Assignment
 
 

@@ -6,7 +6,7 @@ time on two workers.
 
 from itertools import chain
 
-from forerun.partition.attempts import DEFAULT_REQUIREMENTS, Attempt
+from forerun.partition.state.attempts import DEFAULT_REQUIREMENTS, Attempt
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.selection import SAMPLE_SIZE, SATURATED_WAIT_S, Candidates
 from forerun.placement.tables import Partition, PlacementTables

@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Mapping
 
 from forerun.lineage.tasks import COMMITTED
-from forerun.net.messages import PartitionKey
-from forerun.partition.outputs import BlobOutput
+from forerun.messages.worker import PartitionKey
+from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.tables import Partition, PlacementTables
 

@@ -3,9 +3,9 @@
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
-from forerun.net.messages import AUDIT, PRIMARY, Dispatch, PartitionKey
-from forerun.partition.attempts import Attempt
+from forerun.messages.worker import AUDIT, PRIMARY, Dispatch, PartitionKey
 from forerun.partition.reactor import PartitionReactor
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.affinity import take_local_batches
 from forerun.placement.disk import DiskPressure
 from forerun.placement.hubs import find_idle_worker, is_hub

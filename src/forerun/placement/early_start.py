@@ -3,11 +3,11 @@
 Both steps are hints. A claim is an ordinary Dispatch, which the worker runs anew unless it has that very execution.
 """
 
-from forerun.job.spec import SourceTask
-from forerun.net.early_start import StartSources
-from forerun.net.messages import AUDIT, PRIMARY, Dispatch, EarlyOffer, RenewEarly, StartEarly
-from forerun.partition.attempts import Attempt
+from forerun.job.format.spec import SourceTask
+from forerun.messages.early_start import StartSources
+from forerun.messages.worker import AUDIT, PRIMARY, Dispatch, EarlyOffer, RenewEarly, StartEarly
 from forerun.partition.reactor import PartitionReactor
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Size, Worker
 from forerun.placement.tables import PlacementTables
 

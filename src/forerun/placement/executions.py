@@ -15,7 +15,7 @@ from collections.abc import Iterable, Iterator
 
 from msgspec import Struct
 
-from forerun.net.messages import (
+from forerun.messages.worker import (
     AUDIT,
     Cancel,
     Dispatch,
@@ -24,8 +24,8 @@ from forerun.net.messages import (
     PartitionKey,
     Result,
 )
-from forerun.partition.attempts import PHASE_BITS, Attempt
-from forerun.partition.retries import Site
+from forerun.partition.failures.retries import Site
+from forerun.partition.state.attempts import PHASE_BITS, Attempt
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.waiting import GroupKey, WaitingQueue

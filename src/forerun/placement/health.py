@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 from forerun.formats import StoredFormat
-from forerun.partition.steps import StepVerdicts
+from forerun.partition.state.steps import StepVerdicts
 
 logger = logging.getLogger(__name__)
 

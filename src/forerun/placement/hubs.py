@@ -1,7 +1,7 @@
 """Spreads hubs with large inputs over an idle cluster, which is waiting for them (journal/locality.md)."""
 
-from forerun.job.graph import HUB_FLAG
-from forerun.partition.attempts import Attempt
+from forerun.job.format.graph import HUB_FLAG
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, InputLocation
 from forerun.placement.tables import Partition

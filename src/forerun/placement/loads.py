@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from math import inf
 
-from forerun.net.messages import Occupancy
+from forerun.messages.worker import Occupancy
 from forerun.placement.registry import Worker
 
 PREFETCH_S = 0.2  # Work queued behind each slot. It covers a round trip and lets reports and dispatches batch.

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from forerun.job.spec import JobSettings
-from forerun.net.fingerprints import DIFFERING_FILE_PREFIX, EMPTY_FINGERPRINT
-from forerun.partition.retries import Site
+from forerun.job.format.spec import JobSettings
+from forerun.messages.fingerprints import DIFFERING_FILE_PREFIX, EMPTY_FINGERPRINT
+from forerun.partition.failures.retries import Site
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_NAMED_WORKERS = 10

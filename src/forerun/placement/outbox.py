@@ -4,8 +4,8 @@ from collections.abc import Callable, Sequence
 from itertools import groupby
 from operator import attrgetter
 
-from forerun.net.messages import DefinePartition, Discard, ForgetPartition, PartitionKey, ToWorker
-from forerun.partition.attempts import Attempt
+from forerun.messages.worker import DefinePartition, Discard, ForgetPartition, PartitionKey, ToWorker
+from forerun.partition.state.attempts import Attempt
 
 _RESULT_FIELDS = (
     (attrgetter("worker"), attrgetter("primary_execution")),

@@ -6,8 +6,8 @@ ever frees one.
 
 from collections.abc import Mapping
 
-from forerun.net.messages import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
-from forerun.partition.attempts import AWAITS_BOTH, Attempt
+from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
+from forerun.partition.state.attempts import AWAITS_BOTH, Attempt
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.tables import Partition, PlacementTables

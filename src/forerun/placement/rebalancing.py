@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from forerun.net.messages import AUDIT, PRIMARY, PartitionKey, Recall
+from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey, Recall
 from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import Candidates

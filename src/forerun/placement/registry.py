@@ -7,12 +7,12 @@ from contextlib import contextmanager
 from math import inf
 from typing import Any, NamedTuple
 
-from forerun.job.spec import JobSettings
+from forerun.job.format.spec import JobSettings
+from forerun.messages.worker import GetMounts, Hello, Mounts, Ping, Pong
 from forerun.net.clocks import RemoteClock
-from forerun.net.messages import GetMounts, Hello, Mounts, Ping, Pong
-from forerun.partition.attribution import CapableWorker
-from forerun.partition.retries import Site
-from forerun.partition.steps import StepVerdicts
+from forerun.partition.failures.attribution import CapableWorker
+from forerun.partition.failures.retries import Site
+from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.health import WorkerHealth
 from forerun.placement.mounts import JobMounts
 from forerun.placement.outbox import WorkerOutbox

@@ -4,8 +4,8 @@ from array import array
 from collections.abc import Callable, Collection, Iterable
 from math import inf
 
-from forerun.net.messages import PartitionKey, Release
-from forerun.partition.outputs import BlobOutput
+from forerun.messages.worker import PartitionKey, Release
+from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import Worker, WorkerRegistry
 from forerun.placement.replica_rows import ReplicaRows

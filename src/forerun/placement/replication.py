@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from forerun.net.messages import Drained, PartitionKey, Replicate, Replicated
+from forerun.messages.worker import Drained, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.placement.registry import Worker
 from forerun.placement.replicas import MAX_LISTED_SOURCES, RETURN_TIMEOUT_S

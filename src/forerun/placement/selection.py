@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterator
 from itertools import chain, islice
 from typing import NamedTuple
 
-from forerun.partition.retries import Site
+from forerun.partition.failures.retries import Site
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.registry import Size, WorkerRegistry
 from forerun.placement.sizes import SizeClasses

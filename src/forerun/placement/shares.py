@@ -14,7 +14,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from forerun.net.peer_messages import Demand
+from forerun.messages.peer import Demand
 from forerun.placement.loads import LoadTable
 from forerun.placement.registry import Worker, WorkerRegistry
 from forerun.sink.records import JobRecord

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from typing import NamedTuple
 
-from forerun.partition.attempts import Requirements
+from forerun.partition.state.attempts import Requirements
 from forerun.placement.registry import Size, Worker
 
 _LARGER_THAN_ANY_WORKER = 1 << 62

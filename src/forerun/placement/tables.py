@@ -5,11 +5,11 @@ from heapq import nlargest
 from operator import itemgetter
 from typing import NamedTuple
 
-from forerun.net.messages import Dispatch, ToWorker
-from forerun.partition.attempts import Attempt
+from forerun.messages.worker import Dispatch, ToWorker
 from forerun.partition.introspection import find_live_attempt
-from forerun.partition.outputs import BlobOutput
 from forerun.partition.reactor import PartitionReactor
+from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.executions import ExecutionTable
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox

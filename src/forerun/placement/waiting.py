@@ -6,9 +6,9 @@ from itertools import chain, groupby, islice
 from operator import attrgetter
 from typing import NamedTuple
 
-from forerun.net.messages import PRIMARY, PartitionKey
-from forerun.partition.attempts import Attempt
-from forerun.partition.retries import Site
+from forerun.messages.worker import PRIMARY, PartitionKey
+from forerun.partition.failures.retries import Site
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Size
 from forerun.placement.sizes import SizeClasses
 

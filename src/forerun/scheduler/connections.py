@@ -6,10 +6,10 @@ from typing import Any, Generic, TypeVar
 
 from msgspec import msgpack
 
+from forerun.messages.peer import PeerHello
+from forerun.messages.worker import Hello
 from forerun.net.connection import Connection
 from forerun.net.framing import MAX_FRAME_BYTES
-from forerun.net.messages import Hello
-from forerun.net.peer_messages import PeerHello
 from forerun.net.reader_group import ReaderGroup
 
 HelloT = TypeVar("HelloT", bound=Hello | PeerHello)

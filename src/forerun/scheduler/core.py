@@ -10,9 +10,21 @@ from math import inf
 
 from msgspec.structs import replace
 
-from forerun.net.clocks import RemoteClock
-from forerun.net.early_start import StartSources
-from forerun.net.messages import (
+from forerun.messages.early_start import StartSources
+from forerun.messages.peer import (
+    Demand,
+    Envelope,
+    HubAliases,
+    Leaving,
+    NotLoaded,
+    Offer,
+    PeerMessage,
+    PeerPong,
+    Preempt,
+    Subscribe,
+    Superseded,
+)
+from forerun.messages.worker import (
     Cancel,
     Contained,
     Draining,
@@ -32,19 +44,7 @@ from forerun.net.messages import (
     RetainedJobs,
     list_replicas,
 )
-from forerun.net.peer_messages import (
-    Demand,
-    Envelope,
-    HubAliases,
-    Leaving,
-    NotLoaded,
-    Offer,
-    PeerMessage,
-    PeerPong,
-    Preempt,
-    Subscribe,
-    Superseded,
-)
+from forerun.net.clocks import RemoteClock
 from forerun.partition.interfaces import Claim
 from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher

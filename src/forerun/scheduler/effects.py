@@ -3,8 +3,8 @@
 from collections.abc import Sequence
 from typing import Protocol
 
-from forerun.net.messages import ToWorker
-from forerun.net.peer_messages import PeerMessage
+from forerun.messages.peer import PeerMessage
+from forerun.messages.worker import ToWorker
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 
 

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable, Sequence
 from itertools import count
 
-from forerun.net.fingerprints import GetFingerprints, WorkerFingerprints
-from forerun.net.messages import FromWorker, GetMounts, Hello, Mounts, ToWorker
+from forerun.messages.fingerprints import GetFingerprints, WorkerFingerprints
+from forerun.messages.worker import FromWorker, GetMounts, Hello, Mounts, ToWorker
 from forerun.placement.registry import WorkerRegistry
 
 POLL_INTERVAL_S = 0.02

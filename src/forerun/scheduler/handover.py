@@ -8,8 +8,8 @@ from collections import deque
 from math import inf
 from typing import NamedTuple
 
-from forerun.net.messages import PartitionKey
-from forerun.net.peer_messages import Demand
+from forerun.messages.peer import Demand
+from forerun.messages.worker import PartitionKey
 
 UTILIZATION_SAMPLE_COUNT = 5  # One sample is taken at each liveness check.
 COST_SAMPLE_COUNT = 16  # The time per task is too noisy over a shorter window.

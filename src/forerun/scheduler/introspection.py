@@ -5,8 +5,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from forerun.lineage.tasks import COMMITTED
-from forerun.net.messages import AUDIT, PartitionKey
-from forerun.net.status import (
+from forerun.messages.status import (
     ExplainTasks,
     GetCommittedTasks,
     GetStatus,
@@ -15,7 +14,8 @@ from forerun.net.status import (
     WorkerState,
     WorkerStatus,
 )
-from forerun.partition.groups import encode_task_bitmap
+from forerun.messages.worker import AUDIT, PartitionKey
+from forerun.partition.commit.groups import encode_task_bitmap
 from forerun.partition.introspection import build_partition_status, explain_task, find_live_attempt
 from forerun.placement.mounts import MAX_NAMED_WORKERS
 from forerun.placement.registry import Worker

@@ -6,13 +6,13 @@ from concurrent.futures import Executor
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay a scheduler's first job.
 from msgspec.structs import replace
 
-from forerun.job.codec import decode_graph, decode_manifest
-from forerun.job.graph import PartitionGraph
-from forerun.job.manifest import JobManifest
-from forerun.job.reuse import REUSE_PLAN_FORMAT, ReusePlan
+from forerun.job.format.codec import decode_graph, decode_manifest
+from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.manifest import JobManifest
+from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
-from forerun.partition.replay import collect_omitted_tasks
+from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, Counters
 

@@ -4,9 +4,9 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import get_args
 
+from forerun.messages.status import GetStatus, WorkerState
+from forerun.messages.worker import PartitionKey
 from forerun.metrics import Sample
-from forerun.net.messages import PartitionKey
-from forerun.net.status import GetStatus, WorkerState
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status
 

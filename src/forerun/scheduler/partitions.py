@@ -14,8 +14,8 @@ from collections.abc import Callable
 
 from msgspec import msgpack
 
-from forerun.job.spec import JobSettings
-from forerun.net.messages import PartitionKey
+from forerun.job.format.spec import JobSettings
+from forerun.messages.worker import PartitionKey
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
 from forerun.partition.reactor import PartitionReactor

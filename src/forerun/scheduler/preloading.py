@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from forerun.concurrency import ignore_exception
 from forerun.errors import ForerunError
-from forerun.net.messages import PartitionKey
+from forerun.messages.worker import PartitionKey
 from forerun.partition.interfaces import Claim
 from forerun.placement.tables import Partition
 from forerun.sink.client import SinkClient

@@ -1,9 +1,9 @@
 """Applies what a worker says about a partition to the execution table and to the partition."""
 
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
-from forerun.net.messages import AUDIT, PRIMARY, Cancel, ErrorKind, Failure, Inventory, Report, Result
-from forerun.partition.attempts import Attempt
-from forerun.partition.retries import ATTEMPT_LIMITS
+from forerun.messages.worker import AUDIT, PRIMARY, Cancel, ErrorKind, Failure, Inventory, Report, Result
+from forerun.partition.failures.retries import ATTEMPT_LIMITS
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Worker
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.takeover import Takeover

@@ -1,13 +1,13 @@
 """Carries a partition's instructions to placement, to the other schedulers and to the sink."""
 
 from forerun.lineage.tags import create_hub_matcher
-from forerun.net.messages import Cancel, Cause, Message, Recheck, Revoke
-from forerun.net.peer_messages import EdgeMessage, Envelope, HubAliases, PeerMessage
-from forerun.partition.attempts import Attempt
-from forerun.partition.attribution import CapableWorker
+from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage
+from forerun.messages.worker import Cancel, Cause, Message, Recheck, Revoke
+from forerun.partition.failures.attribution import CapableWorker
+from forerun.partition.failures.retries import Site
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
-from forerun.partition.retries import Site
-from forerun.partition.steps import StepVerdicts
+from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.registry import Size, Worker
 from forerun.placement.tables import PlacementTables
 from forerun.scheduler.effects import SchedulerEffects

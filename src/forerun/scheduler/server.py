@@ -17,18 +17,18 @@ from msgspec import msgpack
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.machine import fix_mmap_threshold
+from forerun.messages.early_start import StartSources
+from forerun.messages.fingerprints import GetFingerprints
+from forerun.messages.peer import PeerHello, PeerMessage, split_frames
+from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus
+from forerun.messages.stored_outputs import StoreOutputs
+from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
 from forerun.metrics import serve_metrics
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
-from forerun.net.early_start import StartSources
-from forerun.net.fingerprints import GetFingerprints
 from forerun.net.listener import Listener
-from forerun.net.messages import FromWorker, Hello, PartitionKey, ToWorker
-from forerun.net.peer_messages import PeerHello, PeerMessage, split_frames
 from forerun.net.reader_group import ReaderGroup
 from forerun.net.rpc import RpcServer
-from forerun.net.status import ExplainTasks, GetCommittedTasks, GetStatus
-from forerun.net.stored_outputs import StoreOutputs
 from forerun.net.tls import Role
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.placement.tables import Partition

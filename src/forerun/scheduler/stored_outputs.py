@@ -1,6 +1,6 @@
 """Copies committed outputs from workers to the stores. A client may not read workers, whose blobs may be unverified."""
 
-from forerun.net.stored_outputs import StoreOutputs
+from forerun.messages.stored_outputs import StoreOutputs
 from forerun.outputs import FileSet
 from forerun.placement.registry import WorkerRegistry
 from forerun.sink.client import SinkClient

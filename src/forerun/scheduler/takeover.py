@@ -1,6 +1,6 @@
 """Collects the workers' inventories of a partition that had an earlier owner."""
 
-from forerun.net.messages import Inventory, Report
+from forerun.messages.worker import Inventory, Report
 from forerun.placement.registry import WorkerRegistry
 from forerun.placement.tables import Partition
 

@@ -12,7 +12,7 @@ from msgspec.structs import astuple
 from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
-from forerun.job.manifest import MANIFEST_FORMAT
+from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.locks import hold_lock_file
 from forerun.sink.formats import PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT
 from forerun.sink.protocol import JobImage, LogEntry, Segment

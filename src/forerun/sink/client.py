@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
-from forerun.net.status import SchedulerStatus
+from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError
 from forerun.sink.blobs import SinkBlobs
@@ -35,7 +35,7 @@ from forerun.sink.records import (
 )
 
 if TYPE_CHECKING:
-    from forerun.job.compiler import CompiledJob
+    from forerun.job.compile.compiler import CompiledJob
 
 _STATUS_TIMEOUT_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 2.0

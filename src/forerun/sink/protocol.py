@@ -5,7 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import Digest
-from forerun.net.status import SchedulerStatus
+from forerun.messages.status import SchedulerStatus
 from forerun.sink.blob_protocol import BlobSet
 from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, Ownership, PartitionSummary, PinSet
 

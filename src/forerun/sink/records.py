@@ -119,7 +119,7 @@ class PartitionSummary(Struct):
     counters: Counters = field(default_factory=Counters)
     omitting_entries: list[int] = []  # The log indices of the entries that have omitted_inputs.
     released_group_count: int = 0  # Of the groups that have no task in another partition.
-    shared_groups: bytes = b""  # See partition/groups.py.
+    shared_groups: bytes = b""  # See partition/commit/groups.py.
     committed_tasks: bytes = b""  # A zlib-compressed bitmap by vertex, if it is small and the partition has failed.
 
 

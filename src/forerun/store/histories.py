@@ -9,10 +9,10 @@ from typing import NoReturn
 
 from forerun.config import ClusterConfig
 from forerun.errors import ForerunError
+from forerun.messages.status import SchedulerStatus
 from forerun.monitoring.history import encode_history, observe_job
 from forerun.monitoring.incidents import assess_health
 from forerun.monitoring.recorder import PAUSE_THRESHOLD_S, JobRecorder
-from forerun.net.status import SchedulerStatus
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, JobProgress, ReportStatus
 from forerun.store import tables

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
-from forerun.job.manifest import MANIFEST_FORMAT
+from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.sink.blob_protocol import get_result_group, get_submission_group
 from forerun.sink.formats import PUBLISHED_LIST_FORMAT
 from forerun.sink.protocol import LogEntry

@@ -16,28 +16,28 @@ from forerun.blocking import run_blocking
 from forerun.concurrency import TaskSet
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
-from forerun.job.spec import CommandSpec, ExternalFile, get_task_settings
+from forerun.job.format.spec import CommandSpec, ExternalFile, get_task_settings
+from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.net.listener import Listener
-from forerun.net.messages import ErrorKind, PartitionKey
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
-from forerun.worker.cache import BlobCache
+from forerun.worker.cache.blobs import BlobCache
+from forerun.worker.cache.disk import DiskSpaceError
+from forerun.worker.cache.pin_log import PinKey, PinLog
+from forerun.worker.cache.pins import PinTable
 from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.task_runner import CommandTaskRunner
 from forerun.worker.command.timestamps import MAX_SMALL_FILE_BYTES
-from forerun.worker.command_task import CommandTaskRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
-from forerun.worker.disk import DiskSpaceError
-from forerun.worker.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
-from forerun.worker.large_synthetic import SyntheticTaskRunner
-from forerun.worker.manifests import ManifestCache
 from forerun.worker.mounts.table import MountTable
 from forerun.worker.mounts.tree import CACHE_MARKER
-from forerun.worker.pin_log import PinKey, PinLog
-from forerun.worker.pins import PinTable
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult
 from forerun.worker.runner import ProducedOutput, TaskRunner
-from forerun.worker.small_synthetic import SmallTaskRunner
+from forerun.worker.synthetic.large import SyntheticTaskRunner
+from forerun.worker.synthetic.small import SmallTaskRunner
+from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
+from forerun.worker.transfer.manifests import ManifestCache
 
 # The output of an execution this long is flushed in the background. Others are left to the kernel's writeback.
 MIN_SYNCED_DURATION_S = 5.0

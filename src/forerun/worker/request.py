@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from forerun.job.spec import JobSettings, TaskSpec
-from forerun.net.messages import ErrorKind, PartitionKey
+from forerun.job.format.spec import JobSettings, TaskSpec
+from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.outputs import MAX_INLINE_BYTES, Output
 from forerun.sink.records import CommandRecord
 

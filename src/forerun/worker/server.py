@@ -15,10 +15,7 @@ from msgspec.structs import replace
 
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.machine import retain_transfer_buffers
-from forerun.net.connection import Connection
-from forerun.net.dialer import maintain_connection
-from forerun.net.framing import MAX_FRAME_BYTES
-from forerun.net.messages import (
+from forerun.messages.worker import (
     COMPARE,
     CacheMessage,
     Drained,
@@ -30,14 +27,17 @@ from forerun.net.messages import (
     RetainedJobs,
     ToWorker,
 )
+from forerun.net.connection import Connection
+from forerun.net.dialer import maintain_connection
+from forerun.net.framing import MAX_FRAME_BYTES
 from forerun.net.tls import Role
 from forerun.outputs import FileSet
-from forerun.worker.burner import CpuBurner
-from forerun.worker.execution import AcceptedExecution
 from forerun.worker.executor import Executor
-from forerun.worker.file_requests import FileRequests
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, Slot
-from forerun.worker.slots import WorkerSlots
+from forerun.worker.slots.execution import AcceptedExecution
+from forerun.worker.slots.file_requests import FileRequests
+from forerun.worker.slots.machine import WorkerSlots
+from forerun.worker.synthetic.burner import CpuBurner
 from forerun.worker.timer import PreciseTimer
 
 logger = logging.getLogger(__name__)

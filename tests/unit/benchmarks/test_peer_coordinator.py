@@ -11,8 +11,8 @@ from benchmarks.peers.backend import Backend, SlotLoads
 from benchmarks.peers.coordinator import Coordinator
 from benchmarks.peers.execution import execute_request
 from benchmarks.peers.isolation import require_isolation
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph
 from forerun.workloads.check_ledger import find_violations, load_job
 from forerun.workloads.generate import Workload
 

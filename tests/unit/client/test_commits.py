@@ -5,10 +5,10 @@ from unittest.mock import create_autospec
 import pytest
 from msgspec.structs import replace
 
-from forerun.client.commits import iterate_commits
-from forerun.client.ledger import encode_entries
+from forerun.client.export.ledger import encode_entries
+from forerun.client.reading.commits import iterate_commits
 from forerun.errors import BlobUnavailableError
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from forerun.outputs import FileSet
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, JobRecord

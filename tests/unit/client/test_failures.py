@@ -3,10 +3,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from forerun.client.catalog import JobCatalog
-from forerun.client.failures import FailureLog, describe_cause, select_failures
-from forerun.client.report import Failure, FailureCause
-from forerun.job.compiler import compile_tasks
+from forerun.client.reading.catalog import JobCatalog
+from forerun.client.status.failures import FailureLog, describe_cause, select_failures
+from forerun.client.status.report import Failure, FailureCause
+from forerun.job.compile.compiler import compile_tasks
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 from forerun.worker.command.failure import format_failure

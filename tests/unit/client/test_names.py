@@ -5,7 +5,7 @@ import shlex
 import pytest
 
 from forerun.client.groups.names import NameTable, OtherNames
-from forerun.client.steps import MAX_STEP_COUNT, StepKey, name_steps, remove_group
+from forerun.client.status.steps import MAX_STEP_COUNT, StepKey, name_steps, remove_group
 
 
 @pytest.mark.parametrize("task_id", ["samples/s1/align", "align/s1", "s1.align", "align_s1", "align"])

@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
-from forerun.client.report import Rollback, TagBytes, build_report
-from forerun.net.status import PartitionStatus, SchedulerStatus
+from forerun.client.status.report import Rollback, TagBytes, build_report
+from forerun.messages.status import PartitionStatus, SchedulerStatus
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, RollbackStats
 
 JOB = JobRecord("job", 7, "name", b"", b"", 1000, 2, True, "running", 1, submit_s=0.5, submitted_at=100.0)

@@ -12,11 +12,11 @@ from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
-from forerun.job.compiler import compile_tasks
-from forerun.job.reuse import REUSE_PLAN_FORMAT
-from forerun.job.spec import SANDBOX_VERSION
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.reuse import REUSE_PLAN_FORMAT
+from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.outputs import FileSet
-from forerun.partition.candidates import CandidateTable
+from forerun.partition.reuse.candidates import CandidateTable
 from forerun.sink.records import CommandRecord, CommitBatch
 
 RECORD = CommandRecord(0, 0, 0, b"", b"", b"programs", SANDBOX_VERSION, (b"stamp",))

@@ -17,7 +17,7 @@ from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.cluster.provision import create_cluster_files
 from forerun.config import Member, NodeConfig, load_cluster_config
-from forerun.job.spec import CommandSpec, ExternalFile, JobSettings
+from forerun.job.format.spec import CommandSpec, ExternalFile, JobSettings
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from forerun.job.spec import SyntheticSpec
-from forerun.net.messages import PartitionKey
+from forerun.job.format.spec import SyntheticSpec
+from forerun.messages.worker import PartitionKey
 from forerun.worker.request import Slot
 from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 

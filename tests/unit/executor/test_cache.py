@@ -10,12 +10,15 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.files import hash_file
-from forerun.job.spec import SyntheticSpec
-from forerun.net.messages import ErrorKind
+from forerun.job.format.spec import SyntheticSpec
+from forerun.messages.worker import ErrorKind
 from forerun.outputs import compute_output_digest
-from forerun.worker import cache, executor, large_synthetic, pin_log
-from forerun.worker.pin_log import PinKey, PinLog, PinRecord
+from forerun.worker import executor
+from forerun.worker.cache import blobs as cache
+from forerun.worker.cache import pin_log
+from forerun.worker.cache.pin_log import PinKey, PinLog, PinRecord
 from forerun.worker.request import ExecutionError
+from forerun.worker.synthetic import large as large_synthetic
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
 
 PRODUCER = "seq 400000 > out"

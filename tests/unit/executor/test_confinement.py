@@ -8,7 +8,7 @@ from shlex import quote
 
 import pytest
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command import directory_pool, sandbox
 from forerun.worker.command.launcher.seccomp import CALLS_BY_NUMBER
 

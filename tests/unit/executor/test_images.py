@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from tests.images import create_base_layer, create_image, create_tar
 from tests.unit.executor.harness import JOB_KEY, create_command
 

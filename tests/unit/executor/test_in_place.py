@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from forerun.job.spec import ExternalFile
-from forerun.net.messages import ErrorKind
+from forerun.job.format.spec import ExternalFile
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command import external_files, in_place
 from forerun.worker.command.sandbox import Sandbox
 

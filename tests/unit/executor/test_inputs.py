@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.directory import BlobDirectory
-from forerun.job.spec import SyntheticSpec
-from forerun.net.messages import ErrorKind
+from forerun.job.format.spec import SyntheticSpec
+from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
@@ -80,7 +80,9 @@ def test_unconfined_command_cannot_alter_a_cached_input(worker):
 
 @pytest.mark.parametrize("cancel_first", [False, True])
 def test_concurrent_consumers_share_one_transfer(harness, worker, peer, monkeypatch, cancel_first):
-    monkeypatch.setattr("forerun.worker.inputs.MIN_SWARM_BYTES", 1 << 30)  # A swarm download survives a cancellation.
+    monkeypatch.setattr(
+        "forerun.worker.transfer.inputs.MIN_SWARM_BYTES", 1 << 30
+    )  # A swarm download survives a cancellation.
     request = create_command(f"{CONSUMER} > out", inputs=[peer.run_command(PRODUCER)])
     install_file = BlobDirectory.install_file
     transfers = []

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from forerun.net.fingerprints import DIFFERING_FILE_PREFIX
-from forerun.net.messages import ErrorKind
+from forerun.messages.fingerprints import DIFFERING_FILE_PREFIX
+from forerun.messages.worker import ErrorKind
 from forerun.worker.mounts import content, host_cache, inotify, large_files, monitor, votes
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import JOB_KEY

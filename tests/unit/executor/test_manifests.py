@@ -2,9 +2,9 @@
 
 import pytest
 
-from forerun.net.messages import ErrorKind
-from forerun.worker import manifests
+from forerun.messages.worker import ErrorKind
 from forerun.worker.request import ExecutionError
+from forerun.worker.transfer import manifests
 from tests.unit.executor.harness import create_request
 from tests.unit.job.support import decode_tasks
 from tests.unit.job.test_directories import compile_commands, write_directory

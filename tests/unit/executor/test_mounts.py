@@ -10,7 +10,7 @@ import threading
 import pytest
 from msgspec.structs import replace
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
 from forerun.worker.mounts import monitor, scanner, snapshot, tree, watcher
 from forerun.worker.request import ExecutionError

@@ -6,13 +6,13 @@ from shlex import quote
 
 import pytest
 
-from forerun.job.limits import MAX_OUTPUT_COUNT
-from forerun.job.spec import ExternalFile, OutputRule, SyntheticSpec
-from forerun.net.messages import ErrorKind
+from forerun.job.format.limits import MAX_OUTPUT_COUNT
+from forerun.job.format.spec import ExternalFile, OutputRule, SyntheticSpec
+from forerun.messages.worker import ErrorKind
 from forerun.outputs import combine_input_digests, compute_output_digest
-from forerun.worker.inputs import list_output_files
 from forerun.worker.request import ExecutionError
-from forerun.worker.synthetic import compute_output, corrupt_output
+from forerun.worker.synthetic.outputs import compute_output, corrupt_output
+from forerun.worker.transfer.inputs import list_output_files
 from tests.unit.executor.harness import create_command, create_inline_input, create_request
 
 CORRUPTION = bytes(range(1, 17))
@@ -160,9 +160,11 @@ def test_full_disk_during_a_fetch_is_a_worker_fault(min_swarm_bytes, worker, pee
         raise OSError(errno.ENOSPC, "No space left on device")
 
     output = peer.run_command("seq 400000 > out")
-    monkeypatch.setattr("forerun.worker.inputs.MIN_SWARM_BYTES", min_swarm_bytes)
+    monkeypatch.setattr("forerun.worker.transfer.inputs.MIN_SWARM_BYTES", min_swarm_bytes)
     monkeypatch.setattr("forerun.blobs.files.PartialFile.append_chunk", fail_to_append)
-    monkeypatch.setattr("forerun.worker.swarm.SwarmDownload._write_piece", lambda *_: fail_to_append(None, b""))
+    monkeypatch.setattr(
+        "forerun.worker.transfer.swarm.SwarmDownload._write_piece", lambda *_: fail_to_append(None, b"")
+    )
     with pytest.raises(ExecutionError, match="No space left") as caught:
         worker.run(create_request(SyntheticSpec("t"), [output]))
     assert caught.value.kind == ErrorKind.WORKER_FAULT

@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import psutil
 import pytest
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command import execution
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.process_tree import Usage

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from forerun.job.spec import HOST_PROGRAMS, SANDBOX_VERSION
+from forerun.job.format.spec import HOST_PROGRAMS, SANDBOX_VERSION
 from forerun.worker.mounts import host_cache, host_scan
 from tests.unit.executor.harness import create_command
 

@@ -9,10 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import ReadBlobs
-from forerun.job.spec import SyntheticSpec
-from forerun.net.messages import ErrorKind, PartitionKey
+from forerun.job.format.spec import SyntheticSpec
+from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.net.rpc import RpcClient
-from forerun.worker import cache, packs
+from forerun.worker.cache import blobs as cache
+from forerun.worker.cache import packs
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 

@@ -4,12 +4,12 @@ import os
 
 import pytest
 
-from forerun.job.directories import DIRECTORY_FORMAT, DirectoryManifest
-from forerun.job.spec import ExternalDirectory, ExternalFile, RealMtimes
-from forerun.net.messages import ErrorKind
-from forerun.worker import manifests
+from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
+from forerun.job.format.spec import ExternalDirectory, ExternalFile, RealMtimes
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command import external_files, staging
 from forerun.worker.command.process import SupervisorConnection
+from forerun.worker.transfer import manifests
 from tests.unit.executor.harness import create_command, create_inline_input
 
 LARGE_DATA = b"ACGT\n" * 100_000

@@ -9,11 +9,11 @@ from msgspec.structs import replace
 
 from forerun.blobs.pieces import ReadPiece
 from forerun.blobs.protocol import CHUNK_BYTES, ReadChunk
-from forerun.job.spec import SyntheticSpec
-from forerun.net.messages import ErrorKind, PartitionKey
+from forerun.job.format.spec import SyntheticSpec
+from forerun.messages.worker import ErrorKind, PartitionKey
 from forerun.net.rpc import PeerUnreachableError, RpcClient
-from forerun.worker import downloads, swarm
 from forerun.worker.request import ExecutionError
+from forerun.worker.transfer import downloads, swarm
 from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 
 PIECE_COUNT = 13

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 
 
 def require_program(name):

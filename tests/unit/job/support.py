@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 from msgspec import msgpack
 
-from forerun.job.codec import decode_graph, decode_names
-from forerun.job.spec import TaskSpec
+from forerun.job.format.codec import decode_graph, decode_names
+from forerun.job.format.spec import TaskSpec
 
 
 @dataclass

@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 
 from forerun import File, InvalidInputError, Job
-from forerun.job import builder
-from forerun.job.compiler import compile_job_file
-from forerun.job.spec import OutputRule
+from forerun.job.builder import job as builder
+from forerun.job.compile.compiler import compile_job_file
+from forerun.job.format.spec import OutputRule
 from tests.unit.job.support import decode_tasks
 
 TEXTS = ["plain", "", "a  b", "it's", '"', "a;b", "$(echo x)", "`echo x`", "$HOME", "*", "a\nb", "\\", "{v}", "#", "é"]

@@ -12,12 +12,13 @@ import pytest
 from msgspec import msgpack
 
 from forerun.errors import InvalidInputError
-from forerun.job import compiler, parser, parser_pool, reader
 from forerun.job.arrays import RaggedArray
-from forerun.job.codec import decode_graph, decode_manifest, decode_names, pack_column, unpack_column
-from forerun.job.compiler import compile_job_file, compile_tasks
-from forerun.job.graph import COMMAND_FLAG, EARLY_FLAG, PUBLISH_FLAG
-from forerun.job.spec import CommandSpec, JobSettings, SyntheticSpec
+from forerun.job.compile import compiler, parser, parser_pool
+from forerun.job.compile.compiler import compile_job_file, compile_tasks
+from forerun.job.format import reader
+from forerun.job.format.codec import decode_graph, decode_manifest, decode_names, pack_column, unpack_column
+from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, PUBLISH_FLAG
+from forerun.job.format.spec import CommandSpec, JobSettings, SyntheticSpec
 from forerun.workloads.generate import Workload
 from tests.unit.job.support import create_task, decode_tasks, write_job_file
 
@@ -144,8 +145,8 @@ def test_parallel_error_names_its_line_and_leaves_no_process(tmp_path, monkeypat
 def test_script_without_main_guard_runs_once(tmp_path):
     script = tmp_path / "script.py"
     script.write_text(
-        "import forerun, forerun.job.reader\n"
-        "forerun.job.reader.CHUNK_BYTES = 3000\n"
+        "import forerun, forerun.job.format.reader\n"
+        "forerun.job.format.reader.CHUNK_BYTES = 3000\n"
         "job = forerun.Job()\n"
         "print('started', flush=True)\n"
         "for index in range(1000): job.add_synthetic(str(index))\n"

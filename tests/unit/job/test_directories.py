@@ -7,9 +7,9 @@ from hashlib import sha256
 import pytest
 
 from forerun.errors import InvalidInputError
-from forerun.job import pinning
-from forerun.job.compiler import compile_tasks
-from forerun.job.directories import expand_directories, resolve_directory
+from forerun.job.compile import pinning
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.directories import expand_directories, resolve_directory
 from tests.unit.job.support import create_task, decode_tasks
 
 

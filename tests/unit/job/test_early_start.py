@@ -3,9 +3,9 @@
 import pytest
 from msgspec import json
 
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import MIN_EARLY_START_CHUNK_COUNT, Listeners, compile_blocks
-from forerun.job.reader import CHUNK_BYTES, split_blocks
+from forerun.job.compile.compiler import MIN_EARLY_START_CHUNK_COUNT, Listeners, compile_blocks
+from forerun.job.format.codec import decode_graph
+from forerun.job.format.reader import CHUNK_BYTES, split_blocks
 
 SOURCE = {"id": "source", "command": "true", "cpus": 2, "memory_mb": 100}
 PADDING = (b" " * (CHUNK_BYTES - 1) + b"\n") * MIN_EARLY_START_CHUNK_COUNT

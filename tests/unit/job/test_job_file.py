@@ -14,10 +14,11 @@ from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from forerun.errors import InvalidInputError
-from forerun.job import limits, sources
-from forerun.job.compiler import compile_blocks, compile_job_file, compile_tasks
-from forerun.job.schema import Header, TaskLine
-from forerun.job.spec import ExternalFile
+from forerun.job.compile import sources
+from forerun.job.compile.compiler import compile_blocks, compile_job_file, compile_tasks
+from forerun.job.format import limits
+from forerun.job.format.schema import Header, TaskLine
+from forerun.job.format.spec import ExternalFile
 from tests.unit.job.support import create_task, decode_tasks, write_job_file
 
 FUZZ_SETTINGS = settings(max_examples=int(os.environ.get("FORERUN_FUZZ_EXAMPLES", 300)), deadline=None, database=None)
@@ -123,7 +124,7 @@ def test_bom_crlf_blank_lines_and_gzip_change_nothing(tmp_path):
     ],
 )
 def test_endless_input_is_refused_at_the_limit(tmp_path, monkeypatch, block, expected):
-    monkeypatch.setattr("forerun.job.parser_pool.MAX_PROCESS_COUNT", 2)
+    monkeypatch.setattr("forerun.job.compile.parser_pool.MAX_PROCESS_COUNT", 2)
     monkeypatch.setattr(limits, "MAX_TASK_COUNT", 5)
     monkeypatch.setattr(limits, "MAX_EDGE_COUNT", 5)
     with pytest.raises(InvalidInputError, match=expected):
@@ -131,7 +132,7 @@ def test_endless_input_is_refused_at_the_limit(tmp_path, monkeypatch, block, exp
 
 
 def test_join_is_accepted_up_to_the_input_limit(monkeypatch):
-    monkeypatch.setattr("forerun.job.parser_pool.MAX_PROCESS_COUNT", 1)
+    monkeypatch.setattr("forerun.job.compile.parser_pool.MAX_PROCESS_COUNT", 1)
     ids = list(map(str, range(limits.MAX_INPUT_COUNT)))
     assert compile_tasks([*map(create_task, ids), create_task("join", *ids)], 4).manifest.task_count == len(ids) + 1
     with pytest.raises(InvalidInputError, match=r"line 1: task 'join': inputs: .* found 200,001 items"):

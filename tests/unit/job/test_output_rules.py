@@ -5,8 +5,8 @@ import re
 import pytest
 
 from forerun.errors import InvalidInputError
-from forerun.job.compiler import compile_tasks
-from forerun.job.spec import OutputRule
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.spec import OutputRule
 from tests.unit.job.support import create_task, decode_tasks
 
 

@@ -6,9 +6,9 @@ from itertools import groupby
 
 import pytest
 
-from forerun.job.compiler import compile_tasks
-from forerun.job.graph import HUB_FLAG
-from forerun.job.partitioning import choose_partition_count
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.compile.partitioning import choose_partition_count
+from forerun.job.format.graph import HUB_FLAG
 from forerun.workloads.generate import Workload
 from tests.unit.job.support import create_task, decode_tasks
 

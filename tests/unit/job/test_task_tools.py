@@ -9,10 +9,10 @@ import pytest
 from msgspec import msgpack
 
 from forerun.errors import InvalidInputError
-from forerun.job.builder import Job
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import compile_tasks
-from forerun.job.spec import CommandSpec, JobSettings, get_task_settings
+from forerun.job.builder.job import Job
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph
+from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
 
 
 def write_archive(path, member_name="manifest.json"):

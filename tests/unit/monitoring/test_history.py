@@ -6,8 +6,9 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from forerun.client.eta import estimate_remaining_s
-from forerun.client.notices import describe_incidents
+from forerun.client.status.eta import estimate_remaining_s
+from forerun.client.status.notices import describe_incidents
+from forerun.messages.status import SchedulerStatus
 from forerun.monitoring.history import (
     MAX_INCIDENTS,
     MAX_POINTS,
@@ -19,7 +20,6 @@ from forerun.monitoring.history import (
 )
 from forerun.monitoring.incidents import Incident, assess_health
 from forerun.monitoring.recorder import JobRecorder
-from forerun.net.status import SchedulerStatus
 from forerun.sink.records import JobRecord, StoreStatus
 
 JOB = JobRecord("job", 7, "name", b"", b"", 1000, 2, True, "running", 1, submit_s=0.5, submitted_at=0)

@@ -3,9 +3,9 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from forerun.net.messages import AUDIT, PRIMARY, Result
+from forerun.messages.worker import AUDIT, PRIMARY, Result
 from forerun.outputs import FileSet, OutputFile
-from forerun.partition.attempts import AttemptTable
+from forerun.partition.state.attempts import AttemptTable
 
 
 def test_audit_does_not_inherit_the_digest_of_a_misreported_primary():

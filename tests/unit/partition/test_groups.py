@@ -3,11 +3,11 @@ import random
 import numpy as np
 import pytest
 
-from forerun.client.report import count_released_groups
-from forerun.job import groups
-from forerun.job.codec import decode_graph, decode_names
-from forerun.job.compiler import compile_tasks
-from forerun.partition.groups import GroupCounter
+from forerun.client.status.report import count_released_groups
+from forerun.job.compile import groups
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph, decode_names
+from forerun.partition.commit.groups import GroupCounter
 from forerun.sink.records import PartitionSummary
 
 

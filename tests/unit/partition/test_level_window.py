@@ -3,7 +3,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from forerun.partition.level_window import LevelWindow, measure_ancestry_widths
+from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
 from forerun.workloads import layers
 from forerun.workloads.generate import Workload
 from tests.simulation.scenarios import make_workers, start_cluster

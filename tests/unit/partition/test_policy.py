@@ -1,13 +1,13 @@
 import numpy as np
 import pytest
 
-from forerun.job.codec import decode_graph, decode_names
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph, decode_names
 from forerun.lineage.tasks import TaskTable
-from forerun.partition.attempts import Attempt
-from forerun.partition.policy import ReadyQueue
-from forerun.partition.ranking import MAX_ANALYZED_HEIGHTS
-from forerun.partition.throttle import ExposureEstimator
+from forerun.partition.launch.policy import ReadyQueue
+from forerun.partition.launch.ranking import MAX_ANALYZED_HEIGHTS
+from forerun.partition.launch.throttle import ExposureEstimator
+from forerun.partition.state.attempts import Attempt
 
 
 class QueueDriver:

@@ -2,13 +2,13 @@
 
 import pytest
 
-from forerun.job.codec import decode_graph
-from forerun.job.compiler import compile_tasks
-from forerun.net.messages import PRIMARY, ErrorKind
-from forerun.partition.attribution import CapableWorker, attribute_errors
-from forerun.partition.retries import Site, TaskHistory
-from forerun.partition.specs import SpecTable
-from forerun.partition.steps import Step, StepTable
+from forerun.job.compile.compiler import compile_tasks
+from forerun.job.format.codec import decode_graph
+from forerun.messages.worker import PRIMARY, ErrorKind
+from forerun.partition.failures.attribution import CapableWorker, attribute_errors
+from forerun.partition.failures.retries import Site, TaskHistory
+from forerun.partition.state.specs import SpecTable
+from forerun.partition.state.steps import Step, StepTable
 
 
 def list_steps(lines):

@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from forerun.partition.steps import StepVerdicts
+from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.health import FIRST_QUARANTINE_S, QUARANTINE_FORMAT, SWEEP_INTERVAL_S, WorkerHealth
 
 

@@ -2,7 +2,7 @@ from unittest.mock import Mock
 
 import pytest
 
-from forerun.net.messages import PartitionKey, Release
+from forerun.messages.worker import PartitionKey, Release
 from forerun.placement.replicas import ReplicaIndex
 
 KEY = PartitionKey(1, 0)

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from forerun.net.peer_messages import Demand
+from forerun.messages.peer import Demand
 from forerun.placement.shares import divide_slots, round_shares, select_slots
 
 DEMANDS = st.builds(Demand, st.integers(0, 1000), st.dictionaries(st.integers(1, 3), st.integers(1, 10**8), min_size=1))

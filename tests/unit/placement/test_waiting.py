@@ -1,5 +1,5 @@
-from forerun.net.messages import AUDIT, PRIMARY, PartitionKey
-from forerun.partition.attempts import Attempt, Requirements
+from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
+from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.placement.waiting import WaitingQueue
 
 KEY = PartitionKey(1, 0)

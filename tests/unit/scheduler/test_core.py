@@ -5,7 +5,8 @@ from unittest.mock import create_autospec
 import pytest
 from msgspec.structs import replace
 
-from forerun.net.messages import (
+from forerun.messages.status import ExplainTasks, GetStatus
+from forerun.messages.worker import (
     Dispatch,
     EndedJobs,
     ErrorKind,
@@ -17,7 +18,6 @@ from forerun.net.messages import (
     Result,
     RetainedJobs,
 )
-from forerun.net.status import ExplainTasks, GetStatus
 from forerun.outputs import combine_input_digests
 from forerun.partition.components import StoredPartition
 from forerun.scheduler.core import Scheduler

@@ -1,7 +1,7 @@
 import pytest
 
-from forerun.net.messages import PartitionKey
-from forerun.net.peer_messages import Demand
+from forerun.messages.peer import Demand
+from forerun.messages.worker import PartitionKey
 from forerun.scheduler.handover import HandoverPlanner
 
 KEYS = PartitionKey(1, 0), PartitionKey(1, 1)

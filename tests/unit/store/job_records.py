@@ -2,7 +2,7 @@
 
 from msgspec import msgpack
 
-from forerun.job.compiler import compile_tasks
+from forerun.job.compile.compiler import compile_tasks
 from forerun.sink.client import _build_job_record
 from forerun.sink.file_pins import MountKey
 from forerun.sink.protocol import JobImage

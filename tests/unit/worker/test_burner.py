@@ -1,4 +1,4 @@
-from forerun.worker.burner import burn_thread_cpu
+from forerun.worker.synthetic.burner import burn_thread_cpu
 
 
 def test_burn_lasts_its_duration_on_a_coarse_cpu_clock(monkeypatch):

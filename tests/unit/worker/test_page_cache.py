@@ -3,11 +3,11 @@ from hashlib import sha256
 import pytest
 
 from forerun.blobs.protocol import CHUNK_BYTES
-from forerun.worker import page_cache
-from forerun.worker.blob_files import BlobFiles
-from forerun.worker.local_blobs import LocalBlobs
-from forerun.worker.packs import MAX_PACKED_BLOB_BYTES, PackStore
-from forerun.worker.page_cache import read_cached_file
+from forerun.worker.cache import page_cache
+from forerun.worker.cache.blob_files import BlobFiles
+from forerun.worker.cache.local_blobs import LocalBlobs
+from forerun.worker.cache.packs import MAX_PACKED_BLOB_BYTES, PackStore
+from forerun.worker.cache.page_cache import read_cached_file
 from tests.harness.coroutines import run_async
 
 

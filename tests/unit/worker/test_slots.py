@@ -4,9 +4,9 @@ from unittest.mock import create_autospec
 import pytest
 from msgspec import msgpack
 
-from forerun.job.spec import CommandSpec, JobSettings, SyntheticSpec
+from forerun.job.format.spec import CommandSpec, JobSettings, SyntheticSpec
 from forerun.lineage.tags import encode_hub, make_attempt_id
-from forerun.net.messages import (
+from forerun.messages.worker import (
     AUDIT,
     PRIMARY,
     Cancel,
@@ -25,12 +25,12 @@ from forerun.net.messages import (
     Report,
     Revoke,
 )
-from forerun.worker import results
-from forerun.worker.effects import WorkerEffects
-from forerun.worker.queue import EXTRA_PREPARING_COUNT
 from forerun.worker.request import ExecutionError, ExecutionResult
-from forerun.worker.slots import LONG_TRANSFER_S, MAX_HASHING_PER_STEP_S, WorkerSlots
-from forerun.worker.synthetic import compute_output
+from forerun.worker.slots import results
+from forerun.worker.slots.effects import WorkerEffects
+from forerun.worker.slots.machine import LONG_TRANSFER_S, MAX_HASHING_PER_STEP_S, WorkerSlots
+from forerun.worker.slots.queue import EXTRA_PREPARING_COUNT
+from forerun.worker.synthetic.outputs import compute_output
 
 PARTITION_KEY = PartitionKey(1, 0)
 HUB_ID = make_attempt_id(7, 1)

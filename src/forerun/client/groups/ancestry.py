@@ -9,10 +9,10 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
+from forerun.client.export.ledger import DIGEST_INPUT_PREFIX, LedgerEntry, Scope, compute_record_digest
 from forerun.client.groups.names import MASK, NameTable, OtherNames
-from forerun.client.index import JobIndex
-from forerun.client.ledger import DIGEST_INPUT_PREFIX, LedgerEntry, Scope, compute_record_digest
-from forerun.job.paths import INPUTS_DIRECTORY
+from forerun.client.reading.index import JobIndex
+from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.outputs import OMITTED_DIGEST, OutputFile
 
 

@@ -8,8 +8,8 @@ from urllib.parse import quote
 
 from msgspec import json
 
+from forerun.client.export.ledger import DIGEST_INPUT_PREFIX, LedgerEntry, Tools, encode_entries
 from forerun.client.groups.ancestry import GroupLedger
-from forerun.client.ledger import DIGEST_INPUT_PREFIX, LedgerEntry, Tools, encode_entries
 from forerun.outputs import OutputFile
 from forerun.sink.records import JobRecord
 

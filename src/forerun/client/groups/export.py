@@ -5,12 +5,12 @@ from pathlib import Path
 from typing import BinaryIO
 
 from forerun.atomic import open_atomically
-from forerun.client.destinations import create_output_directory
-from forerun.client.files import open_file_exporter
+from forerun.client.export.destinations import create_output_directory
+from forerun.client.export.files import open_file_exporter
+from forerun.client.export.ledger import decode_entry, encode_entries
+from forerun.client.export.ledger_file import get_lock_path, replace_ledger
 from forerun.client.groups import crate
 from forerun.client.groups.ancestry import GroupLedger
-from forerun.client.ledger import decode_entry, encode_entries
-from forerun.client.ledger_file import get_lock_path, replace_ledger
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord

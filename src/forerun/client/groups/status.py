@@ -7,12 +7,12 @@ from typing import Literal
 
 from msgspec import Struct
 
-from forerun.client.explain import TaskStatus, query_owners
-from forerun.client.index import JobIndex
-from forerun.client.monitor import ClusterMonitor
-from forerun.client.release import read_release_state
-from forerun.client.report import Failure
+from forerun.client.reading.index import JobIndex
 from forerun.client.retry import retry_during_outage
+from forerun.client.status.explain import TaskStatus, query_owners
+from forerun.client.status.monitor import ClusterMonitor
+from forerun.client.status.release import read_release_state
+from forerun.client.status.report import Failure
 
 MAX_LISTED_TASKS = 50
 POLL_INTERVAL_S = 0.25

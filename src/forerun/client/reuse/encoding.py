@@ -14,12 +14,12 @@ from forerun.client.reuse.log_columns import IN_SINK, NOT_KEPT
 from forerun.client.reuse.planner import Selection
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array
-from forerun.job.codec import pack_column
-from forerun.job.compiler import CompiledJob
-from forerun.job.graph import PUBLISH_FLAG
-from forerun.job.manifest import MANIFEST_FORMAT
-from forerun.job.reuse import REUSE_PLAN_FORMAT, ReusePlan
-from forerun.worker.synthetic import wrap_as_file
+from forerun.job.compile.compiler import CompiledJob
+from forerun.job.format.codec import pack_column
+from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.job.format.manifest import MANIFEST_FORMAT
+from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
+from forerun.worker.synthetic.outputs import wrap_as_file
 
 
 def attach_plans(

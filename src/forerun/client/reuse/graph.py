@@ -9,11 +9,11 @@ from hashlib import shake_256
 import numpy as np
 
 from forerun.job.arrays import Array, RaggedArray
-from forerun.job.codec import NAMES_FORMAT, decode_graph
-from forerun.job.graph import COMMAND_FLAG, PartitionGraph
-from forerun.job.manifest import JobManifest
-from forerun.job.parser import PackedStrings
-from forerun.job.spec import CommandSpec, JobSettings, TaskSpec, decode_settings, decode_spec, get_task_settings
+from forerun.job.compile.parser import PackedStrings
+from forerun.job.format.codec import NAMES_FORMAT, decode_graph
+from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
+from forerun.job.format.manifest import JobManifest
+from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_settings, decode_spec, get_task_settings
 
 
 class JobGraph:

@@ -14,8 +14,8 @@ from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.preview import Reason
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, RaggedArray
-from forerun.job.spec import SANDBOX_VERSION, CommandSpec, get_task_settings
-from forerun.job.strings import StringColumn
+from forerun.job.compile.strings import StringColumn
+from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, get_task_settings
 from forerun.sink.records import CommandRecord, PinSet
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.

@@ -11,8 +11,8 @@ from forerun.client.reuse.log_columns import INLINE, NOT_KEPT, ON_WORKERS
 from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, RunReason
 from forerun.client.reuse.sources import SourceJob
 from forerun.job.arrays import Array, compute_offsets, sort_indices
-from forerun.job.graph import HUB_FLAG, PUBLISH_FLAG
-from forerun.job.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG
+from forerun.job.format.graph import HUB_FLAG, PUBLISH_FLAG
+from forerun.job.format.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG
 
 EXAMPLE_COUNT = 3
 MAX_AWAITED_LEVEL = 3  # Bounds the successive commits of hubs for which a task waits.

@@ -4,8 +4,8 @@ import numpy as np
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, LogColumns
-from forerun.job.graph import PUBLISH_FLAG
-from forerun.job.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
+from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.job.format.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
 from forerun.sink.records import PinSet
 
 

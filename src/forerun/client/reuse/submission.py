@@ -7,7 +7,6 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from forerun.client.loop_thread import LoopThread
-from forerun.client.monitor import ClusterMonitor
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.identity import ClusterTools, select_pin_sets
@@ -16,12 +15,13 @@ from forerun.client.reuse.log_process import read_columns_in_process
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.reuse.sources import SourceJob
+from forerun.client.status.monitor import ClusterMonitor
 from forerun.errors import ClusterUnavailableError
-from forerun.job.codec import decode_manifest
-from forerun.job.compiler import CompiledJob
-from forerun.job.spec import HOST_PROGRAMS, STAMP_PREFIX
+from forerun.job.compile.compiler import CompiledJob
+from forerun.job.format.codec import decode_manifest
+from forerun.job.format.spec import HOST_PROGRAMS, STAMP_PREFIX
 from forerun.machine import get_core_count
-from forerun.net.fingerprints import GetFingerprints, WorkerFingerprints
+from forerun.messages.fingerprints import GetFingerprints, WorkerFingerprints
 from forerun.sink.client import SinkClient
 
 Planner = Callable[[CompiledJob], tuple[CompiledJob, ReusePreview]]

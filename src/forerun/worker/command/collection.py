@@ -13,7 +13,7 @@ from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.files import copy_content
 from forerun.worker.command.output_listing import build_output_error
 from forerun.worker.command.task_files import Node
-from forerun.worker.synthetic import CORRUPTION_BYTES, corrupt_output
+from forerun.worker.synthetic.outputs import CORRUPTION_BYTES, corrupt_output
 
 _INJECTED_FILE_NAME = "injected-corruption"
 

@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 from forerun.blocking import read_chunks
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command.image_root import Image
 from forerun.worker.command.launcher.protocol import SANDBOX_USER_NAME, SHELL
 from forerun.worker.command.output_listing import build_output_error

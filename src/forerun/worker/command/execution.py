@@ -2,9 +2,9 @@
 
 from contextlib import ExitStack
 
-from forerun.job.paths import INPUTS_DIRECTORY
-from forerun.job.spec import CommandSpec
-from forerun.net.messages import ErrorKind
+from forerun.job.format.paths import INPUTS_DIRECTORY
+from forerun.job.format.spec import CommandSpec
+from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
 from forerun.worker.command.collection import collect_outputs
 from forerun.worker.command.directory import ExecutionDirectory, remove_tree

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from forerun.job.spec import CommandSpec, ExternalFile, list_output_rules
+from forerun.job.format.spec import CommandSpec, ExternalFile, list_output_rules
 from forerun.worker.command.in_place import InPlaceFile, InPlaceVerifier
 from forerun.worker.command.in_place_directories import InPlaceDirectory, InPlaceDirectoryVerifier
 

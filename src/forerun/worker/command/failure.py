@@ -6,7 +6,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command.launcher.protocol import Launch, ProcessResult
 from forerun.worker.command.sandbox import build_unavailable_error
 from forerun.worker.request import ExecutionError

@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from forerun.job.paths import iterate_ancestors
+from forerun.job.format.paths import iterate_ancestors
 from forerun.worker.command.launcher.protocol import Mount
 from forerun.worker.command.task_files import MAX_LINK_COUNT
 

@@ -13,7 +13,7 @@ from msgspec import DecodeError, Struct, json
 
 from forerun.blocking import raise_if_cancelled
 from forerun.errors import ForerunError
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
 from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.failure import FULL_DISK_MESSAGES

@@ -10,9 +10,9 @@ from weakref import WeakValueDictionary
 
 from forerun.blobs.files import hash_file
 from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
-from forerun.job.spec import ExternalFile
+from forerun.job.format.spec import ExternalFile
 from forerun.lru import LruCache
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command.files import FileVersion, drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.request import ExecutionError
 

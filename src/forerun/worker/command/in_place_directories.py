@@ -4,9 +4,9 @@ import os
 from typing import NamedTuple
 
 from forerun.blocking import run_blocking
-from forerun.job.spec import ExternalFile
+from forerun.job.format.spec import ExternalFile
 from forerun.lru import LruCache
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command.files import FileVersion, get_version
 from forerun.worker.command.in_place import InPlaceFile, InPlaceVerifier
 from forerun.worker.mounts.tree import read_status

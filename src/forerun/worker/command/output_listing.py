@@ -5,11 +5,11 @@ import stat
 from contextlib import suppress
 
 from forerun.blocking import raise_if_cancelled
-from forerun.job.limits import MAX_OUTPUT_COUNT
-from forerun.job.paths import INPUTS_DIRECTORY, find_path_violation
-from forerun.job.patterns import PathPattern
-from forerun.job.spec import CommandSpec, list_output_rules
-from forerun.net.messages import ErrorKind
+from forerun.job.format.limits import MAX_OUTPUT_COUNT
+from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
+from forerun.job.format.patterns import PathPattern
+from forerun.job.format.spec import CommandSpec, list_output_rules
+from forerun.messages.worker import ErrorKind
 from forerun.worker.command.files import FileVersion, read_version
 from forerun.worker.command.task_files import BadLinkError, Node, TaskFiles
 from forerun.worker.request import ExecutionError

@@ -5,8 +5,8 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from forerun.blocking import run_blocking
-from forerun.job.spec import SANDBOX_VERSION, CommandSpec
-from forerun.net.messages import ErrorKind
+from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec
+from forerun.messages.worker import ErrorKind
 from forerun.outputs import OutputFile
 from forerun.sink.records import CommandRecord
 from forerun.worker.command.directory import ExecutionDirectory

@@ -6,8 +6,8 @@ from functools import cached_property
 from pathlib import Path
 
 from forerun.errors import ForerunError
-from forerun.job.spec import JobSettings
-from forerun.net.messages import ErrorKind
+from forerun.job.format.spec import JobSettings
+from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.external_files import ExternalLayout

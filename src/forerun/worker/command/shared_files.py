@@ -12,12 +12,12 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from forerun.blocking import raise_if_cancelled
-from forerun.net.messages import ErrorKind
-from forerun.worker.blob_files import MAX_MTIME_OFFSET_S, STAGED_MTIME_S, BlobFiles
+from forerun.messages.worker import ErrorKind
+from forerun.worker.cache.blob_files import MAX_MTIME_OFFSET_S, STAGED_MTIME_S, BlobFiles
+from forerun.worker.cache.packs import PackStore
 from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.files import write_file
 from forerun.worker.command.timestamps import NS_PER_S, StagedFile
-from forerun.worker.packs import PackStore
 from forerun.worker.request import ExecutionError
 
 IDLE_TIMEOUT_S = 60.0

@@ -16,8 +16,8 @@ from pathlib import Path
 from msgspec import msgpack
 
 from forerun.blocking import raise_if_cancelled
-from forerun.job.paths import INPUTS_DIRECTORY, find_path_violation
-from forerun.net.messages import ErrorKind
+from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
+from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.external_files import ExternalLayout, FileList, StoredTree

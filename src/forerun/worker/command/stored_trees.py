@@ -5,7 +5,7 @@ from contextlib import ExitStack, suppress
 
 from msgspec.structs import asdict
 
-from forerun.job.spec import CommandSpec, ExternalFile, list_output_rules
+from forerun.job.format.spec import CommandSpec, ExternalFile, list_output_rules
 from forerun.lru import LruCache
 from forerun.worker.command.external_files import ExpansionRequiredError, ExternalLayout, SpecWithLayout
 from forerun.worker.command.shared_files import SharedFiles

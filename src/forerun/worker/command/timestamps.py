@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from itertools import groupby
 
-from forerun.worker.blob_files import STAGED_MTIME_S
+from forerun.worker.cache.blob_files import STAGED_MTIME_S
 from forerun.worker.command.files import FileContent
 
 MAX_SMALL_FILE_BYTES = 64 << 10  # Copying a small file costs less than mounting it.

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from forerun.net.messages import ErrorKind
+from forerun.messages.worker import ErrorKind
 from forerun.sink.records import CommandRecord
 from forerun.worker.mounts.monitor import MountMonitor
 from forerun.worker.mounts.scanner import MountState

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
-from forerun.net.fingerprints import EMPTY_FINGERPRINT
+from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.outputs import DIGEST_BYTES
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.mounts.content import HashBudget, hash_entry

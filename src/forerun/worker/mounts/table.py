@@ -6,8 +6,8 @@ from hashlib import sha256
 from pathlib import Path
 
 from forerun.config import ClusterConfig, NodeConfig
-from forerun.job.spec import HOST_PROGRAMS, STAMP_PREFIX, CommandSpec
-from forerun.net.fingerprints import DIFFERING_FILE_PREFIX
+from forerun.job.format.spec import HOST_PROGRAMS, STAMP_PREFIX, CommandSpec
+from forerun.messages.fingerprints import DIFFERING_FILE_PREFIX
 from forerun.sink.file_pins import MountKey
 from forerun.worker.mounts.guard import GuardedMount, MountGuard, build_file_error, check_fingerprint
 from forerun.worker.mounts.host_programs import HostPrograms

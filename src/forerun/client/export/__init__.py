@@ -1,0 +1,1 @@
+"""Writes and verifies a job's ledger and published files."""

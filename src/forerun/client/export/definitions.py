@@ -1,0 +1,53 @@
+"""What a job says about a command task, in the form that the ledger shows."""
+
+from collections.abc import Sequence
+
+from msgspec import Struct
+
+from forerun.client.export.ledger import ExternalSource, Tools
+from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
+from forerun.sink.records import CommandRecord
+
+
+class Definition(Struct, frozen=True, gc=False):
+    command: str
+    external_files: dict[str, ExternalSource]
+    tools: Tools
+
+
+def read_spec(graph: PartitionGraph, task: int) -> TaskSpec:
+    vertex = task - graph.first_task
+    return decode_spec(graph.specs[graph.spec_offsets[vertex] : graph.spec_offsets[vertex + 1]])
+
+
+def describe_command(
+    graph: PartitionGraph,
+    task: int,
+    job_settings: JobSettings,
+    fingerprints: dict[str, str],
+    record: CommandRecord | None,
+) -> Definition:
+    """fingerprints, by mount path, and record come from the task's commit. A mount without one has the value ""."""
+    spec = read_spec(graph, task)
+    assert isinstance(spec, CommandSpec)
+    settings = get_task_settings(job_settings, spec)
+    pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)
+    tools = Tools(
+        image=settings.image.digest.hex() if settings.image else None,
+        host_programs=record.tools.hex() if record and record.tools and not settings.image else None,
+        mounts={path: fingerprints.get(path, "") for path in sorted(settings.mounts)},
+        environment=sorted(settings.environment),
+        sandbox_version=record.sandbox_version if record else None,
+        confined=settings.confined,
+        large_files={path: pin_set.hex() for path, pin_set in pin_sets if pin_set},
+    )
+    files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}
+    return Definition(spec.command, files, tools)
+
+
+def _list_sources(spec: CommandSpec) -> Sequence[tuple[str, str | None, bytes]]:
+    """partition-graph 2 has no declared files, only the regular files that they expand to."""
+    return spec.list_declared_files() or [
+        (file.name, file.shared_path, file.digest) for file in spec.files if not file.is_directory
+    ]

@@ -1,0 +1,112 @@
+"""Builds ledger entries from a commit batch and the compiled job."""
+
+from itertools import repeat
+
+import numpy as np
+from msgspec.structs import astuple, replace
+
+from forerun.client.export.definitions import describe_command
+from forerun.client.export.ledger import LEDGER_VERSION, VERSION_WITHOUT_DOMAINS, LedgerEntry, compute_record_digest
+from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
+from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
+from forerun.outputs import DIGEST_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
+from forerun.sink.records import CommitBatch
+
+
+def select_rows(batch: CommitBatch, rows: list[int]) -> CommitBatch:
+    return replace(
+        batch,
+        tasks=[batch.tasks[row] for row in rows],
+        attempts=[batch.attempts[row] for row in rows],
+        digests=_select_digests(batch.digests, rows),
+        input_digests=_select_digests(batch.input_digests, rows),
+        workers=[batch.workers[row] for row in rows],
+        auditors=[batch.auditors[row] for row in rows],
+        outputs=[batch.outputs[row] for row in rows],
+    )
+
+
+def create_entries(
+    catalog: JobCatalog, names: JobNames, partition: PartitionInputs, batch: CommitBatch
+) -> tuple[list[LedgerEntry], dict[str, list[OutputFile]]]:
+    """Return the entry of each row, and the published files by task id."""
+    tasks = np.array(batch.tasks, np.int64)
+    flags = partition.flags[tasks - partition.first_task]
+    inputs, input_ends = partition.gather_inputs(tasks)
+    input_ids = tuple(names.ids[inputs].tolist())
+    # Column by column, so that no Python bytecode runs for an unpublished synthetic task.
+    entries = list(
+        map(
+            LedgerEntry,
+            names.ids[tasks].tolist(),
+            batch.list_executed_attempts(),
+            batch.digests.hex(" ", DIGEST_BYTES).split(" "),
+            batch.workers,
+            batch.auditors,
+            repeat(batch.committed_at),
+            map(input_ids.__getitem__, map(slice, [0, *input_ends], input_ends)),
+            batch.input_digests.hex(" ", DIGEST_BYTES).split(" "),
+            repeat(catalog.job.id),
+            repeat(catalog.job.task_count),
+            repeat(LEDGER_VERSION if batch.domains else VERSION_WITHOUT_DOMAINS),
+            names.groups[tasks].tolist(),
+            map(batch.domains.get, batch.workers),
+            map(batch.domains.get, batch.auditors),
+        )
+    )
+    command_rows = np.flatnonzero(flags & COMMAND_FLAG).tolist()
+    for row in command_rows:
+        entry, files = entries[row], _get_files(batch, row)
+        entry.files = {file.path: file.digest.hex() for file in files if not file.is_directory}
+        entry.executables = [file.path for file in files if file.executable] or None
+        entry.directories = [file.path[:-1] for file in files if file.is_directory] or None
+    published_files = {}
+    for row in np.flatnonzero(flags & PUBLISH_FLAG).tolist():
+        entries[row].published = True
+        published_files[entries[row].id] = _get_files(batch, row)
+    if batch.domains and (command_rows or batch.reused_from or batch.omitted_inputs):
+        entries_by_task = dict(zip(batch.tasks, entries, strict=True))
+        _add_commands(catalog, partition, batch, {batch.tasks[row]: entries[row] for row in command_rows})
+        _add_origins(names, batch, entries_by_task)
+        for entry in entries:
+            if entry.has_provenance:
+                entry.record_digest = compute_record_digest(entry)
+    return entries, published_files
+
+
+def _add_commands(
+    catalog: JobCatalog, partition: PartitionInputs, batch: CommitBatch, entries: dict[int, LedgerEntry]
+) -> None:
+    fingerprints = {path: fingerprint.hex() for path, fingerprint in batch.mount_fingerprints.items()}
+    for task, entry in entries.items():
+        assert partition.command_graph
+        record = batch.commands.get(task)
+        definition = describe_command(partition.command_graph, task, catalog.settings, fingerprints, record)
+        entry.command, entry.external_files, entry.tools = astuple(definition)
+        if record:
+            entry.duration_s, entry.cpu_s = round(record.duration_s, 3), round(record.cpu_s, 3)
+            entry.peak_memory_mb = round(record.peak_memory_mb, 1)
+
+
+def _add_origins(names: JobNames, batch: CommitBatch, entries: dict[int, LedgerEntry]) -> None:
+    for job_id, tasks in batch.reused_from.items():
+        for task in entries.keys() & tasks:
+            entries[task].reused_from = job_id
+    for task in batch.omitted_inputs.keys() & entries.keys():
+        entries[task].omitted_inputs = names.ids[batch.omitted_inputs[task]].tolist()
+
+
+def get_row_digest(batch: CommitBatch, row: int) -> bytes:
+    return batch.digests[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES]
+
+
+def _select_digests(digests: bytes, rows: list[int]) -> bytes:
+    return np.frombuffer(digests, np.uint8).reshape(-1, DIGEST_BYTES)[rows].tobytes()
+
+
+def _get_files(batch: CommitBatch, row: int) -> list[OutputFile]:
+    output = batch.outputs[row]
+    assert output is not None, f"the commit record of task index {batch.tasks[row]} has no output"
+    if isinstance(output, FileSet):
+        return output.files
+    return [OutputFile(SYNTHETIC_FILE_NAME, get_row_digest(batch, row), len(output), data=output)]

@@ -1,0 +1,115 @@
+"""Exports a job's ledger and published files: as one snapshot, or continuously with crash-safe resumption."""
+
+import json
+from collections.abc import AsyncGenerator
+from contextlib import AsyncExitStack, suppress
+from hashlib import sha256
+from pathlib import Path
+from typing import BinaryIO, NamedTuple
+
+from forerun.client.export.files import open_file_exporter
+from forerun.client.export.ledger import LINE_PREFIX, LedgerEntry, encode_entries
+from forerun.client.export.ledger_file import LedgerAppender, append_to_ledger, replace_ledger
+from forerun.client.reading.commits import Commits, iterate_commits
+from forerun.errors import InvalidInputError
+from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord
+
+MAX_BUFFERED_BYTES = 32 << 20
+
+
+class ExportProgress(NamedTuple):
+    record_count: int  # So far.
+    released_groups: list[str]  # Those whose files and lines have been written since the previous value.
+
+
+async def export_results(
+    sink: SinkClient,
+    job: JobRecord,
+    ledger: Path | BinaryIO | None,
+    output_directory: Path | None,
+    follow: bool,
+    track_groups: bool,
+) -> AsyncGenerator[ExportProgress, None]:
+    """Export the job's commit records. Yield the progress at the end and, with track_groups, whenever one is complete.
+
+    Without follow, a ledger path is replaced atomically after the files are durable. With follow, it is appended to,
+    each line after its task's files are durable. The ledger is its own cursor: lines that it has are not written again.
+    """
+    record_count = buffered_bytes = 0
+    chunks: list[bytes] = []  # Lines that wait until their files are durable.
+    existing_lines: set[bytes] = set()
+    released_groups: list[str] = []
+    async with AsyncExitStack() as stack:
+        exporter = None
+        if output_directory:
+            exporter = await stack.enter_async_context(open_file_exporter(sink, job, output_directory, follow))
+        is_atomic = isinstance(ledger, Path) and not follow
+        writer: BinaryIO | LedgerAppender | None
+        if not isinstance(ledger, Path):
+            writer = ledger
+        elif is_atomic:
+            writer = stack.enter_context(replace_ledger(ledger))
+        else:
+            writer = stack.enter_context(append_to_ledger(ledger))
+            existing_lines = await _recover_ledger(sink, job, writer, ledger)
+        async for commits in iterate_commits(sink, job, follow, ledger is None, track_groups):
+            released_groups += commits.released_groups
+            record_count += commits.record_count
+            if exporter:
+                await exporter.add_files(commits.published_files)
+            if writer:
+                chunks.append(encode_entries(_select_new_entries(commits, existing_lines)))
+                buffered_bytes += len(chunks[-1])
+            is_due = commits.is_latest or buffered_bytes >= MAX_BUFFERED_BYTES
+            if exporter and is_due:
+                await exporter.flush()
+            if writer and (is_due or is_atomic or not exporter):
+                writer.writelines(chunks)
+                writer.flush()
+                chunks, buffered_bytes = [], 0
+            if released_groups and is_due and not is_atomic:
+                yield ExportProgress(record_count, released_groups)
+                released_groups = []
+    yield ExportProgress(record_count, released_groups)
+
+
+async def _recover_ledger(sink: SinkClient, job: JobRecord, ledger: LedgerAppender, path: Path) -> set[bytes]:
+    """Remove a torn last line and return the hashes of the others. A file with foreign content is left unchanged."""
+    line_hashes = set()
+    torn_line = b""
+    for line in ledger.read_lines():
+        if line.endswith(b"\n"):
+            line_hashes.add(sha256(line).digest())
+        else:
+            torn_line = line
+    foreign_hashes = line_hashes.copy()
+    with suppress(ValueError):
+        json.loads(torn_line)  # A complete object may be the only line of another file, such as a job file.
+        foreign_hashes.add(sha256(torn_line + b"\n").digest())
+    if foreign_hashes:
+        async for commits in iterate_commits(sink, job):
+            foreign_hashes.difference_update(map(_hash_entry, commits.entries))
+    if foreign_hashes or not LINE_PREFIX.startswith(torn_line[: len(LINE_PREFIX)]):
+        raise InvalidInputError(
+            f"cannot resume {str(path)!r}: it has lines that are not commit records of job {job.id!r}"
+        )
+    ledger.remove_suffix(len(torn_line))
+    return line_hashes
+
+
+def _select_new_entries(commits: Commits, existing_lines: set[bytes]) -> list[LedgerEntry]:
+    """Skip one record for each hash in existing_lines, so that a duplicate record in the sink is still exported."""
+    if not existing_lines:
+        return commits.entries
+    new_entries = []
+    for entry in commits.entries:
+        try:
+            existing_lines.remove(_hash_entry(entry))
+        except KeyError:
+            new_entries.append(entry)
+    return new_entries
+
+
+def _hash_entry(entry: LedgerEntry) -> bytes:
+    return sha256(encode_entries([entry])).digest()

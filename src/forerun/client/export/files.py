@@ -1,0 +1,160 @@
+"""Atomic, durable writes of published files."""
+
+import ctypes
+import os
+from collections import defaultdict
+from collections.abc import AsyncIterator, Collection, Mapping
+from contextlib import asynccontextmanager, suppress
+from hashlib import sha256
+from pathlib import Path
+from typing import NamedTuple
+
+from forerun.atomic import sync_path
+from forerun.blocking import run_blocking
+from forerun.client.export.staging import StagingArea, open_staging_area
+from forerun.client.export.verify import has_digest
+from forerun.client.retry import add_outage_retries
+from forerun.errors import ForerunError, InvalidInputError
+from forerun.job.format.paths import STAGING_DIRECTORY_NAME, find_path_violation, iterate_ancestors
+from forerun.outputs import OutputFile
+from forerun.sink.client import SinkClient
+from forerun.sink.records import JobRecord
+
+MAX_STAGED_FILES = 10_000
+MAX_STAGED_BYTES = 1 << 30
+MAX_FSYNC_COUNT = 200
+
+
+class _StagedFile(NamedTuple):
+    name: str  # In its staging directory. An empty directory has no entry there.
+    relative_path: str
+    file: OutputFile
+
+
+class FileExporter:
+    """Stages published files, and renames them into place in groups once they are checked and durable."""
+
+    def __init__(
+        self, sink: SinkClient, job: JobRecord, output_directory: Path, staging_area: StagingArea, follow: bool
+    ) -> None:
+        self._download_blobs = add_outage_retries(sink.blobs.download_blobs, follow)
+        self._output_directory = output_directory
+        self._staging_area = staging_area
+        # With one time for all files of a job, no index is older than its data, whichever task or export wrote them.
+        self._mtime = int(job.submitted_at)
+        self._downloads: dict[Path, bytes] = {}  # Staging path -> digest.
+        self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
+        self._staged_count = self._staged_bytes = 0
+        self._digests_by_inode: dict[tuple[int, int], bytes] = {}  # Of the files that this export wrote or kept.
+
+    async def add_files(self, files_by_task: Mapping[str, list[OutputFile]]) -> None:
+        """Start to export the files. They are in place and durable once flush returns."""
+        for task_id, files in files_by_task.items():
+            for file in files:
+                await self._stage_file(_join_export_path(task_id, file.path), file)
+                if self._staged_count >= MAX_STAGED_FILES or self._staged_bytes >= MAX_STAGED_BYTES:
+                    await self.flush()
+
+    async def flush(self) -> None:
+        if self._downloads:
+            await self._download_blobs(self._downloads)
+            self._downloads = {}
+        while self._staged:
+            await run_blocking(self._install_files, *self._staged.popitem())
+        self._staged_count = self._staged_bytes = 0
+
+    async def _stage_file(self, relative_path: str, file: OutputFile) -> None:
+        path = self._output_directory / relative_path
+        if path.exists() and await run_blocking(self._keep_existing_file, file, path):
+            return
+        directory, name = self._staging_area.get_directory(relative_path.rpartition("/")[0]), str(self._staged_count)
+        if file.data is None:
+            self._downloads[directory / name] = file.digest
+        elif not file.is_directory:
+            (directory / name).write_bytes(check_inline_data(file, file.data))
+        self._staged[directory].append(_StagedFile(name, relative_path, file))
+        self._staged_count += 1
+        self._staged_bytes += file.size
+
+    def _keep_existing_file(self, file: OutputFile, path: Path) -> bool:
+        """Correct the modification time of path and return True, or return False if it must be replaced."""
+        if file.is_directory:
+            return path.is_dir()
+        status = path.stat()
+        if bool(status.st_mode & 0o100) != file.executable or not has_digest(path, file.digest.hex()):
+            return False
+        if status.st_mtime != self._mtime:
+            if path.is_symlink() or status.st_nlink > 1 or status.st_uid != os.geteuid():
+                return False
+            os.utime(path, (status.st_atime, self._mtime))
+        self._digests_by_inode[status.st_dev, status.st_ino] = file.digest
+        return True
+
+    def _install_files(self, staging_directory: Path, entries: list[_StagedFile]) -> None:
+        # The directory was created under the umask, which cannot be read without a race between threads.
+        status = staging_directory.stat()
+        files = [entry for entry in entries if not entry.file.is_directory]
+        for name, _, file in files:
+            staging_path = os.path.join(staging_directory, name)
+            os.chmod(staging_path, status.st_mode & (0o777 if file.executable else 0o666))
+            os.utime(staging_path, (status.st_mtime, self._mtime))
+        _sync_paths(staging_directory, [entry.name for entry in files], staging_directory)
+        directories = {"."}
+        for name, relative_path, file in entries:
+            path = os.path.join(self._output_directory, relative_path)
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            if not file.is_directory:
+                self._replace_file(os.path.join(staging_directory, name), path, file.digest)
+            directories.update(iterate_ancestors(relative_path))
+        _sync_paths(self._output_directory, directories, staging_directory)
+
+    def _replace_file(self, staging_path: str, path: str, digest: bytes) -> None:
+        with suppress(FileNotFoundError):
+            status = os.lstat(path)
+            if self._digests_by_inode.pop((status.st_dev, status.st_ino), digest) != digest and status.st_nlink == 1:
+                raise InvalidInputError(
+                    f"cannot export {path!r}: it would overwrite another result of this job, because two directories "
+                    "are links to the same one, or because the filesystem ignores case"
+                )
+        status = os.stat(staging_path)
+        os.replace(staging_path, path)
+        self._digests_by_inode[status.st_dev, status.st_ino] = digest
+
+
+@asynccontextmanager
+async def open_file_exporter(
+    sink: SinkClient, job: JobRecord, output_directory: Path, follow: bool = False
+) -> AsyncIterator[FileExporter]:
+    """Yield the only exporter to output_directory, and flush it if the block completes."""
+    with open_staging_area(output_directory) as staging_area:
+        exporter = FileExporter(sink, job, output_directory, staging_area, follow)
+        yield exporter
+        await exporter.flush()
+
+
+def check_inline_data(file: OutputFile, data: bytes) -> bytes:
+    if sha256(data).digest() != file.digest:
+        raise ForerunError(f"the inline content of {file.path!r} does not match its digest {file.digest.hex()}")
+    return data
+
+
+def _sync_paths(directory: Path, relative_paths: Collection[str], filesystem_path: Path) -> None:
+    """One syncfs is faster than many fsyncs, but it also waits for the writes of other programs."""
+    if len(relative_paths) <= MAX_FSYNC_COUNT:
+        for path in relative_paths:
+            sync_path(directory / path)
+        return
+    descriptor = os.open(filesystem_path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
+    finally:
+        os.close(descriptor)
+
+
+def _join_export_path(task_id: str, file_path: str) -> str:
+    path = f"{task_id}/{file_path}"
+    is_unsafe = any(map(find_path_violation, (task_id, file_path.removesuffix("/"))))
+    if is_unsafe or path.startswith(f"{STAGING_DIRECTORY_NAME}/"):
+        raise ForerunError(f"cannot export {path!r}: the path is reserved or not a safe relative path")
+    return path

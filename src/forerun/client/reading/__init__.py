@@ -1,0 +1,1 @@
+"""Reads a job's compiled form and its logs from the sink."""

@@ -1,0 +1,217 @@
+"""Translates the task indices of a submitted job back to ids, groups and inputs."""
+
+import asyncio
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import chain, islice
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forerun.client.groups.names import NameTable
+from forerun.client.reading.names import PartitionNameIndex
+from forerun.errors import InvalidInputError
+from forerun.job.arrays import Array, compute_offsets
+from forerun.job.format.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
+from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
+from forerun.job.format.manifest import JobManifest
+from forerun.job.format.spec import decode_settings
+from forerun.sink.client import SinkClient
+from forerun.sink.protocol import JobProgress
+from forerun.sink.records import JobRecord
+
+
+class PartitionInputs:
+    """The part of a PartitionGraph that clients need, with inputs as task indices instead of vertices."""
+
+    def __init__(self, blob: bytes) -> None:
+        stored = GRAPH_FORMAT.decode(blob)
+        self.first_task = stored.first_task
+        self.flags = unpack_column(stored.flags, np.uint8)
+        self.offsets = compute_offsets(unpack_column(stored.input_counts), np.int32)
+        own_tasks = np.arange(self.first_task, self.first_task + len(self.flags), dtype=np.int32)
+        self.inputs = np.concatenate([own_tasks, unpack_column(stored.remote_tasks)])[unpack_column(stored.inputs)]
+        self._command_blob = blob if (self.flags & COMMAND_FLAG).any() else None
+
+    @cached_property
+    def command_graph(self) -> PartitionGraph | None:
+        """The whole graph, for its task specifications, if the partition has commands."""
+        return decode_graph(self._command_blob) if self._command_blob else None
+
+    def gather_inputs(self, tasks: NDArray[np.int64]) -> tuple[NDArray[np.int32], list[int]]:
+        """Return the concatenated inputs of tasks, and the end offset of each task's inputs."""
+        vertices = tasks - self.first_task
+        starts = self.offsets[vertices]
+        counts = self.offsets[vertices + 1] - starts
+        ends = np.cumsum(counts)
+        return self.inputs[np.repeat(starts + counts - ends, counts) + np.arange(counts.sum())], ends.tolist()
+
+
+@dataclass(frozen=True)
+class JobNames:
+    """The id and the group, or None, by task index. Only the tasks that JobCatalog has loaded are set."""
+
+    ids: NDArray[np.object_]
+    groups: NDArray[np.object_]
+
+    @cached_property
+    def group_sizes(self) -> Counter[str]:
+        sizes = Counter(self.groups.tolist())
+        del sizes[None]
+        return sizes
+
+
+class JobCatalog:
+    """Loads each partition's names and inputs from the sink on first use."""
+
+    def __init__(self, sink: SinkClient, job: JobRecord, manifest: JobManifest) -> None:
+        self.job = job
+        self.settings = decode_settings(manifest.settings)
+        self._sink = sink
+        self._has_name = np.zeros(job.task_count, np.bool_)
+        self._group_name_table: NameTable | None = None
+        self._manifest = manifest
+        self._name_indexes: dict[int, PartitionNameIndex] = {}
+        self._inputs: dict[int, PartitionInputs] = {}
+
+    @classmethod
+    async def load(cls, sink: SinkClient, job: JobRecord) -> Self:
+        return cls(sink, job, decode_manifest(await sink.read_blob(job.manifest_digest)))
+
+    async def read_progress(self, timeout_s: float = 0) -> JobProgress:
+        """Return the job's current record and summaries, after waiting up to timeout_s for it to end."""
+        job, summaries = await self._sink.wait_for_job(self.job.id, timeout_s)
+        if job.key != self.job.key:
+            raise InvalidInputError(f"job {job.id!r} was deleted while its results were being read")
+        return job, summaries
+
+    def split_by_partition(self, tasks: NDArray[np.int64]) -> dict[int, NDArray[np.int64]]:
+        partitions = np.searchsorted(self._manifest.partition_starts, tasks, "right") - 1
+        return {partition: tasks[partitions == partition] for partition in np.unique(partitions).tolist()}
+
+    def find_partition(self, task: int) -> int:
+        return bisect_right(self._manifest.partition_starts, task) - 1
+
+    def get_task_range(self, partition: int) -> range:
+        return range(*self._manifest.partition_starts[partition : partition + 2])
+
+    async def load_names(self, partition: int) -> PartitionNames:
+        return decode_names(await self._sink.read_blob(self._manifest.names_digests[partition]))
+
+    @cached_property
+    def _names(self) -> JobNames:
+        return JobNames(np.empty(self.job.task_count, object), np.empty(self.job.task_count, object))
+
+    async def load_all_names(self) -> JobNames:
+        parts = await asyncio.gather(*map(self.load_names, range(self.job.partition_count)))
+        for start, part in zip(self._manifest.partition_starts, parts, strict=False):
+            tasks = slice(start, start + len(part.ids))
+            self._names.ids[tasks] = np.fromiter(part.ids, object)
+            self._names.groups[tasks] = np.fromiter(part.groups, object)
+        self._has_name[:] = True
+        return self._names
+
+    async def load_task_names(self, tasks: Iterable[int]) -> JobNames:
+        indices = np.fromiter(tasks, np.int64)
+        for partition, missing in self.split_by_partition(indices[~self._has_name[indices]]).items():
+            index = await self._load_name_index(partition)
+            vertices = (missing - self._manifest.partition_starts[partition]).tolist()
+            self._names.ids[missing] = np.fromiter(map(index.ids.get_name, vertices), object)
+            self._names.groups[missing] = np.fromiter(map(index.get_group, vertices), object)
+            self._has_name[missing] = True
+        return self._names
+
+    async def load_group_name_table(self) -> NameTable:
+        if self._group_name_table is None:
+            indexes = await self._load_name_indexes()
+            self._group_name_table = NameTable(chain.from_iterable(each.group_names.list_names() for each in indexes))
+        return self._group_name_table
+
+    async def read_graph(self, partition: int) -> PartitionGraph:
+        return decode_graph(await self._sink.read_blob(self._manifest.graph_digests[partition]))
+
+    async def load_inputs(self, partition: int) -> PartitionInputs:
+        if partition not in self._inputs:
+            self._inputs[partition] = PartitionInputs(
+                await self._sink.read_blob(self._manifest.graph_digests[partition])
+            )
+        return self._inputs[partition]
+
+    async def get_task_id(self, task: int) -> str:
+        names, vertex = await self._locate_name(task)
+        return names.ids.get_name(vertex)
+
+    async def get_group(self, task: int) -> str | None:
+        names, vertex = await self._locate_name(task)
+        return names.get_group(vertex)
+
+    async def get_task_inputs(self, task: int) -> list[int]:
+        return (await self.list_inputs(np.array([task])))[task]
+
+    async def list_inputs(self, tasks: NDArray[np.int64]) -> dict[int, list[int]]:
+        """Return the inputs of each of tasks."""
+        inputs_by_task: dict[int, list[int]] = {}
+        for partition, indices in self.split_by_partition(tasks).items():
+            inputs, ends = (await self.load_inputs(partition)).gather_inputs(indices)
+            rows = map(inputs.tolist().__getitem__, map(slice, [0, *ends], ends))
+            inputs_by_task.update(zip(indices.tolist(), rows, strict=True))
+        return inputs_by_task
+
+    async def list_edges(self, tasks: Array) -> tuple[Array, Array]:
+        """Return the consumer and the input of each edge into tasks, which must not be empty."""
+        consumers, producers = [], []
+        for partition, indices in self.split_by_partition(tasks).items():
+            inputs, ends = (await self.load_inputs(partition)).gather_inputs(indices)
+            consumers.append(indices.repeat(np.diff(ends, prepend=0)))
+            producers.append(inputs)
+        return np.concatenate(consumers), np.concatenate(producers)
+
+    async def list_group_tasks(self, group: str) -> list[int]:
+        parts = zip(self._manifest.partition_starts, await self._load_name_indexes(), strict=False)
+        return [
+            first_task + vertex for first_task, each in parts for vertex in each.find_group_vertices(group).tolist()
+        ]
+
+    async def find_group(self, group: str) -> list[int]:
+        """Return the task indices of a group, or raise InvalidInputError."""
+        if tasks := await self.list_group_tasks(group):
+            return tasks
+        similar = (await self.search_names(group, 1))[0] or (await self.search_names("", 1))[0]
+        hint = f"its groups include {similar[0]!r}" if similar else "none of its tasks has one"
+        raise InvalidInputError(f"job {self.job.id!r} has no group {group!r}; {hint}")
+
+    async def find_task_index(self, task_id: str) -> int | None:
+        for first_task, names in zip(self._manifest.partition_starts, await self._load_name_indexes(), strict=False):
+            if (vertex := names.ids.find_index(task_id)) is not None:
+                return first_task + vertex
+        return None
+
+    async def find_task(self, task_id: str) -> int:
+        """Return the task index of task_id, or raise InvalidInputError."""
+        if (task := await self.find_task_index(task_id)) is None:
+            raise InvalidInputError(f"job {self.job.id!r} has no task {task_id!r}")
+        return task
+
+    async def search_names(self, text: str, limit: int) -> tuple[list[str], list[str]]:
+        """Return at most limit groups, and at most limit task ids, that contain text."""
+        indexes = await self._load_name_indexes()
+        groups = {name for each in indexes for name in islice(each.group_names.iterate_matches(text), limit)}
+        task_ids = islice((name for each in indexes for name in each.ids.iterate_matches(text)), limit)
+        return sorted(groups)[:limit], sorted(task_ids)
+
+    async def _locate_name(self, task: int) -> tuple[PartitionNameIndex, int]:
+        partition = self.find_partition(task)
+        return await self._load_name_index(partition), task - self._manifest.partition_starts[partition]
+
+    async def _load_name_index(self, partition: int) -> PartitionNameIndex:
+        if partition not in self._name_indexes:
+            blob = await self._sink.read_blob(self._manifest.names_digests[partition])
+            self._name_indexes[partition] = PartitionNameIndex(blob)
+        return self._name_indexes[partition]
+
+    async def _load_name_indexes(self) -> list[PartitionNameIndex]:
+        return await asyncio.gather(*map(self._load_name_index, range(self.job.partition_count)))

@@ -1,0 +1,133 @@
+"""Reads a job's commit records from the sink, merging the partitions' logs so that inputs precede consumers."""
+
+import asyncio
+from collections import Counter
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+from itertools import chain
+
+import numpy as np
+
+from forerun.client.export.entries import create_entries, select_rows
+from forerun.client.export.ledger import LedgerEntry
+from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
+from forerun.client.retry import add_outage_retries, retry_during_outage
+from forerun.concurrency import split_batches
+from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.outputs import OutputFile
+from forerun.sink.client import SinkClient
+from forerun.sink.records import CommitBatch, JobRecord
+
+BATCHES_PER_READ = 32
+FOLLOW_INTERVAL_S = 0.2
+
+
+@dataclass(frozen=True)
+class Commits:
+    """The records of one commit batch."""
+
+    record_count: int  # Includes the records that published_only omits from entries.
+    entries: list[LedgerEntry]
+    published_files: dict[str, list[OutputFile]]  # By task id.
+    is_latest: bool  # No further batch was in the sink when this one was read.
+    released_groups: list[str]  # With track_groups, the groups whose last tasks are in this batch.
+
+
+class _LogHead:
+    """The first batch of a partition's log that has not been delivered."""
+
+    def __init__(self, batch: CommitBatch, graph: PartitionInputs) -> None:
+        self.batch = batch
+        self.graph = graph
+        self.tasks = np.array(batch.tasks, np.int64)
+        inputs, _ = graph.gather_inputs(self.tasks)
+        # An input from the same partition precedes its consumer in this log, possibly within this batch.
+        self.remote_inputs = inputs[(inputs < graph.first_task) | (inputs >= graph.first_task + len(graph.flags))]
+        if batch.omitted_inputs:
+            self.remote_inputs = np.setdiff1d(self.remote_inputs, list(chain(*batch.omitted_inputs.values())))
+
+
+async def iterate_batches(sink: SinkClient, digests: list[bytes], follow: bool = False) -> AsyncIterator[CommitBatch]:
+    read_batches = add_outage_retries(sink.read_batches, follow)
+    for page in split_batches(digests, BATCHES_PER_READ):
+        for batch in await read_batches(page):
+            yield batch
+
+
+async def iterate_commits(
+    sink: SinkClient, job: JobRecord, follow: bool = False, published_only: bool = False, track_groups: bool = False
+) -> AsyncIterator[Commits]:
+    """Yield the job's commits at one revision of the sink; with follow, also later ones until the job ends."""
+    catalog = await JobCatalog.load(sink, job)
+    log_lengths = dict.fromkeys(range(job.partition_count), 0)
+    names, logs = await asyncio.gather(catalog.load_all_names(), sink.read_logs(job, log_lengths))
+    merger = _LogMerger(sink, catalog, names, follow, track_groups)
+    while True:
+        async for commits in merger.merge_logs(logs, published_only):
+            yield commits
+        # The state was read before the logs, so the logs of a job that has ended are complete.
+        if not follow or job.state != "running":
+            return
+        for partition, digests in logs.items():
+            log_lengths[partition] += len(digests)
+        job, logs = await retry_during_outage(_read_new_batches, sink, catalog, log_lengths)
+
+
+async def _read_new_batches(
+    sink: SinkClient, catalog: JobCatalog, log_lengths: dict[int, int]
+) -> tuple[JobRecord, dict[int, list[bytes]]]:
+    current, _ = await catalog.read_progress(FOLLOW_INTERVAL_S)
+    return current, await sink.read_logs(current, log_lengths)
+
+
+class _LogMerger:
+    """Orders batches by their dependencies, because the clocks of different schedulers cannot be compared."""
+
+    def __init__(
+        self, sink: SinkClient, catalog: JobCatalog, names: JobNames, follow: bool, track_groups: bool
+    ) -> None:
+        self._sink = sink
+        self._catalog = catalog
+        self._follow = follow
+        self._names = names
+        self._is_delivered = np.zeros(catalog.job.task_count, np.bool_)
+        self._undelivered_counts = dict(names.group_sizes) if track_groups else {}  # By group.
+
+    async def merge_logs(self, logs: dict[int, list[bytes]], published_only: bool) -> AsyncIterator[Commits]:
+        readers = [self._iterate_heads(partition, digests) for partition, digests in logs.items() if digests]
+        first_heads = await asyncio.gather(*(anext(reader, None) for reader in readers))
+        heads = {reader: head for reader, head in zip(readers, first_heads, strict=True) if head}
+        while heads:
+            oldest_first = sorted(heads, key=lambda reader: heads[reader].batch.committed_at)
+            eligible = (reader for reader in oldest_first if self._is_delivered[heads[reader].remote_inputs].all())
+            # A sink that is closed under ancestry always has an eligible head. An export must not hide one that is not.
+            reader = next(eligible, oldest_first[0])
+            head = heads.pop(reader)
+            self._is_delivered[head.tasks] = True
+            if next_head := await anext(reader, None):
+                heads[reader] = next_head
+            yield self._create_commits(head, published_only, is_latest=not heads)
+
+    async def _iterate_heads(self, partition: int, digests: list[bytes]) -> AsyncIterator[_LogHead]:
+        graph = await add_outage_retries(self._catalog.load_inputs, self._follow)(partition)
+        async for batch in iterate_batches(self._sink, digests, self._follow):
+            if batch.tasks:
+                yield _LogHead(batch, graph)
+
+    def _create_commits(self, head: _LogHead, published_only: bool, is_latest: bool) -> Commits:
+        batch, graph = head.batch, head.graph
+        if published_only:
+            batch = select_rows(
+                batch, np.flatnonzero(graph.flags[head.tasks - graph.first_task] & PUBLISH_FLAG).tolist()
+            )
+        entries, published_files = create_entries(self._catalog, self._names, graph, batch)
+        return Commits(len(head.tasks), entries, published_files, is_latest, self._release_groups(head))
+
+    def _release_groups(self, head: _LogHead) -> list[str]:
+        if not self._undelivered_counts:
+            return []
+        counts = Counter(self._names.groups[head.tasks].tolist())
+        del counts[None]
+        for group, count in counts.items():
+            self._undelivered_counts[group] -= count
+        return [group for group in counts if not self._undelivered_counts[group]]

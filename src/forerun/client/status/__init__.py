@@ -1,0 +1,1 @@
+"""Answers questions about the cluster, a job, a group or a task."""

@@ -1,0 +1,114 @@
+"""A cluster's nodes and jobs, and what is wrong with them. docs/monitoring.md lists the fields."""
+
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from forerun.client.status.notices import Notice, describe_open_incidents, rank_node_name
+from forerun.client.status.report import Report
+from forerun.config import ClusterConfig
+from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus
+from forerun.monitoring.incidents import Incident, assess_health, update_incidents
+from forerun.sink.records import StoreStatus
+from forerun.text import format_quantity
+
+JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
+_WORKER_STATES_BY_SEVERITY: list[WorkerState] = ["healthy", "probation", "unresponsive", "draining", "quarantined"]
+
+
+class SchedulerSummary(Struct, frozen=True):
+    name: str
+    address: str
+    state: Literal["ready", "unreachable"]
+    worker_count: int = 0
+    partition_count: int = 0
+    stale_result_count: int = 0
+
+
+class ClusterStatus(Struct, frozen=True):
+    stores: list[StoreStatus]
+    schedulers: list[SchedulerSummary]
+    workers: list[WorkerStatus]  # The connected ones.
+    jobs: list[Report] | None  # With only counts, remaining_s and wait_reasons. None without a majority of stores.
+    problems: list[str]  # Sentences that say why no job can advance.
+    notices: list[Notice]  # The most severe first.
+
+
+def build_cluster_status(
+    config: ClusterConfig,
+    stores: list[StoreStatus],
+    schedulers: list[SchedulerStatus],
+    jobs: list[Report] | None,
+    incidents: Iterable[Incident],
+) -> ClusterStatus:
+    """incidents are those of the running jobs, which know when a fault began."""
+    now, workers = time.time(), _merge_workers(schedulers)
+    counts = {each.name: (each.worker_count, len(each.partitions), each.stale_result_count) for each in schedulers}
+    summaries = [
+        SchedulerSummary(each.name, each.address, "ready", *counts[each.name])
+        if each.name in counts
+        else SchedulerSummary(each.name, each.address, "unreachable")
+        for each in config.schedulers
+    ]
+    latest_first = sorted(incidents, key=lambda incident: -incident.started_at)
+    open_incidents = {(each.kind, each.node): each for each in latest_first if each.ended_at is None}
+    health = assess_health(stores, [each.name for each in config.schedulers], schedulers, now)
+    node_notices = describe_open_incidents(update_incidents(open_incidents.values(), health), now)
+    problems = [*(describe_store_outage(stores) if jobs is None else ()), *_list_problems(schedulers, workers)]
+    notices = sorted(
+        [*node_notices, *_list_job_notices(jobs or [], now)],
+        key=lambda notice: notice.kind not in ("outage", "input-mismatch"),
+    )
+    return ClusterStatus(stores, summaries, workers, jobs, problems, notices)
+
+
+def describe_store_outage(stores: Sequence[StoreStatus]) -> list[str]:
+    return [
+        f"No majority of the {len(stores)} stores is available, so nothing commits and no job is acknowledged.",
+        *(f"{store.name} ({store.state}): {store.detail}" for store in stores if store.state != "ready"),
+    ]
+
+
+def _merge_workers(schedulers: Iterable[SchedulerStatus]) -> list[WorkerStatus]:
+    """Add up the schedulers' counts for each worker, and take the most severe state that any of them reports."""
+    merged: dict[str, WorkerStatus] = {}
+    for scheduler in schedulers:
+        for worker in scheduler.workers:
+            if total := merged.get(worker.name):
+                total.state = max(total.state, worker.state, key=_WORKER_STATES_BY_SEVERITY.index)
+                total.assigned_count += worker.assigned_count
+                total.execution_count += worker.execution_count
+                total.blame_count += worker.blame_count
+            else:
+                merged[worker.name] = replace(worker)
+    return sorted(merged.values(), key=lambda worker: rank_node_name(worker.name))
+
+
+def _list_problems(schedulers: Sequence[SchedulerStatus], workers: Sequence[WorkerStatus]) -> Iterator[str]:
+    if not schedulers:
+        yield "No scheduler answers, so no task can start."
+    elif (worker_count := max(scheduler.worker_count for scheduler in schedulers)) < 2:
+        yield f"An attempt needs two workers, and {worker_count} respond to the schedulers."
+    elif len(domains := {worker.host for worker in workers}) == 1:
+        yield (
+            f"An audit needs a second failure domain, but every worker is in {domains.pop()!r}. "
+            "Start a worker on another machine, or with another --failure-domain."
+        )
+
+
+def _list_job_notices(jobs: Sequence[Report], now: float) -> Iterator[Notice]:
+    """An alarm outlasts its job, and so do the failures of the last job that has ended."""
+    last_ended = next((job for job in reversed(jobs) if job.state != "running"), None)
+    for job in reversed(jobs):
+        if job.state != "running" and now - job.submitted_at - job.makespan_s > JOB_NOTICE_DURATION_S:
+            continue
+        if count := job.input_mismatch_count:
+            attempts = format_quantity(count, "attempt")
+            text = f"Input-mismatch alarm in job {job.job_id}: the check of input digests stopped {attempts}"
+            yield Notice("input-mismatch", text, job_id=job.job_id)
+        if (count := job.failed_count) and (job.state == "running" or job is last_ended):
+            text = f"{format_quantity(count, 'task')} failed in job {job.job_id}"
+            yield Notice("failures", text, job_id=job.job_id)

@@ -1,0 +1,78 @@
+"""Finds a group or a task by its name or by a part of it, and says what it waits for."""
+
+from msgspec import Struct
+
+from forerun.client.groups.status import MAX_LISTED_TASKS, GroupStatus, get_group_status
+from forerun.client.reading.index import JobIndex
+from forerun.client.status.explain import STATE_REASONS, TaskStatus, query_owners
+from forerun.client.status.monitor import ClusterMonitor
+from forerun.client.status.release import read_release_state
+from forerun.client.status.report import Failure
+
+MAX_MATCHES = 20
+
+
+class TaskLookup(Struct):
+    task: TaskStatus  # Without the fields of its commit record.
+    group: str | None
+    reasons: list[str] = []  # Sentences about its state and its earlier attempts.
+    # As in GroupStatus, but waiting_for never lists the task itself.
+    waiting_for: list[TaskStatus] = []
+    waiting_for_count: int = 0
+    failures: list[Failure] = []
+
+
+class Lookup(Struct):
+    """group and task are set for a name that equals the query, or that is the only one to contain it."""
+
+    query: str
+    group: GroupStatus | None = None
+    task: TaskLookup | None = None
+    matching_groups: list[str] = []  # The first MAX_MATCHES, unless a name equals the query.
+    matching_tasks: list[str] = []
+
+
+async def look_up_name(monitor: ClusterMonitor, index: JobIndex, query: str) -> Lookup:
+    catalog, lookup = index.catalog, Lookup(query)
+    group = query if await catalog.list_group_tasks(query) else None
+    task = await catalog.find_task_index(query)
+    if group is None and task is None:
+        lookup.matching_groups, lookup.matching_tasks = await catalog.search_names(query, MAX_MATCHES)
+        if len(lookup.matching_groups) == 1:
+            group = lookup.matching_groups[0]
+        elif len(lookup.matching_tasks) == 1:
+            task = await catalog.find_task(lookup.matching_tasks[0])
+    if group is not None:
+        lookup.group = await get_group_status(monitor, index, group)
+    if task is not None:
+        lookup.task = await _look_up_task(monitor, index, task)
+    return lookup
+
+
+async def _look_up_task(monitor: ClusterMonitor, index: JobIndex, task: int) -> TaskLookup:
+    catalog = index.catalog
+    job, summaries = await catalog.read_progress()
+    state = await read_release_state(monitor, index, job, summaries, [task])
+    task_id, group = await catalog.get_task_id(task), await catalog.get_group(task)
+    if not state.uncommitted:
+        return TaskLookup(TaskStatus(task_id, "committed"), group)
+    awaited = [each for each in state.awaited if each != task]
+    live = await query_owners(monitor, job, [task, *awaited[:MAX_LISTED_TASKS]], include_records=False)
+    status = TaskStatus.create(task_id, live.get(task))
+    if task in state.failures:
+        status.state = "failed"
+    elif job.state == "failed":
+        status.state = "blocked"
+    reasons = [] if status.state == "uncommitted" or status.state == "committed" else [STATE_REASONS[status.state]]
+    if job.state == "cancelled":
+        reasons.append("The job was cancelled.")
+    return TaskLookup(
+        task=status,
+        group=group,
+        reasons=reasons + (live[task].history if task in live else []),
+        waiting_for=[
+            TaskStatus.create(await catalog.get_task_id(each), live.get(each)) for each in awaited[:MAX_LISTED_TASKS]
+        ],
+        waiting_for_count=len(awaited),
+        failures=list(state.failures.values()),
+    )

@@ -1,0 +1,243 @@
+"""Gathers the status of jobs and nodes from the stores and the schedulers."""
+
+import asyncio
+import math
+import time
+from collections.abc import Coroutine, Iterable, Sequence
+from contextlib import AbstractAsyncContextManager, suppress
+from typing import Any, NamedTuple, NoReturn, TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from forerun.client.reading.catalog import JobCatalog
+from forerun.client.reading.commits import iterate_batches
+from forerun.client.status.cluster import ClusterStatus, build_cluster_status, describe_store_outage
+from forerun.client.status.eta import estimate_remaining_s
+from forerun.client.status.failures import FailureLog, summarize_causes
+from forerun.client.status.notices import describe_incidents
+from forerun.client.status.report import Report, build_report
+from forerun.client.status.steps import summarize_steps
+from forerun.concurrency import discard_tasks, run_until_first
+from forerun.config import ClusterConfig
+from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.messages.status import GetStatus, SchedulerStatus
+from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
+from forerun.monitoring.incidents import Incident, assess_health, has_majority
+from forerun.net.rpc import RpcClient
+from forerun.net.tls import Role
+from forerun.sink.client import SinkClient
+from forerun.sink.quorum import compute_majority
+from forerun.sink.records import JobRecord, PartitionSummary, StoreStatus
+
+T = TypeVar("T")
+
+SCHEDULER_TIMEOUT_S = 1.0
+REPEATED_TIMEOUT_S = 0.1  # Directly after a timeout, so that one command waits for a silent scheduler only once.
+OUTAGE_CHECK_INTERVAL_S = 0.25
+ELECTION_TIMEOUT_S = 2.0
+REFUSAL_TIMEOUT_S = 0.9  # A node that is found unreachable within this time has refused, and is not merely slow.
+DEFAULT_ENDED_JOB_LIMIT = 50
+MAX_HISTORY_AGE_S = 60.0  # An older history of a running job ends at an outage that the stores have yet to record.
+MAX_CACHED_REPORTS = 1000
+
+
+class NodeStatuses(NamedTuple):
+    stores: list[StoreStatus]
+    schedulers: list[SchedulerStatus]  # Of those that answered.
+
+
+class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
+    """Asynchronous, read-only view of a cluster. A node that does not answer costs SCHEDULER_TIMEOUT_S."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.sink = SinkClient(config)
+        self.schedulers = {
+            member.name: RpcClient(member.address, config.credentials, Role.SCHEDULER) for member in config.schedulers
+        }
+        self._config = config
+        self._timeout_times: dict[RpcClient, float] = {}
+        self._ended_reports: dict[JobRecord, Report] = {}
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        for scheduler in self.schedulers.values():
+            scheduler.close()
+        await self.sink.close()
+
+    # Nodes
+
+    async def call_schedulers(self, request: Struct, reply_type: type[T]) -> list[T]:
+        """Return the replies of the schedulers that answer in time."""
+
+        async def call_scheduler(scheduler: RpcClient) -> T | None:
+            started_at = time.monotonic()
+            is_silent = started_at - self._timeout_times.get(scheduler, -math.inf) < SCHEDULER_TIMEOUT_S
+            with suppress(ClusterUnavailableError):
+                return await scheduler.call(
+                    request, reply_type, REPEATED_TIMEOUT_S if is_silent else SCHEDULER_TIMEOUT_S
+                )
+            if time.monotonic() - started_at > REFUSAL_TIMEOUT_S:
+                self._timeout_times[scheduler] = time.monotonic()
+            return None
+
+        replies = await asyncio.gather(*map(call_scheduler, self.schedulers.values()))
+        return [reply for reply in replies if reply is not None]
+
+    async def select_scheduler(self) -> RpcClient | None:
+        """Return the scheduler to which the most workers respond, or None if none answers."""
+        statuses = await self.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
+        return self.schedulers[max(statuses, key=lambda status: status.worker_count).name] if statuses else None
+
+    async def query_nodes(self, request: GetStatus) -> NodeStatuses:
+        stores, schedulers = self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus)
+        return NodeStatuses(*await asyncio.gather(stores, schedulers))
+
+    async def read_unless_outage(self, read: Coroutine[Any, Any, T]) -> T:
+        """Await a read of the sink. Without a majority of stores, raise ClusterUnavailableError instead of retrying."""
+        return await run_until_first(read, self._raise_on_outage())
+
+    async def _raise_on_outage(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(OUTAGE_CHECK_INTERVAL_S)
+            started_at = time.monotonic()
+            if not has_majority(stores := await self.sink.get_store_statuses()):
+                break
+        reachable_count = sum(store.state != "unreachable" for store in stores)
+        if reachable_count >= compute_majority(len(stores)) or time.monotonic() - started_at > REFUSAL_TIMEOUT_S:
+            await asyncio.sleep(ELECTION_TIMEOUT_S)
+        raise ClusterUnavailableError("\n".join(describe_store_outage(stores)))
+
+    async def get_cluster_status(self, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
+        """Return every node, every running job, and the latest ended_job_limit other jobs. Needs no majority."""
+        querying = asyncio.create_task(self.query_nodes(GetStatus(include_workers=True)))
+        incidents: list[Incident] = []
+
+        async def read_report(job: JobRecord) -> Report | None:
+            if job.state != "running":
+                return await self.read_ended_report(job)
+            with suppress(InvalidInputError):  # The job was deleted after it was listed.
+                job, summaries = await self.sink.get_job(job.id)
+                nodes = await asyncio.shield(querying)
+                history = await self._read_history(job, summaries, nodes)
+                incidents.extend(history.incidents)
+                return _build_progress_report(job, summaries, nodes, history)
+            return None
+
+        async def read_reports() -> list[Report]:
+            jobs = select_jobs(await self.sink.list_jobs(), ended_job_limit)
+            return list(filter(None, await asyncio.gather(*map(read_report, jobs))))
+
+        try:
+            reports = None
+            with suppress(ClusterUnavailableError):
+                reports = await self.read_unless_outage(read_reports())
+            return build_cluster_status(self._config, *await querying, reports, incidents)
+        finally:
+            discard_tasks([querying])
+
+    # Jobs
+
+    async def read_ended_report(self, job: JobRecord) -> Report | None:
+        """Return the counts of a job that has ended, or None if it was deleted."""
+        if job not in self._ended_reports:
+            try:
+                report = build_report(*await self.sink.get_job(job.id), [])
+            except InvalidInputError:
+                return None
+            if len(self._ended_reports) >= MAX_CACHED_REPORTS:
+                self._ended_reports.clear()
+            self._ended_reports[job] = report
+        return replace(self._ended_reports[job])
+
+    async def create_count_report(self, job: JobRecord, summaries: Sequence[PartitionSummary]) -> Report:
+        """Return a report with only the counts and wait_reasons."""
+        is_running = job.state == "running"
+        schedulers = await self.call_schedulers(GetStatus(job.key), SchedulerStatus) if is_running else []
+        return build_report(job, summaries, schedulers)
+
+    async def create_progress_report(
+        self, job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses | None = None
+    ) -> Report:
+        """Return the report without failures, omitted_inputs and steps, which are read from the logs."""
+        if nodes is None:
+            nodes = await self.query_nodes(GetStatus(job.key)) if job.state == "running" else NodeStatuses([], [])
+        history = await self._read_history(job, summaries, nodes)
+        report = _build_progress_report(job, summaries, nodes, history)
+        report.timeline, report.incidents = history.points, describe_incidents(history.incidents)
+        report.dropped_incident_count = history.dropped_incident_count
+        return report
+
+    async def create_full_report(
+        self,
+        job: JobRecord,
+        summaries: Sequence[PartitionSummary],
+        steps: bool = False,
+        max_failure_count: float = math.inf,
+    ) -> Report:
+        """Return the report. It has the steps of a large job only if steps is set."""
+        reporting = asyncio.create_task(self.create_progress_report(job, summaries))
+        try:
+            failures, omitted_inputs = [], {}
+            if any(summary.failed_count or summary.omitting_entries for summary in summaries):
+                catalog = await JobCatalog.load(self.sink, job)
+                log = FailureLog(self.sink, catalog, job.run)
+                failures = list((await log.read_failures(summaries, max_failure_count)).values())
+                omitted_inputs = await self._read_omitted_inputs(catalog, summaries)
+            step_summaries = await summarize_steps(self.sink, job, summaries, steps)
+            report = await reporting
+        finally:
+            discard_tasks([reporting])
+        report.failures, report.failure_causes = failures, summarize_causes(failures)
+        report.omitted_inputs, report.steps = omitted_inputs, step_summaries
+        return report
+
+    async def _read_history(
+        self, job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses
+    ) -> JobHistory:
+        """Return the stored history, continued until now or until the job's end."""
+        data, now = await self.sink.read_history(job)
+        history = decode_history(job, data)
+        if job.state == "running":
+            health = assess_health(nodes.stores, self.schedulers, nodes.schedulers, now)
+            observing_since = now if now - history.recorded_at > MAX_HISTORY_AGE_S else history.recorded_at
+            return extend_history(history, observe_job(job, summaries, nodes.schedulers, health, observing_since))
+        # The time of a cancellation is known only from the history.
+        ended_at = max(job.submitted_at, *(summary.committed_at for summary in summaries))
+        ended_at = max(ended_at, history.recorded_at) if job.state == "cancelled" else ended_at
+        first, *others = history.points
+        points = [first, *(point for point in others if point.time < ended_at), build_point(summaries, {}, ended_at)]
+        return replace(history, points=points)
+
+    async def _read_omitted_inputs(
+        self, catalog: JobCatalog, summaries: Sequence[PartitionSummary]
+    ) -> dict[str, list[str]]:
+        entries = {index: each.omitting_entries for index, each in enumerate(summaries) if each.omitting_entries}
+        if not entries:
+            return {}
+        logs = await self.sink.read_logs(catalog.job, dict.fromkeys(entries, 0))
+        digests = [logs[partition][index] for partition, indices in entries.items() for index in indices]
+        omitted_inputs = {}
+        async for batch in iterate_batches(self.sink, digests):
+            for task, inputs in batch.omitted_inputs.items():
+                omitted_inputs[await catalog.get_task_id(task)] = [await catalog.get_task_id(each) for each in inputs]
+        return omitted_inputs
+
+
+def select_jobs(jobs: Iterable[JobRecord], ended_job_limit: int | None) -> list[JobRecord]:
+    """Return the running jobs and the last ended_job_limit others."""
+    jobs = list(jobs)
+    ended_keys = set([job.key for job in reversed(jobs) if job.state != "running"][:ended_job_limit])
+    return [job for job in jobs if job.state == "running" or job.key in ended_keys]
+
+
+def _build_progress_report(
+    job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses, history: JobHistory
+) -> Report:
+    report = build_report(job, summaries, nodes.schedulers)
+    if job.state == "running" and any(scheduler.worker_count >= 2 for scheduler in nodes.schedulers):
+        task_count = job.task_count - report.failed_count - report.blocked_count
+        report.remaining_s = estimate_remaining_s(history, task_count, report.audit_failure_count)
+    return report

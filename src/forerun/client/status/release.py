@@ -1,0 +1,89 @@
+"""Finds whether some tasks are committed, and what they wait for, usually without reading the job's logs."""
+
+import zlib
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from forerun.client.reading.index import JobIndex
+from forerun.client.status.monitor import ClusterMonitor
+from forerun.client.status.report import Failure
+from forerun.job.arrays import Array
+from forerun.messages.status import GetCommittedTasks
+from forerun.sink.records import JobRecord, PartitionSummary
+
+MAX_SEARCH_DEPTH = 5000  # In a deeper ancestry, the tasks at this distance are reported as awaited.
+
+
+class ReleaseState(NamedTuple):
+    uncommitted: list[int]  # Of the given tasks.
+    # The uncommitted tasks and ancestors that wait for no other task, the given ones first.
+    awaited: list[int]
+    failures: dict[int, Failure]
+
+
+class _CommittedTasks:
+    """A partition's committed tasks come from its summary, or else from its owner, or else from its log."""
+
+    def __init__(
+        self, monitor: ClusterMonitor, index: JobIndex, job: JobRecord, summaries: Sequence[PartitionSummary]
+    ) -> None:
+        self._monitor = monitor
+        self._index = index
+        self._job = job
+        self._summaries = summaries
+        self._replies: list[dict[int, bytes]] | None = None if job.state == "running" else []
+        self._masks: dict[int, Array | None] = {}
+
+    async def select_uncommitted(self, tasks: Array) -> Array:
+        parts = [tasks[:0]]
+        for partition, indices in self._index.catalog.split_by_partition(tasks).items():
+            own_tasks = self._index.catalog.get_task_range(partition)
+            if partition not in self._masks:
+                self._masks[partition] = await self._load_mask(partition, len(own_tasks))
+            if (mask := self._masks[partition]) is None:
+                parts.append(np.setdiff1d(indices, list(await self._index.find_committed(indices.tolist()))))
+            else:
+                parts.append(indices[~mask[indices - own_tasks.start]])
+        return np.concatenate(parts)
+
+    async def _load_mask(self, partition: int, task_count: int) -> Array | None:
+        summary = self._summaries[partition]
+        if summary.committed_count in (0, task_count):
+            return np.full(task_count, summary.committed_count > 0)
+        if self._replies is None:
+            self._replies = await self._monitor.call_schedulers(GetCommittedTasks(self._job.key), dict[int, bytes])
+        for bitmap in filter(None, [summary.committed_tasks, *(reply.get(partition) for reply in self._replies)]):
+            mask = np.unpackbits(np.frombuffer(zlib.decompress(bitmap), np.uint8), count=task_count).view(np.bool_)
+            if mask.sum() >= summary.committed_count:  # A replaced owner is behind the sink.
+                return mask
+        return None
+
+
+async def read_release_state(
+    monitor: ClusterMonitor, index: JobIndex, job: JobRecord, summaries: Sequence[PartitionSummary], tasks: list[int]
+) -> ReleaseState:
+    committed = _CommittedTasks(monitor, index, job, summaries)
+    uncommitted = frontier = await committed.select_uncommitted(np.array(tasks, np.int64))
+    if not len(uncommitted):
+        return ReleaseState([], [], {})
+    is_visited, is_uncommitted, is_failed, has_awaited_input = np.zeros((4, job.task_count), np.bool_)
+    is_visited[tasks] = is_uncommitted[uncommitted] = True
+    edges: list[tuple[Array, Array]] = []
+    while len(frontier) and len(edges) < MAX_SEARCH_DEPTH:
+        consumers, inputs = await index.catalog.list_edges(frontier)
+        candidates = np.unique(inputs[~is_visited[inputs]])
+        frontier = await committed.select_uncommitted(candidates)
+        is_visited[candidates] = is_uncommitted[frontier] = True
+        edges.append((consumers, inputs))
+    partitions = index.catalog.split_by_partition(np.flatnonzero(is_uncommitted))
+    relevant = [summary if each in partitions else PartitionSummary() for each, summary in enumerate(summaries)]
+    failures = await index.read_failures(job.run, relevant)
+    is_failed[list(failures)] = True
+    for consumers, inputs in edges:
+        has_awaited_input[consumers[is_uncommitted[inputs] & ~is_failed[inputs]]] = True
+    roots = np.flatnonzero(is_uncommitted & (is_failed | ~has_awaited_input))
+    roots = roots[np.argsort(~np.isin(roots, uncommitted), kind="stable")]
+    failed = {task: failures[task] for task in roots[is_failed[roots]].tolist()}
+    return ReleaseState(uncommitted.tolist(), roots[~is_failed[roots]].tolist(), failed)

@@ -1,0 +1,212 @@
+"""A job's report, merged from the sink's summaries and the schedulers' live status. See docs/results.md."""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from forerun.client.status.notices import Notice
+from forerun.messages.status import PartitionStatus, SchedulerStatus
+from forerun.monitoring.history import Point, build_point, select_counters, select_live_partitions
+from forerun.sink.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
+
+
+class TagBytes(Struct, frozen=True):
+    p50: int
+    p99: int
+    max: int
+
+
+class Rollback(Struct, frozen=True):
+    invalidated_count: int
+    message_count: int
+    byte_count: int
+    tainted_start_count: int
+    containment_ms: float  # Only a lower bound unless unacknowledged_count is 0.
+    unacknowledged_count: int = 0
+
+
+class Failure(Struct, frozen=True):
+    """The diagnosis of a task that exhausted its retries on verified inputs."""
+
+    id: str
+    attempt: int
+    worker: str
+    message: str
+    group: str | None
+    failed_at: float
+    cause: str  # Equal for failures whose messages differ only in names and numbers.
+
+
+class FailureCause(Struct, frozen=True):
+    cause: str
+    task_count: int
+    steps: dict[str, int]  # The failed tasks of the most frequent steps.
+
+
+class Distribution(Struct, frozen=True):
+    p50: float
+    p99: float
+    max: float
+
+
+class StepSummary(Struct, frozen=True):
+    """What the primary executions of a step's committed commands used."""
+
+    step: str
+    task_count: int
+    largest_task: str  # The id of the task with the highest peak_memory_mb.
+    cpus: int  # The highest declared value, like memory_mb.
+    memory_mb: int | None
+    duration_s: Distribution
+    cpu_s: Distribution
+    peak_memory_mb: Distribution
+
+
+class Report(Struct, kw_only=True):
+    job_id: str
+    name: str
+    state: JobState
+    speculation: bool
+    priority: int
+    task_count: int
+    committed_count: int
+    failed_count: int
+    blocked_count: int
+    committed_percent: int  # Rounded down.
+    remaining_s: float | None = None  # None if the job has ended, or if no estimate is possible.
+    group_count: int | None  # This and the next are None if the job's partitions do not count its groups.
+    released_group_count: int | None
+    # The next four come from the schedulers that answered, and are 0 once the job has ended.
+    ready_count: int
+    throttled_count: int
+    running_count: int
+    unverified_count: int
+    submitted_at: float
+    submit_s: float
+    makespan_s: float
+    execution_count: int
+    attempt_count: int
+    audit_failure_count: int
+    invalidated_count: int
+    stale_result_count: int
+    recomputed_count: int
+    adopted_count: int
+    reused_count: int
+    transferred_bytes: int
+    input_mismatch_count: int
+    tag_bytes: TagBytes
+    largest_rollback: Rollback
+    wait_reasons: list[str] = []
+    failures: list[Failure] = []
+    failure_causes: list[FailureCause] = []  # The most frequent first.
+    incidents: list[Notice] = []
+    dropped_incident_count: int = 0
+    timeline: list[Point] = []
+    omitted_inputs: dict[str, list[str]] = {}  # Committed task -> the failed inputs that it ran without.
+    steps: list[StepSummary] | None = None  # None if they were not read.
+
+
+def build_report(
+    job: JobRecord, summaries: Sequence[PartitionSummary], schedulers: Sequence[SchedulerStatus]
+) -> Report:
+    """Merge summaries with the status of the schedulers that answered. Only the sink decides what is committed."""
+    live = select_live_partitions(job, schedulers)
+    counters, point = select_counters(summaries, live), build_point(summaries, live, 0)
+    load_errors = sorted(
+        {f"Cannot load the job: {each.load_errors[job.key]}." for each in schedulers if job.key in each.load_errors}
+    )
+    last_commit_at = max((summary.committed_at for summary in summaries), default=0.0)
+    return Report(
+        job_id=job.id,
+        name=job.name,
+        state=job.state,
+        speculation=job.speculation,
+        priority=job.priority,
+        task_count=job.task_count,
+        committed_count=point.committed_count,
+        committed_percent=100 * point.committed_count // job.task_count,
+        group_count=job.group_count,
+        released_group_count=None if job.group_count is None else count_released_groups(summaries),
+        failed_count=sum(summary.failed_count for summary in summaries),
+        blocked_count=sum(summary.blocked_count for summary in summaries),
+        ready_count=sum(status.ready_count for status in live.values()),
+        throttled_count=sum(status.throttled_count for status in live.values()),
+        running_count=point.running_count,
+        unverified_count=point.unverified_count,
+        submitted_at=job.submitted_at,
+        submit_s=job.submit_s,
+        makespan_s=max(0.0, last_commit_at - job.submitted_at),
+        execution_count=sum(part.execution_count for part in counters),
+        attempt_count=point.attempt_count,
+        audit_failure_count=sum(part.audit_failure_count for part in counters),
+        invalidated_count=point.invalidated_count,
+        stale_result_count=sum(part.stale_result_count for part in counters),
+        recomputed_count=sum(part.recomputed_count for part in counters),
+        adopted_count=sum(part.adopted_count for part in counters),
+        reused_count=sum(summary.counters.reused_count for summary in summaries),
+        transferred_bytes=sum(part.transferred_bytes for part in counters),
+        input_mismatch_count=sum(part.input_mismatch_count for part in counters),
+        tag_bytes=summarize_tag_sizes(counters),
+        largest_rollback=max(
+            merge_rollbacks(counters).values(),
+            key=lambda rollback: rollback.invalidated_count,
+            default=Rollback(0, 0, 0, 0, 0.0),
+        ),
+        wait_reasons=_list_wait_reasons(summaries, live) + load_errors if job.state == "running" else [],
+    )
+
+
+def count_released_groups(summaries: Sequence[PartitionSummary]) -> int:
+    """partition/commit/groups.py describes shared_groups."""
+    count = sum(summary.released_group_count for summary in summaries)
+    if rows := [np.frombuffer(zlib.decompress(each.shared_groups), "<u2") for each in summaries if each.shared_groups]:
+        partition_counts = np.max(rows, axis=0)
+        count += int(((np.count_nonzero(rows, axis=0) == partition_counts) & (partition_counts > 0)).sum())
+    return count
+
+
+def _list_wait_reasons(summaries: Sequence[PartitionSummary], live: dict[int, PartitionStatus]) -> list[str]:
+    unsettled = [partition for partition, summary in enumerate(summaries) if not summary.settled]
+    reasons = [reason for partition in unsettled if partition in live for reason in live[partition].wait_reasons]
+    if unowned := [str(partition) for partition in unsettled if partition not in live]:
+        reasons.insert(0, f"No scheduler that answers has loaded partition {', '.join(unowned)}.")
+    return list(dict.fromkeys(reasons))
+
+
+def merge_rollbacks(counters: Sequence[Counters]) -> dict[int, Rollback]:
+    """Add up the partitions' shares of each rollback. The key is the attempt id of its root."""
+    shares_by_root: defaultdict[int, list[RollbackStats]] = defaultdict(list)
+    for part in counters:
+        for share in part.rollbacks:
+            shares_by_root[share.root].append(share)
+    return {
+        root: Rollback(
+            invalidated_count=sum(share.invalidated_count for share in shares),
+            message_count=sum(share.message_count for share in shares),
+            byte_count=sum(share.byte_count for share in shares),
+            tainted_start_count=sum(share.tainted_start_count for share in shares),
+            containment_ms=max(share.containment_ms for share in shares),
+            unacknowledged_count=sum(share.unacknowledged_count for share in shares),
+        )
+        for root, shares in shares_by_root.items()
+    }
+
+
+def summarize_tag_sizes(counters: Sequence[Counters]) -> TagBytes:
+    histogram: Counter[int] = Counter()
+    for part in counters:
+        histogram.update(part.tag_size_counts)
+    return TagBytes(*(_find_percentile(+histogram, percent) for percent in (50, 99, 100)))
+
+
+def _find_percentile(histogram: Counter[int], percent: int) -> int:
+    """Return the nearest-rank percentile, or 0 if histogram is empty."""
+    remaining = histogram.total() * percent
+    for value in sorted(histogram):
+        remaining -= 100 * histogram[value]
+        if remaining <= 0:
+            return value
+    return 0

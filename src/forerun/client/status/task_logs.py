@@ -1,0 +1,48 @@
+"""The end of a command's stdout and stderr, which the sink stores with its commit record or its failure."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from forerun.client.reading.index import JobIndex
+from forerun.errors import InvalidInputError
+from forerun.sink.records import CommandRecord
+
+
+class TaskLogs(Struct):
+    """Of a committed task's primary execution, or of a failed task's last one."""
+
+    id: str
+    state: Literal["committed", "failed"]
+    attempt: int
+    worker: str
+    message: str | None = None  # The diagnosis of a failed task.
+    stdout: str = ""
+    stderr: str = ""
+    duration_s: float | None = None  # This and the next fields are None if no execution of a command was recorded.
+    cpu_s: float | None = None
+    peak_memory_mb: float | None = None
+
+
+async def read_task_logs(index: JobIndex, task_id: str) -> TaskLogs:
+    job, _ = await index.catalog.read_progress()
+    task = await index.catalog.find_task(task_id)
+    if batch := await anext(index.read_records([task]), None):
+        return _add_record(
+            TaskLogs(task_id, "committed", batch.list_executed_attempts()[0], batch.workers[0]),
+            batch.commands.get(task),
+        )
+    if failure := index.get_failures(job.run).get(task):
+        return _add_record(
+            TaskLogs(task_id, "failed", failure.attempt, failure.worker, failure.message), failure.command
+        )
+    raise InvalidInputError(
+        f"task {task_id!r} has no logs, because it is neither committed nor failed; `forerun explain` shows its state"
+    )
+
+
+def _add_record(logs: TaskLogs, record: CommandRecord | None) -> TaskLogs:
+    if record:
+        logs.stdout, logs.stderr = (data.decode(errors="backslashreplace") for data in (record.stdout, record.stderr))
+        logs.duration_s, logs.cpu_s, logs.peak_memory_mb = record.duration_s, record.cpu_s, record.peak_memory_mb
+    return logs

@@ -1,0 +1,23 @@
+"""Refuses a job that would wait forever, because a local cluster cannot gain other workers."""
+
+import os
+
+from forerun.cluster.options import ClusterSize
+from forerun.errors import InvalidInputError
+from forerun.job.compile.compiler import CompiledJob
+from forerun.job.format.spec import decode_settings
+
+
+def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
+    """Raise InvalidInputError unless the workers of a cluster of this size on this machine can run every task."""
+    if job.max_cpus > size.slots:
+        raise InvalidInputError(f"a task has cpus={job.max_cpus}, but each local worker has slots={size.slots}")
+    if job.max_memory_mb > size.memory_mb:
+        raise InvalidInputError(
+            f"a task has memory_mb={job.max_memory_mb}, but each of the {size.workers} local workers has "
+            f"memory_mb={size.memory_mb}"
+        )
+    settings = decode_settings(job.manifest.settings)
+    for mount in settings.mounts + settings.task_mounts if job.has_commands else ():
+        if not os.path.exists(mount):
+            raise InvalidInputError(f"mounts: {mount!r} does not exist on this machine")

@@ -1,0 +1,1 @@
+"""Builds a job in Python."""

@@ -1,0 +1,258 @@
+"""Builds a job in Python. The builder writes job-file lines, so both forms share one validator and compiler."""
+
+import gzip
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from functools import lru_cache
+from pathlib import Path
+from typing import Any, TypeAlias
+
+from msgspec import UNSET, ValidationError, convert, json
+
+from forerun.atomic import open_atomically
+from forerun.errors import InvalidInputError
+from forerun.job.builder.script import RenderingState, Script, render_plain_command
+from forerun.job.builder.template import Template, parse_template
+from forerun.job.builder.values import File, Task, Value, create_source
+from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
+from forerun.job.format.paths import normalize_output
+from forerun.job.format.reader import is_compressed, split_blocks
+from forerun.job.format.schema import Header, HeaderLine, Injection, OutputEntry, Synthetic, TaskLine, quote_value
+from forerun.outputs import SYNTHETIC_FILE_NAME
+
+_encode_line = json.Encoder().encode
+
+
+OutputArgument: TypeAlias = str | Mapping[str, str | bool]
+# The entries of a task's outputs, and the literal paths and the patterns among them.
+_Outputs: TypeAlias = tuple[tuple[str | OutputEntry, ...], tuple[str, ...], tuple[str, ...]]
+
+
+class _JobState:
+    """What a Job and its groups share."""
+
+    def __init__(self, header: Header) -> None:
+        self.lines = bytearray(_encode_line(HeaderLine(header)) + b"\n")
+        self.ids: set[str] = set()
+        self.rendering = RenderingState()
+
+
+class TaskGroup:
+    """Adds tasks to a job. Job.create_group returns one that prefixes their ids and sets their group."""
+
+    def __init__(self, state: _JobState, group: str | None) -> None:
+        self._state = state
+        self._group = group
+        self._prefix = "" if group is None else f"{group}/"
+
+    def add_command(
+        self,
+        id: str,
+        command: str,
+        /,
+        *,
+        outputs: OutputArgument | Sequence[OutputArgument] = (),
+        inputs: Iterable[Task | str] = (),
+        files: Mapping[str, File | str | os.PathLike[str]] | None = None,
+        group: str | None = None,
+        publish: bool | None = None,
+        cpus: int = 1,
+        memory_mb: int | None = None,
+        timeout_s: float | None = None,
+        audit_delay_ms: float = 0,
+        corrupt_attempts: int = 0,
+        max_failed_inputs: int = 0,
+        image: str | os.PathLike[str] | None = None,
+        mounts: Sequence[str | os.PathLike[str]] | None = None,
+        environment: Mapping[str, str] | None = None,
+        **values: Value,
+    ) -> Task:
+        """Add a task that runs a bash script.
+
+        Each {name} in command is replaced by the quoted value of the keyword name, and {cpus} by cpus. A task among
+        values becomes an input, and a File or a path object becomes an external file. inputs and files add those that
+        the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
+        file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
+        {"path": "cnv.txt", "optional": True}. image, mounts and environment are like those of Job, for this task,
+        unless command has a placeholder of that name.
+        """
+        task_id = self._prefix + id
+        input_ids = dict.fromkeys(_list_ids(inputs)) if inputs else {}
+        sources = {name: create_source(file) for name, file in files.items()} if files else {}
+        tools: dict[str, Any] | None = None
+        try:
+            template = parse_template(command)
+            if image is not None or mounts is not None or environment is not None:
+                tools = _separate_tools(values, template, image=image, mounts=mounts, environment=environment)
+            if "cpus" in template.names:
+                values["cpus"] = cpus
+            script = None if max_failed_inputs else render_plain_command(template, values, input_ids)
+            if script is None:
+                renderer = Script(self._state.rendering, input_ids, sources)
+                script = renderer.render_command(template, values, bool(max_failed_inputs))
+            output_entries, paths, patterns = _convert_outputs(outputs)
+        except ValueError as error:
+            raise InvalidInputError(f"task {task_id!r}: {error}") from None
+        line = TaskLine(
+            task_id,
+            tuple(input_ids),
+            self._group if group is None else group,
+            publish,
+            None,  # synthetic. Keywords would be slower.
+            script,
+            output_entries,
+            {**sources} if sources else None,
+            cpus,
+            memory_mb,
+            timeout_s,
+            audit_delay_ms,
+            corrupt_attempts,
+            max_failed_inputs,
+        )
+        if tools:
+            _set_tools(line, **tools)
+        self._add_line(line)
+        return Task(task_id, paths, patterns)
+
+    def add_synthetic(
+        self,
+        id: str,
+        inputs: Iterable[Task | str] = (),
+        *,
+        sleep_ms: float = 0,
+        cpu_ms: float = 0,
+        output_bytes: int = 32,
+        group: str | None = None,
+        publish: bool | None = None,
+        cpus: int = 1,
+        memory_mb: int | None = None,
+        audit_delay_ms: float = 0,
+        corrupt_attempts: int = 0,
+        max_failed_inputs: int = 0,
+    ) -> Task:
+        """Add a task whose output is a hash of its id and its inputs."""
+        line = TaskLine(
+            self._prefix + id,
+            _list_ids(inputs),
+            self._group if group is None else group,
+            publish,
+            Synthetic(sleep_ms, cpu_ms, output_bytes),
+            cpus=cpus,
+            memory_mb=memory_mb,
+            audit_delay_ms=audit_delay_ms,
+            corrupt_attempts=corrupt_attempts,
+            max_failed_inputs=max_failed_inputs,
+        )
+        self._add_line(line)
+        return Task(line.id, (SYNTHETIC_FILE_NAME,))
+
+    def _add_line(self, line: TaskLine) -> None:
+        state = self._state
+        if line.id in state.ids:
+            raise InvalidInputError(f"task {line.id!r}: duplicate id")
+        try:
+            state.lines += _encode_line(line) + b"\n"
+        except (TypeError, UnicodeEncodeError) as error:
+            raise InvalidInputError(f"task {line.id!r}: {error}") from None
+        state.ids.add(line.id)
+
+
+class Job(TaskGroup):
+    """A job under construction. The keywords are the header fields of a job file."""
+
+    def __init__(
+        self,
+        name: str = "job",
+        *,
+        mounts: Sequence[str | os.PathLike[str]] = (),
+        environment: Mapping[str, str] | None = None,
+        confined: bool = True,
+        audit_failure_rate: float = 0,
+        seed: int = 0,
+        image: str | os.PathLike[str] | None = None,
+    ) -> None:
+        header = Header(
+            name=name,
+            inject=Injection(audit_failure_rate, seed),
+            mounts=_convert_mounts(mounts),
+            environment=dict(environment or {}),
+            confined=confined,
+            image=UNSET if image is None else create_source(image).path,
+        )
+        super().__init__(_JobState(header), None)
+
+    @property
+    def task_count(self) -> int:
+        return len(self._state.ids)
+
+    def create_group(self, name: str) -> TaskGroup:
+        """Return a view of this job whose tasks get the id prefix "<name>/" and the group name."""
+        return TaskGroup(self._state, name)
+
+    def write(self, path: str | os.PathLike[str]) -> None:
+        """Write the job file, gzip-compressed if path ends in .gz. External files have absolute paths in it."""
+        path, lines = Path(path), self._state.lines
+        with open_atomically(path) as file:
+            file.write(gzip.compress(lines, 1, mtime=0) if is_compressed(path) else lines)
+
+    def compile(self, scheduler_count: int = 1, listeners: Listeners | None = None) -> CompiledJob:
+        """Validate and compile the job. The line numbers in an InvalidInputError are those that write produces."""
+        return compile_blocks(split_blocks(self._state.lines), Path(), scheduler_count, listeners)
+
+
+def _separate_tools(values: dict[str, Value], template: Template, **keywords: Any) -> dict[str, Any]:
+    """Move the keywords that name a placeholder to values, and return the others."""
+    values |= {name: keywords.pop(name) for name in sorted(keywords.keys() & template.names)}
+    return keywords
+
+
+def _set_tools(
+    line: TaskLine,
+    image: str | os.PathLike[str] | None = None,
+    mounts: Sequence[str | os.PathLike[str]] | None = None,
+    environment: Mapping[str, str] | None = None,
+) -> None:
+    line.image = None if image is None else create_source(image).path
+    line.mounts = _convert_mounts(mounts) if mounts else None
+    line.environment = dict(environment) if environment else None
+
+
+def _convert_mounts(mounts: Sequence[str | os.PathLike[str]]) -> list[str]:
+    return [os.path.abspath(mount) for mount in ([mounts] if isinstance(mounts, (str, os.PathLike)) else mounts)]
+
+
+def _convert_outputs(outputs: OutputArgument | Sequence[OutputArgument]) -> _Outputs:
+    if isinstance(outputs, str):
+        return _describe_outputs(outputs)
+    if type(outputs) is not list and isinstance(outputs, Mapping):
+        outputs = [outputs]
+    return _describe_outputs(*[each if isinstance(each, str) else _convert_entry(each) for each in outputs])
+
+
+@lru_cache(maxsize=1024)
+def _describe_outputs(*outputs: str | OutputEntry) -> _Outputs:
+    entries = tuple([normalize_output(each) if isinstance(each, str) else each for each in outputs])
+    paths, patterns = [], []
+    for entry in entries:
+        if isinstance(entry, str):
+            paths.append(entry)
+        elif entry.pattern is not None:
+            patterns.append(entry.pattern)
+        elif entry.path is not None:
+            paths.append(normalize_output(entry.path))
+    return entries, tuple(paths), tuple(patterns)
+
+
+def _convert_entry(fields: Mapping[str, str | bool]) -> OutputEntry:
+    try:
+        return convert(fields, OutputEntry)
+    except ValidationError as error:
+        raise ValueError(f"outputs: {quote_value(fields)} is neither a name nor a valid entry: {error}") from None
+
+
+def _list_ids(tasks: Iterable[Task | str]) -> tuple[str, ...]:
+    if isinstance(tasks, (str, Task)):
+        tasks = [tasks]
+    ids = [task.id if isinstance(task, Task) else task for task in tasks]
+    # The order of inputs is part of a result, and that of a set differs between processes.
+    return tuple(sorted(ids) if isinstance(tasks, (set, frozenset)) else ids)

@@ -1,0 +1,124 @@
+"""Command templates: bash scripts with {name} placeholders, each quoted for its position in the script."""
+
+import re
+import shlex
+from functools import lru_cache
+
+from msgspec import Struct
+
+from forerun.job.format.schema import quote_value
+
+FORMATS = ("", "raw", "file")
+
+_PLACEHOLDER = re.compile(r"\{(\{\w+(?::\w+)?\})\}|(?<!\$)\{([A-Za-z_]\w*)(?::([a-z]+))?\}")
+_TOKEN = re.compile(
+    r"""\\.|\$\{\w+\}|\$\(\(|\$[('{\[$]|\(\(|<<<|<<|(?<![^\s;&|(])\#|\bcase\b|['"`()}\n\0]""", re.DOTALL
+)
+match_plain_word = re.compile(r"[A-Za-z0-9_@%+=:,./-]+").fullmatch  # What shlex.quote returns unchanged.
+_MARKER = "\0"  # Stands for a placeholder while a script is scanned.
+_UNKNOWN = "?"
+
+
+class Placeholder(Struct, frozen=True):
+    name: str
+    format: str
+    quote: str | None  # The quote character that encloses it, or ""; None where no quoting is known to be safe.
+    suffix: str  # The text up to the next placeholder.
+
+    def quote_words(self, words: list[str]) -> str:
+        """Return text that bash reads as exactly these words, or inside quotes as the words joined by spaces."""
+        if self.quote == "":
+            return " ".join(words if all(map(match_plain_word, words)) else map(shlex.quote, words))
+        text = " ".join(words)
+        quoted = shlex.quote(text)
+        if quoted == text:
+            return text
+        if self.quote is None:
+            raise ValueError(
+                f"cannot quote {quote_value(text)} at {{{self.name}}}, which is in a comment or expansion or after a "
+                f"here-document or backquote; start the command with {self.name}={{{self.name}}} and use ${self.name}"
+            )
+        return f"{self.quote}{quoted}{self.quote}"
+
+
+class Template(Struct, frozen=True):
+    prefix: str
+    placeholders: tuple[Placeholder, ...]
+    names: frozenset[str]
+    # For the % operator, if no placeholder has a format. Right for plain words, several only outside quoted_names.
+    plain_format: str | None
+    quoted_names: frozenset[str]
+
+
+@lru_cache(maxsize=1024)
+def parse_template(text: str) -> Template:
+    """Split text at its placeholders. {{name}} stands for a literal {name}; all other braces are left to bash."""
+    if _MARKER in text:
+        raise ValueError("the command contains a NUL character")
+    parts = _PLACEHOLDER.split(text)
+    literals = [parts[0]]
+    fields = []
+    for escaped, name, format_name, literal in zip(parts[1::4], parts[2::4], parts[3::4], parts[4::4], strict=True):
+        if escaped:
+            literals[-1] += escaped + literal
+        elif (format_name or "") in FORMATS:
+            fields.append((name, format_name or ""))
+            literals.append(literal)
+        else:
+            raise ValueError(f"unknown format in {{{name}:{format_name}}}; expected 'raw' or 'file'")
+    quotes = _find_enclosing_quotes(_MARKER.join(literals))
+    # Separators keep a value from extending a variable's name or from naming a redirected file descriptor.
+    for index, ((_, format_name), quote) in enumerate(zip(fields, quotes, strict=True)):
+        if format_name != "raw" and quote in ("", '"') and re.search(r"\$\w+\Z", literals[index]):
+            literals[index] += '""'
+        if format_name != "raw" and quote == "" and literals[index + 1].startswith(("<", ">")):
+            literals[index + 1] = f" {literals[index + 1]}"
+    placeholders = tuple(
+        Placeholder(name, format_name, quote, suffix)
+        for (name, format_name), quote, suffix in zip(fields, quotes, literals[1:], strict=True)
+    )
+    plain_format = literals[0].replace("%", "%%") + "".join(
+        f"%({each.name})s{each.suffix.replace('%', '%%')}" for each in placeholders
+    )
+    return Template(
+        literals[0],
+        placeholders,
+        frozenset(name for name, _ in fields),
+        None if any(each.format for each in placeholders) else plain_format,
+        frozenset(each.name for each in placeholders if each.quote != ""),
+    )
+
+
+def _find_enclosing_quotes(script: str) -> list[str | None]:
+    """Return Placeholder.quote for each _MARKER. The scan ends at the first construct that needs a full parser."""
+    quotes: list[str | None] = []
+    stack = [""]  # The opening token of each enclosing construct.
+    position = 0
+    while stack[-1] != _UNKNOWN and (match := _TOKEN.search(script, position)):
+        token, context, position = match[0], stack[-1], match.end()
+        if len(token) > 1 and (context in ("'", "#") or (token == "$'" and context in ('"', "$'"))):
+            position = match.start() + 1  # The token's first character is literal here.
+        elif token == _MARKER:
+            is_plain = all(opener in ("", "(", "'", '"') for opener in stack)
+            quotes.append(context.strip("(") if is_plain else None)
+        else:
+            _apply_token(stack, token)
+    return quotes + [None] * (script.count(_MARKER) - len(quotes))
+
+
+def _apply_token(stack: list[str], token: str) -> None:
+    context = stack[-1]
+    if token == {"'": "'", "$'": "'", '"': '"', "#": "\n", "(": ")", "((": ")", "${": "}"}.get(context):
+        stack.pop()
+    elif token == f"\\{_MARKER}":
+        stack.append(_UNKNOWN)
+    elif context in ("'", "$'", "#") or (context == '"' and token not in ("$(", "$((", "${", "$[", "`")):
+        pass
+    elif token in ("`", "<<", "$[") or (token == "case" and context) or (context == "${" and token in "'\"$'"):
+        stack.append(_UNKNOWN)
+    elif token in ("((", "$(("):
+        stack += ["((", "(("]
+    elif token == "$(" or (token == "(" and context != "${"):
+        stack.append("(")
+    elif token in ("'", '"', "$'", "${") or (token == "#" and context in ("", "(")):
+        stack.append(token)

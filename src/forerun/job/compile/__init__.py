@@ -1,0 +1,1 @@
+"""Validates a job and compiles it to partitions."""

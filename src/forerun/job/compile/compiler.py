@@ -1,0 +1,250 @@
+"""Compiles a job to the blobs that the stores hold. Equal input and zlib build always give equal blobs."""
+
+import os
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass, field
+from functools import partial
+from hashlib import sha256
+from itertools import chain, islice
+from pathlib import Path
+from typing import Any, NamedTuple, ParamSpec, TypeVar
+
+import numpy as np
+from msgspec import json, msgpack
+
+from forerun.errors import InvalidInputError
+from forerun.job.arrays import Array
+from forerun.job.compile.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
+from forerun.job.compile.early_start import SourceListener, find_first_sources, list_sources
+from forerun.job.compile.encoder import JobAnalysis, PartitionEncoder
+from forerun.job.compile.groups import number_groups
+from forerun.job.compile.images import ImagePinner
+from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
+from forerun.job.compile.parser_pool import parse_chunks
+from forerun.job.compile.partitioning import choose_partition_count, create_layout, partition_tasks
+from forerun.job.compile.pinning import FileListener, FilePinner
+from forerun.job.compile.table import TaskTable, build_table
+from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
+from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
+from forerun.job.format.reader import read_blocks, read_job, split_blocks
+from forerun.job.format.schema import ParsedHeader
+from forerun.job.format.spec import ExternalFile, JobSettings, encode_settings
+from forerun.machine import get_core_count
+from forerun.sink.records import PinSet
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+MIN_THREADED_TASK_COUNT = 20_000
+MAX_THREAD_COUNT = 32
+MAX_QUOTED_CYCLE_LENGTH = 8
+MIN_EARLY_START_CHUNK_COUNT = 6  # More than 4 MiB. A smaller job is submitted too quickly to gain from it.
+
+
+class Listeners(NamedTuple):
+    """What a submission overlaps with the compilation."""
+
+    on_file: FileListener | None = None
+    on_sources: SourceListener | None = None
+
+
+@dataclass(frozen=True)
+class CompiledJob:
+    """Everything that a submission sends to the stores."""
+
+    manifest: JobManifest
+    manifest_digest: bytes
+    blobs: dict[bytes, bytes]  # By SHA-256; includes the manifest.
+    files: dict[bytes, Path]  # External files by SHA-256, except those that are read in place.
+    has_commands: bool
+    max_cpus: int
+    max_memory_mb: int
+    # Computes the content digest of job-manifest 1, which covers a directory's files once for each task.
+    compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
+    pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses, by mount path.
+
+    def has_content(self, content_digest: bytes) -> bool:
+        """Return whether a stored job with content_digest, of any release, is this job."""
+        if content_digest == self.manifest.content_digest:
+            return True
+        return self.compute_expanded_digest is not None and content_digest == self.compute_expanded_digest()
+
+
+class _InlineExecutor(Executor):
+    """Runs each call at once, which saves a small job the cost of threads."""
+
+    def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        future: Future[T] = Future()
+        future.set_result(function(*args, **kwargs))
+        return future
+
+
+def compile_job_file(
+    path: str | os.PathLike[str], scheduler_count: int, listeners: Listeners | None = None
+) -> CompiledJob:
+    """Validate and compile the job file at path, or raise InvalidInputError."""
+    path = Path(path)
+    return compile_blocks(read_blocks(path), path.parent, scheduler_count, listeners)
+
+
+def compile_blocks(
+    blocks: Iterable[bytes], base_directory: Path, scheduler_count: int, listeners: Listeners | None = None
+) -> CompiledJob:
+    """Compile the job file that blocks form. Paths of external files are relative to base_directory."""
+    if scheduler_count < 1:
+        raise InvalidInputError(f"scheduler_count must be at least 1; found {scheduler_count}")
+    on_file, on_sources = listeners or Listeners()
+    header, table = _load_table(blocks, on_sources)
+    partition_count = choose_partition_count(len(table), scheduler_count)
+    return _compile_table(header, table, base_directory, partition_count, DEFAULT_HUB_REACH, on_file)
+
+
+def compile_tasks(
+    tasks: Iterable[Mapping[str, Any]],
+    partition_count: int = 1,
+    hub_reach: int = DEFAULT_HUB_REACH,
+    header: Mapping[str, Any] | None = None,
+    *,
+    base_directory: Path = Path(),
+    partitions: Sequence[int] | None = None,
+) -> CompiledJob:
+    """Compile the objects of task lines into at most partition_count partitions, none of them empty.
+
+    header is the value of the header line's "job" field. partitions, if given, is the partition of each task and
+    replaces the partitioner; each partition then keeps the order of tasks.
+    """
+    lines = [*([] if header is None else [{"job": header}]), *tasks]
+    parsed_header, table = _load_table(split_blocks(json.Encoder().encode_lines(lines)))
+    return _compile_table(parsed_header, table, base_directory, partitions or partition_count, hub_reach)
+
+
+def _load_table(blocks: Iterable[bytes], on_sources: SourceListener | None = None) -> tuple[ParsedHeader, TaskTable]:
+    header, chunks = read_job(blocks)
+    first_chunks = list(islice(chunks, MIN_EARLY_START_CHUNK_COUNT))
+    is_large = len(first_chunks) == MIN_EARLY_START_CHUNK_COUNT
+    executor = ThreadPoolExecutor(1) if is_large else _InlineExecutor()
+    with closing(parse_chunks(chain(first_chunks, chunks))) as parsed_chunks, executor:
+        first_parsed = list(islice(parsed_chunks, 1))
+        if on_sources and is_large and (sources := list_sources(header, first_parsed[0])):
+            on_sources(_encode_settings(header, [], None), sources)
+        return header, build_table(chain(first_parsed, parsed_chunks), executor)
+
+
+def _compile_table(
+    header: ParsedHeader,
+    table: TaskTable,
+    base_directory: Path,
+    partitions: int | Sequence[int],
+    hub_reach: int,
+    listener: FileListener | None = None,
+) -> CompiledJob:
+    """partitions is either a partition count or the partition of each row."""
+    images = ImagePinner(header, base_directory)
+    images.pin_task_images(table)
+    settings = _encode_settings(header, table.tool_declarations, images.pin_default_image())
+    is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
+    executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
+    try:
+        # A call waits only for calls that were submitted before it, so one thread is enough.
+        forward = executor.submit(_traverse_forward, table)
+        backward = executor.submit(traverse_graph, table.inputs)
+        flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
+        if table.file_declarations:
+            forward.result()  # Report a cycle before the files are read.
+        pinner = FilePinner(table)
+        specs = pinner.pin_files(base_directory, executor, listener)
+        files, directory_blobs = pinner.paths | images.paths, pinner.manifests.blobs
+        compute_digest = partial(_compute_content_digest, header.name, settings, table)
+        content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
+        executor.submit(lambda: table.specs.offsets)
+        if isinstance(partitions, int):
+            layout = partition_tasks(table.inputs, table.groups, forward, backward, partitions, executor)
+        else:
+            layout = create_layout(np.arange(len(table), dtype=np.int32), np.array(partitions, np.int32))
+        encoder, indices = PartitionEncoder(table, layout), range(len(layout.starts) - 1)
+        groups = executor.submit(lambda: number_groups(table.groups.take(layout.rows), layout.starts))
+        inputs = executor.map(encoder.resolve_inputs, indices)
+        compressed = [executor.submit(encoder.compress_specs, index) for index in indices]
+        name_results = executor.map(lambda index: _pair_with_digest(encoder.encode_names(index)), indices)
+        levels = forward.result().depths
+        analysis = JobAnalysis(levels, backward.result().depths, flags.result(), groups.result(), list(inputs))
+        graphs = dict(
+            executor.map(
+                lambda index: _pair_with_digest(encoder.encode_graph(index, analysis, compressed[index])), indices
+            )
+        )
+        names = dict(name_results)
+        manifest = JobManifest(
+            name=header.name,
+            content_digest=content_digest.result(),
+            partition_starts=layout.starts,
+            graph_digests=list(graphs),
+            names_digests=list(names),
+            file_digests=sorted(files.keys() | directory_blobs.keys()),
+            settings=settings,
+            level_count=int(levels.max()) + 1,
+            group_count=groups.result().group_count,
+        )
+    finally:
+        executor.shutdown(cancel_futures=True)
+    manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
+    blobs = {**graphs, **names, **directory_blobs, manifest_digest: manifest_blob}
+    compute_expanded_digest = partial(compute_digest, pinner.iterate_expanded_specs) if directory_blobs else None
+    requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
+    return CompiledJob(manifest, manifest_digest, blobs, files, *requirements, compute_expanded_digest)
+
+
+def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], image: ExternalFile | None) -> bytes:
+    task_mounts = {path for _, mounts in tools for path in mounts}
+    settings = JobSettings(
+        header.inject.audit_failure_rate,
+        header.inject.seed,
+        header.mounts,
+        header.environment,
+        header.confined,
+        sorted(task_mounts.difference(header.mounts)),
+        image,
+    )
+    return encode_settings(settings)
+
+
+def _pair_with_digest(blob: bytes) -> tuple[bytes, bytes]:
+    return sha256(blob).digest(), blob
+
+
+def _traverse_forward(table: TaskTable) -> Traversal:
+    """Traverse from the sources to the sinks, and refuse a cycle."""
+    forward = traverse_graph(table.inputs.transpose(len(table)), needs_shares=False)
+    if len(forward.order) < len(table):
+        cycle = find_cycle(table.inputs, forward.order)
+        steps = [f"{table.quote_id(row)} (line {table.line_numbers[row]})" for row in cycle[:MAX_QUOTED_CYCLE_LENGTH]]
+        if len(cycle) > len(steps):
+            steps.append(f"{len(cycle) - len(steps):,} more")
+        raise table.create_error(cycle[0], f"inputs form a cycle: {' -> '.join(steps)} -> {table.quote_id(cycle[0])}")
+    return forward
+
+
+def _compute_flags(table: TaskTable, backward: Traversal, hub_reach: int) -> Array:
+    is_published = np.where(table.publish == PUBLISH_UNSET, backward.depths == 0, table.publish)
+    flags: Array = is_published * np.uint8(PUBLISH_FLAG) | table.is_command * np.uint8(COMMAND_FLAG)
+    flags[select_hubs(table.inputs, backward.shares, hub_reach)] |= HUB_FLAG
+    flags[find_first_sources(table.inputs.lengths)] |= EARLY_FLAG
+    return flags
+
+
+def _compute_content_digest(
+    name: str, settings: bytes, table: TaskTable, iterate_specs: Callable[[], Iterable[bytes | memoryview]]
+) -> bytes:
+    """Return a digest that depends on neither the JSON formatting nor the partition count."""
+    columns: list[Array] = [table.inputs.lengths, table.inputs.values, table.groups]
+    columns += [table.group_names.values, table.publish, table.cpus, table.memory_mb]
+    if table.max_failed_inputs.any():  # A job without the field keeps the digest that it is stored under.
+        columns.append(table.max_failed_inputs)
+    digest = sha256(msgpack.encode((name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
+    for part in iterate_specs():
+        digest.update(part)
+    for column in columns:
+        digest.update(column.data)
+    return digest.digest()

@@ -1,0 +1,133 @@
+"""Encodes the blobs of each partition from a job's table and layout."""
+
+from concurrent.futures import Future
+
+import numpy as np
+from msgspec import Struct
+
+from forerun.job.arrays import Array, invert_permutation, mark_run_starts, sort_pairs
+from forerun.job.compile.groups import GroupNumbers
+from forerun.job.compile.partitioning import Layout
+from forerun.job.compile.table import TaskTable
+from forerun.job.format import limits
+from forerun.job.format.codec import (
+    GRAPH_FORMAT,
+    NAMES_FORMAT,
+    Column,
+    StoredGraph,
+    StoredNames,
+    compress_rows,
+    pack_column,
+)
+
+
+class PartitionInputs(Struct, frozen=True):
+    counts: Array
+    vertices: Array
+    remote_tasks: Array
+
+
+class JobAnalysis(Struct, frozen=True):
+    """What a partition's graph needs to know of the whole job. The arrays are by row."""
+
+    levels: Array
+    heights: Array
+    flags: Array
+    groups: GroupNumbers
+    inputs: list[PartitionInputs]  # By partition.
+
+
+class PartitionEncoder:
+    """Its methods only read shared state, so threads may call them for different partitions at once."""
+
+    def __init__(self, table: TaskTable, layout: Layout) -> None:
+        self._table = table
+        self._layout = layout
+        self._task_indices = invert_permutation(layout.rows)
+        rows_by_mounts: dict[tuple[str, ...], list[int]] = {}
+        for (_, mounts), rows in table.tool_declarations.items():
+            if mounts:
+                rows_by_mounts.setdefault(tuple(sorted(set(mounts))), []).extend(rows)
+        self._tasks_by_mounts = {mounts: np.sort(self._task_indices[rows]) for mounts, rows in rows_by_mounts.items()}
+
+    def resolve_inputs(self, partition: int) -> PartitionInputs:
+        """Translate the inputs of the partition's tasks from rows to vertices."""
+        start, end = self._layout.starts[partition : partition + 2]
+        inputs = self._table.inputs.take_rows(self._get_rows(partition))
+        tasks = self._task_indices.take(inputs.values)
+        remote_edges = ((tasks < start) | (tasks >= end)).nonzero()[0]
+        remote_tasks, edges = sort_pairs(tasks[remote_edges], remote_edges)
+        is_first = mark_run_starts(remote_tasks)
+        vertices = tasks - start
+        vertices[edges] = is_first.cumsum() + (end - start - 1)
+        return PartitionInputs(inputs.lengths, vertices, remote_tasks[is_first].astype(np.int64))
+
+    def compress_specs(self, partition: int) -> bytes:
+        rows = self._get_rows(partition)
+        self._validate_spec_size(rows)
+        return compress_rows(self._table.specs.take_rows(rows))
+
+    def encode_graph(self, partition: int, analysis: JobAnalysis, specs: Future[bytes]) -> bytes:
+        """Encode a partition's graph. specs is the result of compress_specs."""
+        all_inputs, groups = analysis.inputs, analysis.groups
+        table, rows, inputs = self._table, self._get_rows(partition), all_inputs[partition]
+        start, end = self._layout.starts[partition : partition + 2]
+        exports = [other.remote_tasks[slice(*other.remote_tasks.searchsorted([start, end]))] for other in all_inputs]
+        export_vertices, export_partitions = sort_pairs(
+            np.concatenate(exports) - start, np.arange(len(exports)).repeat(list(map(len, exports)))
+        )
+        tolerant = table.max_failed_inputs[rows].nonzero()[0]
+        stored = StoredGraph(
+            index=partition,
+            first_task=start,
+            remote_tasks=pack_column(inputs.remote_tasks),
+            input_counts=pack_column(inputs.counts),
+            inputs=pack_column(inputs.vertices),
+            export_counts=pack_column(np.bincount(export_vertices, minlength=len(rows))),
+            export_partitions=pack_column(export_partitions),
+            heights=pack_column(analysis.heights[rows]),
+            levels=pack_column(analysis.levels[rows]),
+            flags=pack_column(analysis.flags[rows]),
+            cpus=pack_column(table.cpus[rows]),
+            memory_mb=pack_column(table.memory_mb[rows]),
+            spec_sizes=pack_column(table.specs.lengths[rows]),
+            specs=specs.result(),
+            max_failed_inputs=dict(
+                zip(tolerant.tolist(), table.max_failed_inputs[rows[tolerant]].tolist(), strict=True)
+            ),
+            mount_sets=self._list_mount_sets(start, end),
+            group_numbers=pack_column(groups.by_task[start:end]),
+            group_partition_counts=pack_column(groups.partition_counts),
+        )
+        return GRAPH_FORMAT.encode(stored)
+
+    def encode_names(self, partition: int) -> bytes:
+        rows = self._get_rows(partition)
+        groups, vertices = sort_pairs(self._table.groups[rows] + 1, np.arange(len(rows)))
+        is_first = mark_run_starts(groups) & (groups > 0)
+        local_groups = np.empty(len(rows), np.int32)
+        local_groups[vertices] = is_first.cumsum()
+        group_names = self._table.group_names.take_rows(groups[is_first] - 1)
+        ids = self._table.ids.rows.take_rows(rows)
+        stored = StoredNames(compress_rows(ids), compress_rows(group_names), pack_column(local_groups))
+        return NAMES_FORMAT.encode(stored)
+
+    def _list_mount_sets(self, start: int, end: int) -> list[tuple[list[str], Column]]:
+        return [
+            (list(mounts), pack_column(own_tasks - start))
+            for mounts, tasks in self._tasks_by_mounts.items()
+            if len(own_tasks := tasks[slice(*tasks.searchsorted([start, end]))])
+        ]
+
+    def _get_rows(self, partition: int) -> Array:
+        start, end = self._layout.starts[partition : partition + 2]
+        return self._layout.rows[start:end].astype(np.intp)
+
+    def _validate_spec_size(self, rows: Array) -> None:
+        sizes = self._table.specs.lengths[rows]
+        if (total := int(sizes.sum())) > limits.MAX_PARTITION_SPEC_BYTES:
+            raise self._table.create_error(
+                rows[sizes.argmax()],
+                f"the task descriptions of its partition have {total:,} bytes; the limit is "
+                f"{limits.MAX_PARTITION_SPEC_BYTES:,}. Add schedulers, or move long commands into `files`",
+            )

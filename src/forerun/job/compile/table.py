@@ -1,0 +1,256 @@
+"""Merges parsed chunks into one table of tasks, with the checks that span lines."""
+
+from bisect import bisect_left
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
+from typing import TypeVar
+
+import numpy as np
+from msgspec import Struct, msgpack
+from numpy.typing import NDArray
+
+from forerun.errors import InvalidInputError
+from forerun.job.arrays import Array, RaggedArray, join_buffers, rank_representatives
+from forerun.job.compile.parser import FileDeclaration, PackedStrings, ParsedChunk, ToolDeclaration, pack_strings
+from forerun.job.compile.strings import StringColumn, count_strings, unpack_strings
+from forerun.job.format import limits
+from forerun.job.format.paths import iterate_ancestors
+from forerun.job.format.patterns import PathPattern
+from forerun.job.format.schema import LineError, quote_value
+from forerun.job.format.spec import CommandSpec, TaskSpec, decode_spec, list_output_rules
+from forerun.outputs import SYNTHETIC_FILE_NAME
+
+T = TypeVar("T")
+
+
+class TaskTable(Struct):
+    """The tasks of a job in the order of its file. A *row* is an index into these columns."""
+
+    line_numbers: NDArray[np.int64]
+    ids: StringColumn  # Has further strings after the id of the last row.
+    inputs: RaggedArray  # Rows.
+    groups: NDArray[np.int32]  # Index into group_names in order of first use, or -1.
+    group_names: RaggedArray
+    publish: NDArray[np.uint8]
+    is_command: NDArray[np.bool_]
+    cpus: NDArray[np.uint16]
+    memory_mb: NDArray[np.uint32]
+    max_failed_inputs: NDArray[np.int32]
+    specs: RaggedArray
+    file_declarations: dict[FileDeclaration, list[int]]  # The rows that have each declaration.
+    tool_declarations: dict[ToolDeclaration, list[int]]
+
+    def __len__(self) -> int:
+        return len(self.line_numbers)
+
+    def decode_spec(self, row: int) -> TaskSpec:
+        return decode_spec(self.specs.get_row(row).data)
+
+    def replace_specs(self, specs: dict[int, bytes]) -> RaggedArray:
+        """Return the column of specs with those of some rows replaced."""
+        if not specs:
+            return self.specs
+        sizes = np.array(list(map(len, specs.values())), np.int32)
+        replacements = RaggedArray(sizes, np.frombuffer(b"".join(specs.values()), np.uint8))
+        sources = np.arange(len(self))
+        sources[list(specs)] = np.arange(len(self), len(self) + len(specs))
+        return RaggedArray.concatenate([self.specs, replacements]).take_rows(sources)
+
+    def quote_id(self, row: int) -> str:
+        return quote_value(self.ids.get_string(row))
+
+    def create_error(self, row: int, reason: str) -> LineError:
+        return LineError(int(self.line_numbers[row]), f"task {self.quote_id(row)}: {reason}")
+
+
+def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> TaskTable:
+    """Merge chunks. Refuses an empty or oversized job, duplicate ids, unknown inputs and colliding files."""
+    chunks, specs = _collect_chunks(parsed_chunks)
+    ids = [chunk.ids for chunk in chunks]
+    external_ids = [chunk.external_ids for chunk in chunks]
+    directories = [chunk.directories for chunk in chunks]
+    strings = executor.submit(StringColumn.concatenate, ids + external_ids + directories)
+    occurrences = executor.submit(lambda: strings.result().find_first_occurrences())
+    groups, group_names = _merge_groups(chunks)
+    table = TaskTable(
+        line_numbers=join_buffers([chunk.line_numbers for chunk in chunks], np.int64),
+        groups=groups,
+        group_names=group_names,
+        publish=join_buffers([chunk.publish for chunk in chunks], np.uint8),
+        is_command=join_buffers([chunk.is_command for chunk in chunks], np.bool_),
+        cpus=join_buffers([chunk.cpus for chunk in chunks], np.uint16),
+        memory_mb=join_buffers([chunk.memory_mb for chunk in chunks], np.uint32),
+        max_failed_inputs=join_buffers([chunk.max_failed_inputs for chunk in chunks], np.int32),
+        specs=RaggedArray(join_buffers([chunk.spec_sizes for chunk in chunks], np.int32), specs),
+        file_declarations=_merge_declarations(chunks, lambda chunk: chunk.file_declarations),
+        tool_declarations=_merge_declarations(chunks, lambda chunk: chunk.tool_declarations),
+        ids=strings.result(),
+        inputs=_merge_inputs(chunks, first_indices := occurrences.result()),
+    )
+    _validate_references(table, first_indices)
+    directory_indices = first_indices[sum(map(count_strings, ids + external_ids)) :]
+    if parent_rows := sorted(set(directory_indices[directory_indices < len(table)].tolist())):
+        _validate_nested_tasks(table, parent_rows, ids + directories)
+    if table.is_command.any():
+        _mark_file_outputs(table)
+    return table
+
+
+def _collect_chunks(parsed_chunks: Iterable[ParsedChunk]) -> tuple[list[ParsedChunk], Array]:
+    """Return the chunks and their specs. The specs, the largest column, are moved out while later chunks are parsed."""
+    chunks = []
+    specs = bytearray()
+    task_count = edge_count = 0
+    for chunk in parsed_chunks:
+        line_numbers = np.frombuffer(chunk.line_numbers, np.int64)
+        input_counts = np.frombuffer(chunk.input_counts, np.int32)
+        if task_count + len(line_numbers) > limits.MAX_TASK_COUNT:
+            line_number = int(line_numbers[limits.MAX_TASK_COUNT - task_count])
+            raise LineError(line_number, f"the job exceeds the limit of {limits.MAX_TASK_COUNT:,} tasks")
+        if edge_count + input_counts.sum() > limits.MAX_EDGE_COUNT:
+            line_number = int(line_numbers[(edge_count + input_counts.cumsum() > limits.MAX_EDGE_COUNT).argmax()])
+            raise LineError(line_number, f"the job exceeds the limit of {limits.MAX_EDGE_COUNT:,} inputs in total")
+        task_count += len(line_numbers)
+        edge_count += int(input_counts.sum())
+        specs += chunk.specs
+        chunk.specs = b""
+        chunks.append(chunk)
+    if task_count == 0:
+        raise InvalidInputError("the job is empty: it has no task lines")
+    return chunks, np.frombuffer(specs, np.uint8)
+
+
+def _merge_inputs(chunks: list[ParsedChunk], first_indices: Array) -> RaggedArray:
+    """Translate each chunk's inputs to rows. An unknown input becomes an index past the last row."""
+    parts = []
+    row, external_index = 0, sum(count_strings(chunk.ids) for chunk in chunks)
+    for chunk in chunks:
+        row_end, external_end = row + count_strings(chunk.ids), external_index + count_strings(chunk.external_ids)
+        rows = np.concatenate([first_indices[row:row_end], first_indices[external_index:external_end]])
+        parts.append(rows.take(np.frombuffer(chunk.inputs, np.int32)))
+        row, external_index = row_end, external_end
+    return RaggedArray(join_buffers([chunk.input_counts for chunk in chunks], np.int32), np.concatenate(parts))
+
+
+def _merge_groups(chunks: list[ParsedChunk]) -> tuple[NDArray[np.int32], RaggedArray]:
+    names = StringColumn.concatenate([chunk.group_names for chunk in chunks])
+    first_indices = names.find_first_occurrences()
+    is_first = first_indices == np.arange(len(first_indices))
+    groups = rank_representatives(first_indices)
+    parts = []
+    start = 0
+    for chunk in chunks:
+        end = start + count_strings(chunk.group_names)
+        parts.append(np.append(groups[start:end], np.int32(-1)).take(np.frombuffer(chunk.groups, np.int32)))
+        start = end
+    return np.concatenate(parts), names.rows.take_rows(is_first.nonzero()[0])
+
+
+def _merge_declarations(
+    chunks: list[ParsedChunk], get_declarations: Callable[[ParsedChunk], list[tuple[T, list[int]]]]
+) -> dict[T, list[int]]:
+    declarations: dict[T, list[int]] = {}
+    first_row = 0
+    for chunk in chunks:
+        for declaration, indices in get_declarations(chunk):
+            declarations.setdefault(declaration, []).extend([first_row + index for index in indices])
+        first_row += count_strings(chunk.ids)
+    return declarations
+
+
+def _mark_file_outputs(table: TaskTable) -> None:
+    """Set SyntheticSpec.as_file, the last byte of the encoding, for each synthetic task that a command consumes."""
+    rows = table.inputs.values[table.is_command.repeat(table.inputs.lengths)]
+    table.specs.values[table.specs.offsets[rows[~table.is_command[rows]] + 1] - 1] = msgpack.encode(True)[0]
+
+
+def _validate_references(table: TaskTable, first_indices: Array) -> None:
+    is_duplicate = first_indices[: len(table)] != np.arange(len(table), dtype=np.int32)
+    if is_duplicate.any():
+        row = int(is_duplicate.argmax())
+        raise table.create_error(row, f"duplicate id, first used on line {table.line_numbers[first_indices[row]]}")
+    is_unknown = table.inputs.values >= len(table)
+    if is_unknown.any():
+        edge = is_unknown.argmax()
+        reason = f"unknown input {table.quote_id(table.inputs.values[edge])}"
+        raise table.create_error(table.inputs.row_indices[edge], reason)
+
+
+def _validate_nested_tasks(table: TaskTable, parent_rows: list[int], directories: list[PackedStrings]) -> None:
+    """Refuse colliding files. Only parent_rows, whose ids are prefixes of other ids, can cause a collision.
+
+    directories holds the ids of all rows, followed by their prefixes.
+    """
+    outputs = {path: row for row in parent_rows for path in _list_output_paths(table, row)}
+    _validate_parent_patterns(table, parent_rows)
+    ancestors = list({ancestor for path in outputs for ancestor in iterate_ancestors(path)})
+    directory_count = sum(map(count_strings, directories))
+    strings = StringColumn.concatenate([*directories, pack_strings([*outputs, *ancestors])])
+    matches = strings.find_first_occurrences()[directory_count:].tolist()
+
+    # An output is the directory of another task, or contains it.
+    for (path, row), match in zip(outputs.items(), matches, strict=False):
+        if match < directory_count:
+            raise _create_collision_error(
+                table, row, match if match < len(table) else _find_row_under(table, path), path
+            )
+
+    # An output lies in the directory of another task and overlaps one of that task's outputs.
+    rows = sorted({match for match in matches[len(outputs) :] if match < len(table)})
+    owners: dict[str, int] = {}
+    for row in rows:
+        for path in _list_output_paths(table, row):
+            if owners.setdefault(path, row) != row:
+                raise _create_collision_error(table, row, owners[path], path)
+    for path, row in owners.items():
+        for ancestor in iterate_ancestors(path):
+            if ancestor in owners:
+                raise _create_collision_error(table, row, owners[ancestor], ancestor)
+    rows_by_id = {table.ids.get_string(row): row for row in rows}
+    for path, row in outputs.items():
+        for ancestor in iterate_ancestors(path):
+            if (other_row := rows_by_id.get(ancestor, row)) != row:
+                _validate_patterns(table, other_row, [(path, row)])
+
+
+def _validate_parent_patterns(table: TaskTable, parent_rows: list[int]) -> None:
+    """Refuse a pattern that can match the directory of another task, or anything in it."""
+    if rows := [row for row in parent_rows if _list_patterns(table, row)]:
+        tasks = sorted(zip(unpack_strings(table.ids.rows.values.tobytes()), range(len(table)), strict=False))
+        for row in rows:
+            # "0" is the character after "/".
+            start, end = (bisect_left(tasks, (table.ids.get_string(row) + suffix, 0)) for suffix in "/0")
+            _validate_patterns(table, row, tasks[start:end])
+
+
+def _validate_patterns(table: TaskTable, row: int, other_paths: list[tuple[str, int]]) -> None:
+    """other_paths lie below the id of row. Each comes with the row that it belongs to."""
+    prefix = f"{table.ids.get_string(row)}/"
+    for text in _list_patterns(table, row):
+        pattern = PathPattern(text)
+        for path, other_row in other_paths:
+            if pattern.may_overlap(path.removeprefix(prefix)):
+                raise _create_collision_error(table, row, other_row, prefix + text)
+
+
+def _list_patterns(table: TaskTable, row: int) -> list[str]:
+    spec = table.decode_spec(row)
+    outputs = spec.outputs if isinstance(spec, CommandSpec) else []
+    return [rule.path for rule in list_output_rules(outputs) if rule.is_pattern]
+
+
+def _list_output_paths(table: TaskTable, row: int) -> list[str]:
+    spec = table.decode_spec(row)
+    outputs = spec.outputs if isinstance(spec, CommandSpec) else [SYNTHETIC_FILE_NAME]
+    return [f"{spec.id}/{rule.path}" for rule in list_output_rules(outputs) if not rule.is_pattern]
+
+
+def _find_row_under(table: TaskTable, directory: str) -> int:
+    offset = (b"\0" + table.ids.rows.values.tobytes()).index(f"\0{directory}/".encode())
+    return int(table.ids.rows.offsets.searchsorted(offset))
+
+
+def _create_collision_error(table: TaskTable, row: int, other_row: int, path: str) -> LineError:
+    first, second = sorted((row, other_row))
+    other_task = f"task {table.quote_id(first)} (line {table.line_numbers[first]})"
+    return table.create_error(second, f"its files collide with those of {other_task} at {quote_value(path)}")

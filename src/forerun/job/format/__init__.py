@@ -1,0 +1,1 @@
+"""The job file's schema, and the stored form of a compiled job."""

@@ -1,0 +1,44 @@
+"""The earlier results that a partition may take over. The client writes one plan per partition at submission.
+
+A *candidate* is a committed result of a task that was identical in everything but, perhaps, the content of its inputs.
+A plan is self-contained, so the earlier jobs can be deleted.
+"""
+
+import numpy as np
+from msgspec import Struct
+
+from forerun.formats import StoredFormat
+from forerun.job.format.codec import Column
+from forerun.outputs import DIGEST_BYTES, Output
+from forerun.sink.records import CommandRecord
+
+UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
+DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
+VERIFIED_INPUTS_FLAG = 4  # The task is matched only on verified inputs, so that its descendants are matched in bulk.
+
+DIGEST_TYPE = np.dtype((np.void, DIGEST_BYTES))
+SHORT_OUTPUT_TYPE = DIGEST_TYPE  # Synthetic outputs of the default size are kept without an object each.
+
+
+class ReusePlan(Struct):
+    """A *row* is one candidate. Rows are sorted by vertex, and then by preference."""
+
+    mount_fingerprints: dict[str, bytes]  # The plan is void if the job pins other ones.
+    is_urgent: bool  # False if only other partitions have tasks that run. Those are matched first.
+    flags: bytes  # By vertex, remote inputs included.
+    row_counts: Column  # By own vertex.
+    input_digests: memoryview  # DIGEST_BYTES per row.
+    digests: memoryview
+    has_short_output: memoryview  # One byte per row.
+    short_outputs: memoryview  # Of those rows.
+    other_outputs: dict[int, Output]  # By row. Of a row that has neither, only the digest is known.
+    commands: dict[int, CommandRecord]  # By row.
+    attempts: Column  # In the job that executed the result.
+    origins: Column  # Indices into job_ids.
+    workers: Column  # Indices into sites.
+    auditors: Column
+    job_ids: list[str]
+    sites: list[tuple[str, str]]  # (worker name, failure domain)
+
+
+REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 1, ReusePlan)

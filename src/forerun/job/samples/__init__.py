@@ -1,0 +1,1 @@
+"""Reads sample sheets."""

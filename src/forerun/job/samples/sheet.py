@@ -1,0 +1,225 @@
+"""Reads sample sheets: CSV or TSV files with one row per sample and lane."""
+
+import os
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from pathlib import Path
+from unicodedata import normalize
+
+from forerun.errors import InvalidInputError
+from forerun.job.format.paths import find_path_violation
+from forerun.job.format.schema import LineError, quote_value
+from forerun.job.samples.table import Row, is_formula_error, normalize_column, read_table, remove_comment_marker
+
+MAX_SHEET_LENGTH = 256 << 20
+DEFAULT_LANE_COLUMN = "lane"
+PATIENT_COLUMN = "patient"
+
+_is_flowcell_column = re.compile(
+    r"(flow_?cell|fc|(seq_|sequencing_)?run)(_?(id|name|barcode|number|folder))?"
+).fullmatch
+_is_identity_column = re.compile(r"(patient|subject|individual|donor)(_?id)?|sex|sample_(name|project)").fullmatch
+_is_tumor_status = re.compile(r"(?i)[01]?|normal|tumou?r").fullmatch
+_is_rounded_number = re.compile(r"\d([.,]\d+)?E\+\d\d").fullmatch
+_is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[-=_?.\u2013\u2014]+").fullmatch
+
+
+@dataclass(frozen=True)
+class Lane:
+    """One row of a sample sheet. lane[column] is the text of a cell, without surrounding whitespace."""
+
+    id: str  # Unique in its sample: the lane, "<flowcell>.<lane>" if lanes repeat, or else the row's ordinal number.
+    cells: dict[str, str]  # By normalized column name.
+    sheet_path: Path
+    line_number: int
+
+    def __getitem__(self, column: str) -> str:
+        name = normalize_column(column)
+        try:
+            return self.cells[name if name in self.cells else remove_comment_marker(name)]
+        except KeyError:
+            raise self._create_error(f"no column {column!r}; the columns are {list(self.cells)}") from None
+
+    def get_path(self, column: str) -> Path:
+        """Return the existing file that column names, relative to the directory of the sheet."""
+        path = self.sheet_path.parent / self[column]
+        if not self[column] or not os.path.exists(path):
+            raise self._create_error(f"column {column!r} does not name an existing file: {quote_value(self[column])}")
+        return path
+
+    def _create_error(self, reason: str) -> InvalidInputError:
+        return _create_error(self.sheet_path, self.line_number, reason)
+
+
+@dataclass(frozen=True)
+class Sample:
+    """The rows that have one sample id. sample[column] is the value on which all of them must agree."""
+
+    id: str
+    lanes: list[Lane]
+
+    def __getitem__(self, column: str) -> str:
+        first = self.lanes[0]
+        for lane in self.lanes:
+            if normalize("NFC", lane[column]) != normalize("NFC", first[column]):
+                raise lane._create_error(
+                    f"sample {self.id!r} has {column} {quote_value(lane[column])}, "
+                    f"but {quote_value(first[column])} on line {first.line_number}"
+                )
+        return first[column]
+
+
+def read_sample_sheet(
+    path: str | os.PathLike[str],
+    *,
+    required_columns: Sequence[str] = (),
+    sample_column: str = "sample",
+    lane_column: str | None = None,
+    flowcell_column: str | None = None,
+    constant_columns: Sequence[str] | None = None,
+    encoding: str = "utf-8-sig",
+) -> list[Sample]:
+    """Return the samples of the sheet at path in order of appearance, or raise InvalidInputError.
+
+    required_columns must have a value in every row. lane_column and flowcell_column distinguish the rows of a sample,
+    which must agree in constant_columns. These three default to the columns with the customary names, if any.
+    """
+    path = Path(path).absolute()
+    required_columns = [sample_column, *filter(None, (lane_column, flowcell_column)), *required_columns]
+    known_columns = [*map(normalize_column, required_columns), DEFAULT_LANE_COLUMN]
+    sample_column = remove_comment_marker(normalize_column(sample_column))
+    try:
+        columns, rows = read_table(_read_text(path, encoding), sample_column, known_columns)
+        _check_notes(rows, columns.index(sample_column), len(columns))
+    except LineError as error:
+        raise _create_error(path, error.line_number, error.reason) from None
+    if not rows:
+        raise InvalidInputError(f"sample sheet {str(path)!r} has no rows below its header, apart from '#' comments")
+
+    lanes_by_sample: dict[str, list[Lane]] = {}
+    for row in rows:
+        values = row.cells + [""] * (len(columns) - len(row.cells))
+        lane = Lane(
+            "", {name: value for name, value in zip(columns, values, strict=False) if name}, path, row.line_number
+        )
+        for column in required_columns:
+            if not lane[column] or is_formula_error(lane[column]):
+                problem = f"has the spreadsheet error {lane[column]}" if lane[column] else "is empty"
+                raise lane._create_error(f"column {column!r} {problem}")
+        lanes_by_sample.setdefault(_get_sample_id(lane, sample_column), []).append(lane)
+
+    lane_column = lane_column or (DEFAULT_LANE_COLUMN if DEFAULT_LANE_COLUMN in columns else None)
+    flowcell_columns = [flowcell_column] if flowcell_column else sorted(filter(_is_flowcell_column, columns))
+    samples = []
+    for sample_id, lanes in lanes_by_sample.items():
+        lane_ids = _list_lane_ids(sample_id, lanes, lane_column, flowcell_columns)
+        samples.append(Sample(sample_id, [replace(lane, id=id) for lane, id in zip(lanes, lane_ids, strict=True)]))
+        _check_constant_columns(samples[-1], constant_columns)
+    return samples
+
+
+def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
+    """Refuse a footer, a subheading or a row with another delimiter: a lone value unlike the ids of the other rows."""
+
+    def list_traits(row: Row) -> set[str]:
+        separators = re.findall(r"[^\w.+-]", "".join(row.cells[sample_index : sample_index + 1]))
+        return {*separators, *(["follows an empty row"] if row.follows_empty_row else [])}
+
+    if column_count == 1:
+        return
+    lone_rows = [row for row in rows if not any(row.cells[:-1])]
+    expected_traits = set().union(*(list_traits(row) for row in rows if any(row.cells[:-1])))
+    for row in lone_rows:
+        if not list_traits(row) <= expected_traits:
+            reason = f"cannot tell whether {quote_value(row.cells[-1])}, the row's only value, is a sample or a note"
+            raise LineError(row.line_number, f"{reason}; fill in another column, or start the row with '#'")
+
+
+def _get_sample_id(lane: Lane, column: str) -> str:
+    value = _get_id(lane, column)
+    if _is_rounded_number(value):
+        reason = "is a number that a spreadsheet has rounded, which merges samples; format the column as text"
+    elif _is_summary_label(value) or re.match(r"#\D", value):
+        reason = "looks like a total, a placeholder or a comment; start the row with '#' to skip it"
+    else:
+        return value
+    raise lane._create_error(f"{column} {quote_value(value)} {reason}")
+
+
+def _get_id(row: Lane, column: str) -> str:
+    """Return the value of column, which becomes one segment of task ids."""
+    value = normalize("NFC", row[column])  # Two encodings of one accented letter must not make two samples.
+    if violation := "contains '/'" if "/" in value else find_path_violation(value):
+        raise row._create_error(f"{column} {quote_value(value)} {violation}")
+    if not value.isprintable():
+        raise row._create_error(f"{column} {quote_value(value)} contains an unprintable character")
+    return value
+
+
+def _list_lane_ids(
+    sample_id: str, lanes: list[Lane], lane_column: str | None, flowcell_columns: list[str]
+) -> list[str]:
+    """Return a distinct id for each row of a sample, or raise InvalidInputError if two rows describe the same reads."""
+    if lane_column is None:
+        if repeat := _find_repeat([tuple(lane.cells.values()) for lane in lanes]):
+            first, second = repeat
+            reason = f"this row of sample {sample_id!r} repeats line {lanes[first].line_number}"
+            raise lanes[second]._create_error(reason)
+        return [str(number) for number in range(1, len(lanes) + 1)]
+    lane_ids = [_get_id(lane, lane_column) for lane in lanes]
+    candidates = [lane_ids]
+    if len(set(lane_ids)) < len(lanes):
+        candidates += (
+            [f"{_get_id(lane, column)}.{lane_id}" for lane, lane_id in zip(lanes, lane_ids, strict=True)]
+            for column in flowcell_columns
+            if all(lane[column] for lane in lanes)
+        )
+    lane_ids = max(candidates, key=lambda ids: len(set(ids)))
+    if repeat := _find_repeat(lane_ids):
+        first, second = repeat
+        raise lanes[second]._create_error(
+            f"lane {lane_ids[second]!r} of sample {sample_id!r} repeats line {lanes[first].line_number}; "
+            "if the rows are from two flowcells, name these in a column 'flowcell', or pass flowcell_column"
+        )
+    return lane_ids
+
+
+def _find_repeat(keys: Sequence[object]) -> tuple[int, int] | None:
+    """Return the indices of the first two equal keys."""
+    first_indices: dict[object, int] = {}
+    for index, key in enumerate(keys):
+        if first_indices.setdefault(key, index) != index:
+            return first_indices[key], index
+    return None
+
+
+def _check_constant_columns(sample: Sample, columns: Sequence[str] | None) -> None:
+    """Raise InvalidInputError if the rows with one sample id describe two samples."""
+    for column in columns or ():
+        _ = sample[column]  # Raises unless the rows agree.
+    if columns is not None or len(sample.lanes) == 1:
+        return
+    for column in sample.lanes[0].cells:
+        is_status = column == "status" and all(_is_tumor_status(lane[column]) for lane in sample.lanes)
+        if is_status or _is_identity_column(column):
+            lanes = [lane for lane in sample.lanes if lane[column] or column == PATIENT_COLUMN]
+            _ = Sample(sample.id, lanes or sample.lanes)[column]
+
+
+def _read_text(path: Path, encoding: str) -> str:
+    try:
+        with path.open(encoding=encoding) as file:
+            text = file.read(MAX_SHEET_LENGTH + 1)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read sample sheet {str(path)!r}: {error.strerror}") from error
+    except UnicodeError as error:
+        hint = "save it as 'CSV UTF-8', or pass its encoding"
+        raise InvalidInputError(f"cannot decode sample sheet {str(path)!r}: {error}; {hint}") from error
+    if len(text) > MAX_SHEET_LENGTH:
+        raise InvalidInputError(f"sample sheet {str(path)!r} exceeds the limit of {MAX_SHEET_LENGTH:,} characters")
+    return text
+
+
+def _create_error(path: Path, line_number: int, reason: str) -> InvalidInputError:
+    return InvalidInputError(f"sample sheet {str(path)!r}, line {line_number}: {reason}")

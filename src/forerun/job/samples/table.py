@@ -1,0 +1,237 @@
+"""Finds the table of samples in a CSV or TSV file, among titles, comments and the sections of an Illumina sheet."""
+
+import csv
+import os
+import re
+from collections import Counter
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import islice, takewhile
+
+from forerun.job.format.schema import LineError, quote_value
+
+DELIMITERS = ",\t;"
+MAX_HEADER_ROW_NUMBER = 100
+
+is_formula_error = re.compile(r"#(N/A|NV|[A-Z/0]+[!?])").fullmatch
+_match_section = re.compile(r"\[(.+)\]").fullmatch
+_is_sample_section = re.compile(r"(bclconvert_)?data").fullmatch
+_is_settings_section = re.compile(r"header|reads|manifests|\w*settings").fullmatch
+
+
+@dataclass(frozen=True)
+class Row:
+    """A CSV record that has at least one value."""
+
+    line_number: int
+    lines: list[str]
+    cells: list[str]  # Without surrounding whitespace and trailing empty cells.
+    section: str | None  # The normalized name of the latest [section] row, which may be this one.
+    follows_empty_row: bool
+    syntax_error: str | None  # Counts only inside the table: a title or a comment need not be valid CSV.
+
+    @property
+    def is_comment(self) -> bool:
+        return _starts_comment(self.cells[0])
+
+    @property
+    def starts_section(self) -> bool:
+        return _get_section_name(self.cells) is not None
+
+    @cached_property
+    def column_names(self) -> list[str]:
+        """The columns that this row would declare as a header."""
+        first, *others = map(normalize_column, self.cells)
+        return [remove_comment_marker(first), *others]
+
+
+def normalize_column(name: str) -> str:
+    return re.sub(r"[\s-]+", "_", name.strip().lower())
+
+
+def remove_comment_marker(column: str) -> str:
+    return re.sub(r"^#+_?(?=.)", "", column)
+
+
+def read_table(text: str, sample_column: str, known_columns: Collection[str]) -> tuple[list[str], list[Row]]:
+    """Return the columns and the data rows of the table that has sample_column, or raise LineError.
+
+    known_columns are the other normalized names that the caller expects, which help to recognize a second header.
+    """
+    lines = [f"{line}\n" for line in text.split("\n")]
+    delimiter = _find_delimiter(lines, sample_column)
+    rows = list(_parse_rows(lines, delimiter))
+    header = _select_header(rows, sample_column)
+    column, count = Counter(filter(None, header.column_names)).most_common(1)[0]
+    if header.syntax_error or count > 1:
+        raise LineError(header.line_number, header.syntax_error or f"column {column!r} is repeated")
+    header_index = rows.index(header)
+    body = list(takewhile(lambda row: not _ends_table(row, header), rows[header_index + 1 :]))
+    for row in body:
+        _check_quotes(row, delimiter, len(header.cells))
+    first_index = next(index for index, cell in enumerate(header.cells) if cell)  # Empty columns may precede the table.
+    data_rows = [row for row in body if not any(map(_starts_comment, row.cells[: first_index + 1]))]
+    max_cell_count = _count_cells(header, delimiter)  # A spreadsheet pads the header if a column of notes has no name.
+    for row in data_rows:
+        if _is_second_header(row, header, sample_column, known_columns):
+            reason = f"the row repeats the header on line {header.line_number}, or starts another table"
+            raise LineError(row.line_number, f"{reason}: {quote_value(row.cells)}")
+        if len(row.cells) > max_cell_count:
+            reason = f"expected {len(header.cells)} cells, found {len(row.cells)}"
+            raise LineError(row.line_number, f"{reason}: {quote_value(row.cells)}")
+    _check_numbered_comments(body, data_rows)
+    if header_index and data_rows and not header.follows_empty_row:
+        _check_row_above_header(rows[header_index - 1], header, data_rows[0])
+    return header.column_names, data_rows
+
+
+def _parse_rows(lines: list[str], delimiter: str) -> Iterator[Row]:
+    index, section, follows_empty_row = 0, None, False
+    while index < len(lines):
+        remaining_lines = map(lines.__getitem__, range(index, len(lines)))
+        reader = csv.reader(remaining_lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+        try:
+            cells, line_count, syntax_error = next(reader), reader.line_num, None
+        except csv.Error as error:
+            cells, line_count, syntax_error = lines[index].split(delimiter), 1, str(error)
+        cells = [cell.strip() for cell in cells]
+        while cells and not cells[-1]:
+            cells.pop()
+        if cells:
+            section = _get_section_name(cells) or section
+            yield Row(index + 1, lines[index : index + line_count], cells, section, follows_empty_row, syntax_error)
+        follows_empty_row = not cells
+        index += line_count
+
+
+def _starts_comment(cell: str) -> bool:
+    return cell.startswith("#") and not is_formula_error(cell)
+
+
+def _get_section_name(cells: list[str]) -> str | None:
+    match = _match_section(cells[0]) if len(cells) == 1 else None
+    return normalize_column(match[1]) if match else None
+
+
+def _count_cells(row: Row, delimiter: str) -> int:
+    """Return the number of cells including the trailing empty ones."""
+    return len(next(csv.reader(row.lines, delimiter=delimiter, skipinitialspace=True)))
+
+
+def _find_delimiter(lines: list[str], sample_column: str) -> str:
+    """Return the delimiter of the first row that has sample_column as a cell. A comment comes last."""
+    rows = [
+        (row, delimiter)
+        for delimiter in DELIMITERS
+        for row in islice(_parse_rows(lines, delimiter), MAX_HEADER_ROW_NUMBER)
+    ]
+    for row, delimiter in sorted(rows, key=lambda item: (item[0].is_comment, item[0].line_number)):
+        if _may_be_header(row, sample_column):
+            return delimiter
+    cells = (cell for row, _ in rows for cell in row.cells)
+    similar = next((cell for cell in cells if re.fullmatch(r"(?i)#?sample[ _-]?(id|name)?", cell)), None)
+    raise LineError(
+        1,
+        f"expected a header with the column {sample_column!r}; found {quote_value(lines[0][:-1])}. "
+        f"Name the column that identifies a sample with sample_column={repr(similar) if similar else '...'}",
+    )
+
+
+def _may_be_header(row: Row, sample_column: str) -> bool:
+    return sample_column in row.column_names and not _is_settings_section(row.section or "")
+
+
+def _select_header(rows: list[Row], sample_column: str) -> Row:
+    candidates = [row for row in rows if _may_be_header(row, sample_column)]
+    # The other sections of an Illumina sheet repeat its samples, with the settings of one application each.
+    candidates = (
+        [row for row in candidates if _is_sample_section(row.section or "data")]
+        or [row for row in candidates if row.section != "cloud_data"]
+        or candidates
+    )
+    first = candidates[0]
+    sections = {row.section for row in candidates}
+    for row in rows:
+        if row.line_number > first.line_number and row.starts_section and row.section in sections:
+            reason = f"section {row.cells[0]} starts a second table of samples after that on line {first.line_number}"
+            raise LineError(row.line_number, f"{reason}; keep one table in a sheet")
+    comments = list(takewhile(lambda row: row.is_comment, candidates))
+    if len(comments) == len(candidates):
+        return _select_commented_header(rows, comments)
+    header = candidates[len(comments)]
+    for row in comments:
+        if (
+            re.match(r"#\w", row.cells[0])
+            and len(row.cells) >= len(header.cells)
+            and set(row.column_names) & set(header.column_names) == {sample_column}
+            and row.column_names.index(sample_column) != header.column_names.index(sample_column)
+        ):
+            reason = f"either this row or line {header.line_number} is the header"
+            raise LineError(row.line_number, f"{reason}; remove the '#' or the row")
+    return header
+
+
+def _select_commented_header(rows: list[Row], candidates: list[Row]) -> Row:
+    """Return the last of candidates that precedes the first data row."""
+    comments = takewhile(lambda row: row.is_comment, rows[rows.index(candidates[0]) :])
+    return [row for row in comments if row in candidates][-1]
+
+
+def _ends_table(row: Row, header: Row) -> bool:
+    if not row.starts_section:
+        return False
+    section = row.section or ""
+    if _is_sample_section(header.section or "") or _is_settings_section(section) or section.endswith("_data"):
+        return True
+    reason = f"cannot tell whether the rows below {quote_value(row.cells[0])} are samples"
+    raise LineError(row.line_number, f"{reason}; remove either this row or the whole section")
+
+
+def _check_quotes(row: Row, delimiter: str, column_count: int) -> None:
+    """Refuse invalid CSV, and two stray quotes, such as ditto marks, that make one cell of the rows between them."""
+    if row.syntax_error and not row.is_comment:
+        raise LineError(row.line_number, row.syntax_error)
+    if len(row.lines) == 1:
+        return
+    row_delimiter_count = min(column_count, len(row.cells)) - 1
+    quoted_count = "".join(row.lines).count(delimiter) - (_count_cells(row, delimiter) - 1)
+    continuation_count = max(line.count(delimiter) for line in row.lines[1:])
+    if row.is_comment or min(quoted_count, continuation_count) >= row_delimiter_count:
+        reason = f"a quoted cell extends to line {row.line_number + len(row.lines) - 1} and may contain other rows"
+        raise LineError(row.line_number, f"{reason}; remove the stray quote or the line break")
+
+
+def _is_second_header(row: Row, header: Row, sample_column: str, known_columns: Collection[str]) -> bool:
+    """A cell that equals sample_column is not enough, because "sample" is also a value, as opposed to "control"."""
+    if sample_column not in row.column_names:
+        return False
+    sample_index = header.column_names.index(sample_column)
+    other_names = set(row.column_names) - {sample_column, ""}
+    return (
+        row.column_names[sample_index : sample_index + 1] == [sample_column]
+        or not other_names.isdisjoint([*header.column_names, *known_columns])
+        or len(row.cells) > len(header.cells)
+    )
+
+
+def _check_numbered_comments(body: list[Row], data_rows: list[Row]) -> None:
+    """Refuse a row that starts with "#12", unless other rows show that the column holds plain numbers."""
+    if any(row.cells[0].isdigit() for row in data_rows):
+        return
+    for row in body:
+        if re.fullmatch(r"#\d+", row.cells[0]):
+            reason = f"cannot tell whether {quote_value(row.cells[0])} is a number or starts a comment"
+            raise LineError(row.line_number, f"{reason}; remove the '#' to keep the row, or write '##' to skip it")
+
+
+def _check_row_above_header(row: Row, header: Row, first_row: Row) -> None:
+    """Refuse a sheet that was sorted together with its header, whose first samples would be skipped as a title."""
+    if row.is_comment or len(row.cells) < 2:
+        return
+    extensions = ([os.path.splitext(cell)[1] for cell in cells] for cells in (row.cells, first_row.cells))
+    shares_extension = any(left == right and left[1:2].isalpha() for left, right in zip(*extensions, strict=False))
+    has_same_shape = len(row.cells) > 2 and list(map(bool, row.cells)) == list(map(bool, first_row.cells))
+    if shares_extension or has_same_shape:
+        reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
+        raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")

@@ -1,0 +1,1 @@
+"""The messages between schedulers, workers and clients."""

@@ -1,0 +1,153 @@
+"""Messages between schedulers. A frame is a list of messages, applied in order."""
+
+from collections.abc import Iterable, Iterator
+
+from msgspec import Raw, Struct, msgpack
+
+from forerun.messages.worker import Cause, Message, PartitionKey, Ping
+from forerun.outputs import Output
+
+MAX_MESSAGE_BYTES = 4 << 20  # A message or a frame ends with the item that takes it above this.
+
+
+class RemoteOutput(Struct, array_like=True, gc=False):
+    attempt_id: int  # The tag, with hubs.
+    hubs: bytes
+    exposure: float
+    output: Output | None  # None if the attempt is committed and its output must be recomputed.
+    committed_digest: bytes  # Empty while the attempt is uncommitted.
+    holders: list[str] = []  # Some of the workers that hold the output's blobs.
+    is_published: bool = False  # The stores hold them too.
+
+
+class Subscribe(Message):
+    """Consumer to producer: asks for the state of these tasks, and for every later change."""
+
+    tasks: list[int]
+
+
+class Consumed(Message):
+    """Consumer to producer: every consumer of these tasks is committed."""
+
+    tasks: list[int]
+
+
+class Missing(Message):
+    """Consumer to producer: no known worker supplies this attempt's output. Repeated until one does."""
+
+    attempt_id: int  # Attempt number 0 stands for the committed attempt.
+    failed_holders: list[str]
+
+
+class NotLoaded(Message):
+    """Answers a Subscribe that arrived before the partition was loaded."""
+
+
+class Snapshot(Message):
+    """Answers a Subscribe. Every uncommitted attempt that it omits is superseded."""
+
+    outputs: list[RemoteOutput]
+    blocked_tasks: dict[int, bool]  # As in Blocked.
+    is_last: bool  # A large snapshot has several parts.
+    running_ids: list[int]  # Attempts without an output. An adopted one may have had it in an earlier epoch.
+
+
+class Outputs(Message):
+    """Attempts that were produced or committed."""
+
+    outputs: list[RemoteOutput]
+
+
+class Superseded(Message):
+    cause: Cause
+    attempt_ids: list[int]
+
+
+class Blocked(Message):
+    """These tasks have failed or descend from a failed task, and the sink has recorded the failure."""
+
+    tasks: dict[int, bool]  # Task index -> whether that failure is omissible.
+
+
+class Unrecoverable(Message):
+    """The lost output of a committed task cannot be reproduced."""
+
+    task: int
+    reason: str
+
+
+EdgeMessage = Subscribe | Consumed | Missing | NotLoaded | Snapshot | Outputs | Superseded | Blocked | Unrecoverable
+
+
+class Envelope(Message):
+    """Carries a message between two partitions of a job. It applies only if both epochs are current."""
+
+    job_key: int
+    sender: int
+    sender_epoch: int
+    receiver: int
+    receiver_epoch: int
+    body: EdgeMessage
+
+    def build_reply(self, body: EdgeMessage) -> "Envelope":
+        return Envelope(self.job_key, self.receiver, self.receiver_epoch, self.sender, self.sender_epoch, body)
+
+
+class PeerHello(Message):
+    name: str
+
+
+class Demand(Message):
+    """What the sender could do with slots. All schedulers derive their shares from the same demands."""
+
+    slot_count: int  # Slots that it could fill now.
+    remaining_counts: dict[int, int]  # Job key -> tasks that have no output yet.
+    utilization: float = 0  # The share of its time that it is busy.
+    task_cost_s: float = 0  # Its busy time per task, or 0 if unknown.
+
+
+class Offer(Message):
+    """Invites the receiver to claim one of the sender's partitions."""
+
+    partition_key: PartitionKey
+
+
+class Leaving(Message):
+    """The sender stops, so its partitions can be claimed without a timeout."""
+
+    incarnation: int  # The heartbeat of its next process can arrive first.
+
+
+class HubAliases(Message):
+    """What the sender's new aliases in tags stand for. Losing it only slows a rollback."""
+
+    job_key: int
+    aliases: dict[bytes, bytes]
+
+
+class PeerPong(Message):
+    """Answers a Ping."""
+
+    sent_at: float
+    peer_time: float
+
+
+class Preempt(Message):
+    """Asks for one slot of the worker that a speculative execution occupies, because an audit is starved there."""
+
+    worker: str
+
+
+PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | HubAliases | Ping | PeerPong | Preempt
+
+
+def split_frames(messages: Iterable[PeerMessage]) -> Iterator[list[Raw]]:
+    frame, byte_count = [], 0
+    for data in map(msgpack.encode, messages):
+        frame.append(Raw(data))
+        byte_count += len(data)
+        if byte_count >= MAX_MESSAGE_BYTES:
+            yield frame
+            frame, byte_count = [], 0
+    if frame:
+        yield frame

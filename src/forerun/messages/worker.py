@@ -1,0 +1,354 @@
+"""Messages between a scheduler and a worker. A frame is a list of messages, applied in order.
+
+Executions outlive connections. Each connection defines the partitions again, and the worker's inventories reconcile
+the two sides.
+"""
+
+from collections.abc import Iterable
+from enum import IntEnum
+from typing import Annotated, NamedTuple
+
+from msgspec import Meta, Struct
+
+from forerun.job.format.spec import SourceTask
+from forerun.lineage.tags import TASK_MASK
+from forerun.outputs import MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
+from forerun.sink.records import CommandRecord
+
+# Roles of an execution. Plain integers, because they index tables on the hot path.
+PRIMARY = 0
+AUDIT = 1
+RECOMPUTE = 2  # Reproduces the lost output of a verified attempt.
+COMPARE = 3  # Describes how two outputs differ.
+
+
+class PartitionKey(NamedTuple):
+    job_key: int
+    partition: int
+
+
+class Message(Struct, array_like=True, tag=True, gc=False):
+    """Base class: a message is an array that starts with its class name."""
+
+
+class DispatchEntry(Struct, array_like=True, gc=False):
+    """What a worker needs for one execution."""
+
+    attempt_id: int  # The tag, with hubs.
+    hubs: bytes
+    spec: bytes  # An encoded TaskSpec.
+    inputs: list[bytes | int | FileSet]  # An int is a key of DefinePartition.shared_inputs.
+    remote_attempts: list[int] | None = None  # The attempt number of each input from another partition.
+    input_tasks: list[int] | None = None  # Set if an input is a FileSet. Empty if a command omits all its inputs.
+    inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
+
+
+class DefinePartition(Message):
+    """Sets what a partition's later dispatches refer to, so that it crosses the connection once.
+
+    The first one of an epoch or a connection fences the earlier epochs, and is answered by an Inventory.
+    """
+
+    partition_key: PartitionKey
+    epoch: int
+    run: int  # The executions and results of an earlier run are dropped.
+    settings: bytes  # Encoded JobSettings.
+    shared_inputs: dict[int, bytes]
+    mount_fingerprints: dict[str, bytes]
+
+
+class ForgetPartition(Message):
+    """The sender no longer owns the partition. Unless its run has ended, the worker keeps it for the next owner."""
+
+    partition_key: PartitionKey
+    has_ended: bool
+
+
+class Dispatch(Message):
+    """Executions of one role. Their ids count up from first_execution."""
+
+    partition_key: PartitionKey
+    role: int
+    first_execution: int
+    entries: list[DispatchEntry]
+    urgent: bool = False
+    cpus: int = 1
+    memory_mb: int = 0
+    early_key: int = 0  # Claims that early execution for the only entry, if the two are identical.
+
+
+class StartEarly(Message):
+    """Starts an execution of a source task's first attempt before its job exists. Answered by EarlyOffers."""
+
+    job_id: str
+    settings: bytes
+    role: int
+    task: SourceTask
+
+
+class RenewEarly(Message):
+    """Renews the leases of a job's early executions."""
+
+    job_id: str
+
+
+class Cause(Struct, array_like=True, frozen=True, gc=False):
+    """The origin of a rollback."""
+
+    root: int  # Attempt id.
+    verdict_at: float  # On the monotonic clock of the worker that receives it, or else of the sender.
+    revoked_hubs: bytes = b""  # Set if every worker was sent a Revoke: root and the aliases that contain it.
+
+
+class Revoke(Message):
+    """Drops every present and future execution of the job whose tag names one of cause.revoked_hubs.
+
+    Answered by Contained. The partition's next epoch lifts it, because its owner may adopt the root.
+    """
+
+    partition_key: PartitionKey
+    epoch: int
+    cause: Cause
+
+
+class Cancel(Message):
+    """Drops executions of the partitions that the sender owns. Answered by Contained if cause is set."""
+
+    executions: list[int]
+    partition_key: PartitionKey | None = None
+    cause: Cause | None = None
+
+
+class Recall(Message):
+    """Asks for those of the executions that have not started. They come back in Report.returned."""
+
+    executions: list[int]
+
+
+class Discard(Message):
+    """No owner will need these executions' results again: the log has their attempt, or they were refused."""
+
+    executions: list[int]
+
+
+class Release(Message):
+    """Unpins outputs."""
+
+    partition_key: PartitionKey
+    replicas: list[tuple[int, bytes]]  # (task index, output digest)
+
+
+class Replicate(Message):
+    """Asks the worker to fetch and pin outputs, without using a slot. Answered by Replicated."""
+
+    partition_key: PartitionKey
+    tasks: list[int]
+    outputs: list[FileSet]
+
+
+class Recheck(Message):
+    """An execution that read these tasks' outputs failed its audit, so the worker hashes its copies again."""
+
+    partition_key: PartitionKey
+    tasks: list[int]
+
+
+class GetMounts(Message):
+    """Answered by Mounts."""
+
+    job_key: int
+    paths: list[str]
+
+
+class EndedJobs(Message):
+    job_keys: list[int]
+    resumable_keys: list[int] = []  # Failed or cancelled: their outputs stay while the disk has room.
+
+
+class Drained(Message):
+    """The draining worker holds no output that it could still hand over."""
+
+
+class Ping(Message):
+    sent_at: float
+
+
+class Hello(Message):
+    """A worker's first message."""
+
+    name: str
+    host: str
+    slots: Annotated[int, Meta(ge=1)]
+    memory_mb: int
+    blob_address: str
+    kernel_id: str = ""
+
+
+class Result(Struct, array_like=True, gc=False):
+    execution: int
+    attempt_id: int  # The tag, with hubs.
+    hubs: bytes
+    input_digest: bytes
+    output: Output
+    command: CommandRecord | None = None
+
+
+def list_replicas(results: Iterable[Result]) -> list[tuple[int, bytes]]:
+    """Return the (task index, output digest) under which the worker has pinned each result that has files."""
+    return [
+        (each.attempt_id & TASK_MASK, compute_output_digest(each.output))
+        for each in results
+        if isinstance(each.output, FileSet)
+    ]
+
+
+class ErrorKind(IntEnum):
+    """Why an execution has no output. partition/failures/retries.py says which kinds use a task's retries."""
+
+    TASK_FAILED = 0  # Nonzero exit status, timeout or invalid output.
+    OUT_OF_MEMORY = 1
+    PERMANENT = 2  # A retry cannot help.
+    INPUT_UNAVAILABLE = 3
+    WORKER_FAULT = 4  # A full disk or another fault of the worker.
+    OUT_OF_SPACE = 5  # The task filled a disk that has room without it.
+    MOUNT_CHANGED = 6  # A mount is missing, or differs from its pinned fingerprint.
+    BAD_IN_PLACE_FILE = 7  # An in-place file is unreadable here, or differs from its pinned digest.
+    TERMINATED = 8  # The command got a SIGTERM, SIGINT or SIGHUP that the worker did not send.
+
+
+class Failure(Struct, array_like=True):
+    execution: int
+    attempt_id: int
+    kind: ErrorKind
+    message: str
+    failed_sources: dict[int, list[str]]  # Input index -> the blob addresses that did not supply it.
+    unreachable_sources: list[str] = []  # Those of the addresses that did not answer.
+    command: CommandRecord | None = None
+    is_inconclusive: bool = False  # Slow or broken machines can have caused it, whatever its kind.
+
+
+class Report(Message):
+    """What happened to one partition's executions since the previous report."""
+
+    partition_key: PartitionKey
+    delayed: list[int] = []  # Audits that left their slot. Their results follow after the audit delay.
+    results: list[Result] = []
+    failures: list[Failure] = []
+    returned: list[int] = []
+    started_count: int = 0
+    ended_count: int = 0
+    busy_s: float = 0  # Total time of the ended executions in their slots, without transfers.
+    transferred_bytes: int = 0  # Size of the blobs that the worker has fetched for the partition.
+    disk_usage: float = 0  # The share of its budget that the worker cannot evict.
+
+
+class InventoryEntry(Struct, array_like=True, gc=False):
+    """An execution that a worker has queued, runs, or has ended with a result."""
+
+    execution: int
+    attempt_id: int
+    hubs: bytes
+    role: int
+    remote_attempts: list[int] | None
+    input_digest: bytes
+    age_s: float  # Since it started.
+    cpus: int = 0  # 0 once it has left its slot.
+    memory_mb: int = 0
+    output: Output | None = None  # None until the result is due.
+    command: CommandRecord | None = None
+
+
+class Inventory(Message):
+    """Everything that a worker has of one partition."""
+
+    partition_key: PartitionKey
+    epoch: int
+    entries: list[InventoryEntry] = []
+    replicas: list[tuple[int, bytes, bool]] = []  # (task index, output digest, whether every blob is present)
+    revoked: list[int] = []  # Attempt ids of the job.
+    started_count: int = 0  # Executions that ended while the partition had no connected owner.
+
+
+class Replicated(Message):
+    partition_key: PartitionKey
+    replicas: list[tuple[int, bytes]]  # Empty after a failure.
+
+
+class Mounts(Message):
+    job_key: int
+    fingerprints: dict[str, bytes]  # Empty bytes stand for a missing mount.
+
+
+class Occupancy(Message):
+    """The worker's long-running executions."""
+
+    foreign_slots: int  # Slots that other schedulers' executions occupy.
+    elapsed_s: dict[int, float]  # This scheduler's executions.
+
+
+class Contained(Message):
+    """The worker no longer runs, and cannot start, an execution that a Revoke or Cancel named."""
+
+    partition_key: PartitionKey
+    root: int
+    delay_s: float  # Since the verdict.
+    tainted_start_count: int  # Matching executions that started after the verdict.
+
+
+class EarlyOffer(Struct, array_like=True):
+    key: int
+    job_id: str
+    role: int
+    spec: bytes
+
+
+class EarlyOffers(Message):
+    """All of the worker's unclaimed early executions. Every scheduler gets it whenever they change."""
+
+    offers: list[EarlyOffer]
+
+
+class RetainedJobs(Message):
+    """The jobs that have blobs, executions or results on the worker. Answered by EndedJobs."""
+
+    job_keys: list[int]
+
+
+class Draining(Message):
+    """The worker takes no more executions. It exits when it has reported its present ones and is Drained."""
+
+
+class Pong(Message):
+    sent_at: float
+    worker_time: float
+    is_idle: bool  # It has reported every execution of the partitions that the scheduler owns.
+    disk_usage: float = 0  # As in Report.
+
+
+CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | Drained
+ToWorker = (
+    DefinePartition
+    | ForgetPartition
+    | Dispatch
+    | Revoke
+    | Cancel
+    | Recall
+    | Discard
+    | CacheMessage
+    | Ping
+    | StartEarly
+    | RenewEarly
+)
+FromWorker = (
+    Hello
+    | Report
+    | Inventory
+    | Replicated
+    | Mounts
+    | Occupancy
+    | Contained
+    | RetainedJobs
+    | Draining
+    | Pong
+    | EarlyOffers
+)

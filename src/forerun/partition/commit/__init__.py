@@ -1,0 +1,1 @@
+"""The path from a verified attempt to the partition's log."""

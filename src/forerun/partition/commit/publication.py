@@ -1,0 +1,97 @@
+"""Copies published blobs to the stores before their attempts join the log, so that a copy delays no other commit."""
+
+from collections import deque
+from itertools import count
+
+from forerun.partition.failures.recovery import Recovery
+from forerun.partition.interfaces import Instructions, PublishedBlobs, Replicas
+from forerun.partition.state.attempts import CLOSED, Attempt
+from forerun.partition.state.outputs import OutputTable
+
+MAX_PUBLICATIONS_IN_FLIGHT = 2  # Small outputs pass while a large one is copied.
+MAX_PUBLICATION_BLOBS = 2048
+MAX_PUBLICATION_BYTES = 64 << 20
+
+
+class Publisher:
+    """An attempt is queued, in flight, stalled because no holder is reachable, or stored."""
+
+    def __init__(
+        self, outputs: OutputTable, recovery: Recovery, replicas: Replicas, instructions: Instructions
+    ) -> None:
+        self._outputs = outputs
+        self._recovery = recovery
+        self._replicas = replicas
+        self._instructions = instructions
+        self._queue: deque[Attempt] = deque()
+        self._in_flight: dict[int, dict[Attempt, PublishedBlobs]] = {}  # By batch id.
+        self._stalled: list[Attempt] = []
+        self._stored: set[Attempt] = set()
+        self._batch_ids = count()
+
+    def list_attempts(self) -> list[Attempt]:
+        return [*self._queue, *self._stalled, *(attempt for batch in self._in_flight.values() for attempt in batch)]
+
+    def ensure_stored(self, attempt: Attempt) -> bool:
+        """Return whether the stores have the blobs of an attempt whose record is empty, and otherwise queue it."""
+        if attempt in self._stored:
+            self._stored.remove(attempt)
+            return True
+        self._queue.append(attempt)
+        return False
+
+    def store_reused(self, attempt: Attempt, is_urgent: bool) -> None:
+        """Try once to copy a reused result's blobs. The stores may have them even if no worker does."""
+        self._queue.insert(0 if is_urgent else len(self._queue), attempt)
+
+    def retry_stalled(self) -> None:
+        stalled, self._stalled = self._stalled, []
+        for attempt in stalled:
+            (self._stalled if attempt.vertex in self._recovery.missing else self._queue).append(attempt)
+
+    def start_batches(self) -> None:
+        while self._queue and len(self._in_flight) < MAX_PUBLICATIONS_IN_FLIGHT:
+            if batch := self._take_batch():
+                self._in_flight[batch_id := next(self._batch_ids)] = batch
+                blobs = {digest: location for each in batch.values() for digest, location in each.items()}
+                self._instructions.publish_blobs(batch_id, blobs)
+
+    def _take_batch(self) -> dict[Attempt, PublishedBlobs]:
+        batch = {}
+        blob_count = byte_count = 0
+        while self._queue and blob_count < MAX_PUBLICATION_BLOBS and byte_count < MAX_PUBLICATION_BYTES:
+            attempt = self._queue.popleft()
+            if attempt.phase == CLOSED:
+                continue
+            if attempt.reused_from or self._outputs.is_available(attempt.vertex):
+                batch[attempt] = self._outputs.locate_blobs(attempt.vertex)
+                blob_count += len(batch[attempt])
+                byte_count += sum(size for size, _ in batch[attempt].values())
+            else:
+                self._recovery.request_output(attempt.vertex)
+                self._stalled.append(attempt)
+        return batch
+
+    def end_batch(self, batch_id: int, unavailable_digests: list[bytes]) -> tuple[list[Attempt], list[Attempt]]:
+        """Returns the attempts whose blobs are stored, and the reused ones with lost blobs. Others are queued again."""
+        batch, unavailable = self._in_flight.pop(batch_id), set(unavailable_digests)
+        # A blob that several outputs have was requested from the holders of the last one.
+        requesters = {digest: attempt for attempt, blobs in batch.items() for digest in blobs if digest in unavailable}
+        failed_sources = {attempt: batch[attempt][digest][1] for digest, attempt in requesters.items()}
+        stored, lost = [], []
+        for attempt, blobs in batch.items():
+            if attempt.phase == CLOSED:
+                continue
+            if unavailable.isdisjoint(blobs):
+                stored.append(attempt)
+                continue
+            if attempt.reused_from and attempt in failed_sources:
+                lost.append(attempt)
+                continue
+            self._queue.append(attempt)
+            blob = self._outputs.find_blob(attempt.vertex)
+            assert blob is not None
+            for address in failed_sources.get(attempt, ()):
+                self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader=f"publication {batch_id}")
+        self._stored.update(attempt for attempt in stored if not attempt.reused_from)
+        return stored, lost

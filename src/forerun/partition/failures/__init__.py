@@ -1,0 +1,1 @@
+"""Failed audits, errors, omissions and lost outputs."""

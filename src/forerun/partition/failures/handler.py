@@ -1,0 +1,308 @@
+"""Responds to failed audits and to executions that end without an output."""
+
+from collections.abc import Iterator
+from hashlib import sha256
+from heapq import heappop, heappush
+from itertools import count
+from typing import NamedTuple
+
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from forerun.job.format.graph import COMMAND_FLAG
+from forerun.lineage.tags import TASK_BITS, TASK_MASK
+from forerun.lineage.tasks import TaskTable
+from forerun.messages.worker import COMPARE, PRIMARY, RECOMPUTE, ErrorKind, Failure
+from forerun.outputs import FileSet, Output
+from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.failures.attribution import attribute_errors
+from forerun.partition.failures.recovery import Recovery
+from forerun.partition.failures.retries import (
+    BLAMABLE_ERRORS,
+    MAX_COMMAND_MISMATCHES,
+    MAX_SYNTHETIC_MISMATCHES,
+    OMISSIBLE_ERRORS,
+    Observation,
+    Site,
+)
+from forerun.partition.failures.rollbacks import Rollbacks
+from forerun.partition.interfaces import Instructions, Replicas
+from forerun.partition.launch.policy import ReadyQueue
+from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable
+from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.specs import SpecTable
+from forerun.partition.state.steps import StepTable
+from forerun.sink.records import CommandRecord, TaskFailure
+
+MAX_REASON_LENGTH = 300
+# The errors that a corrupt input can cause.
+_INPUT_DEPENDENT = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY, ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT)
+
+
+class _Comparison(NamedTuple):
+    """The pending diagnosis of a task that never agrees with its audit."""
+
+    failure: TaskFailure
+    outputs: list[FileSet]
+
+
+class FailureHandler:
+    """Applies the rules of retries.py. It owns the comparisons in progress and the retries that wait out a delay."""
+
+    def __init__(
+        self,
+        specs: SpecTable,
+        steps: StepTable,
+        tasks: TaskTable,
+        attempts: AttemptTable,
+        outputs: OutputTable,
+        queue: ReadyQueue,
+        commits: CommitPipeline,
+        rollbacks: Rollbacks,
+        recovery: Recovery,
+        replicas: Replicas,
+        instructions: Instructions,
+    ) -> None:
+        self._specs = specs
+        self._steps = steps
+        self._tasks = tasks
+        self._attempts = attempts
+        self._outputs = outputs
+        self._queue = queue
+        self._commits = commits
+        self._rollbacks = rollbacks
+        self._recovery = recovery
+        self._replicas = replicas
+        self._instructions = instructions
+        self._comparisons: dict[int, _Comparison] = {}  # By vertex.
+        self._deferred: list[tuple[float, int, Attempt, int]] = []  # Heap of (due time, sequence, attempt, role).
+        self._sequence = count()
+
+    # Failed audits
+
+    def handle_mismatch(self, attempt: Attempt, primary_output: Output | None) -> None:
+        """Roll back an attempt whose executions disagree, and retry or diagnose it."""
+        vertex, worker, auditor = attempt.vertex, attempt.worker, attempt.auditor
+        assert worker and auditor
+        if attempt.command and attempt.audit_command and attempt.command.has_other_files(attempt.audit_command):
+            # One was accepted before the other's version was pinned. Neither machine has erred, nor has the task.
+            return self._rollbacks.supersede_attempt(attempt) if attempt.phase != CLOSED else None
+        observations = [
+            Observation(worker, attempt.input_digest, _compute_signature(attempt.digest, primary_output)),
+            Observation(auditor, attempt.input_digest, _compute_signature(attempt.audit_digest, attempt.audit_files)),
+        ]
+        history = self._attempts.get_history(vertex)
+        history.add_note(attempt.id, [worker, auditor], "failed its audit")
+        history.record_mismatch(observations, not self._tasks.unverified_counts[vertex])
+        if is_one_domain_wrong := history.is_explained_by_one_domain():
+            self._instructions.record_mismatch(worker, auditor, self._steps.get_verdicts(attempt))
+        self._recheck_inputs(vertex, [worker, auditor])
+        if attempt.phase == CLOSED:
+            return
+        if history.mismatch_count >= self._get_mismatch_limit(vertex):
+            if not is_one_domain_wrong:
+                return self._diagnose_mismatches(attempt, primary_output)
+            history.record_stall(
+                f"{worker.worker} and {auditor.worker} keep disagreeing, and no third failure domain can decide"
+            )
+        self._rollbacks.supersede_attempt(attempt)
+
+    def _diagnose_mismatches(self, attempt: Attempt, primary_output: Output | None) -> None:
+        assert attempt.worker and attempt.auditor
+        history = self._attempts.histories[attempt.vertex]
+        message = (
+            f"The task never agreed with its audit in {history.mismatch_count} "
+            f"attempts on verified inputs; the last ran on {attempt.worker.worker} and {attempt.auditor.worker}."
+        )
+        failure = _build_failure(
+            attempt, attempt.worker.worker, message, history.are_outputs_distinct(), attempt.command
+        )
+        if not isinstance(primary_output, FileSet) or attempt.audit_files is None:
+            return self._fail_task(attempt, failure)
+        self._comparisons[attempt.vertex] = _Comparison(failure, [primary_output, attempt.audit_files])
+        self._instructions.request_executions([self._attempts.open_auxiliary(attempt.vertex, COMPARE)], COMPARE)
+        self._stop_task(attempt)
+
+    def get_compared_outputs(self, vertex: int) -> list[FileSet]:
+        return self._comparisons[vertex].outputs
+
+    def _end_comparison(self, vertex: int, description: str) -> None:
+        attempt, failure = self._attempts.close_auxiliary(vertex), self._comparisons.pop(vertex).failure
+        self._instructions.withdraw_executions([attempt], None)
+        self._outputs.discard_outputs([vertex])
+        self._commits.add_failure(replace(failure, message=f"{failure.message}\n{description}"))
+
+    def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes) -> None:
+        vertex = attempt.vertex
+        history = self._attempts.get_history(vertex)
+        history.add_note(attempt.id, [site], "was recomputed with another digest")
+        history.record_mismatch([Observation(site, b"", digest)], inputs_verified=True)
+        self._recheck_inputs(vertex, [site])
+        if history.mismatch_count >= self._get_mismatch_limit(vertex):
+            if not history.is_explained_by_one_domain(Observation(site, b"", self._outputs.get_digest(vertex))):
+                return self._abandon_recomputation(vertex, "its digest differs from the committed digest")
+            history.record_stall(f"{site.worker} does not reproduce its committed output, and no other domain can try")
+        self._reissue_execution(attempt, RECOMPUTE)
+
+    def assign_blame(self, verified: Attempt) -> None:
+        """Now that the task's output is known, blame the domain that failed or computed others, unless several did."""
+        history = self._attempts.pop_history(verified.vertex)
+        assert history and verified.worker and verified.auditor
+        if verified.reused_from:
+            return  # The task's executions read other inputs.
+        step, domains = self._steps.get_step(verified.vertex), {site.domain for site in history.blamable_sites}
+        step.add_faulty_domains(domains)
+        for site, role in history.blamable_sites.items() if len(domains) == 1 else ():
+            if site not in (verified.worker, verified.auditor):
+                self._instructions.record_blame(site, verified.auditor if role == PRIMARY else verified.worker, None)
+        signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
+        if history.is_explained_by_one_domain(Observation(verified.worker, verified.input_digest, signature)):
+            for index, each in enumerate(history.observations):
+                if each.input_digest == verified.input_digest and each.signature != signature:
+                    self._instructions.record_blame(
+                        each.site, history.observations[index ^ 1].site, step.first_attempts
+                    )
+
+    def _recheck_inputs(self, vertex: int, sites: list[Site]) -> None:
+        blob_inputs = self._outputs.list_blob_inputs(vertex)
+        if blob_inputs or self._tasks.flags[vertex] & COMMAND_FLAG:
+            self._instructions.recheck_inputs(sites, [blob.task for blob in blob_inputs])
+
+    def _get_mismatch_limit(self, vertex: int) -> int:
+        return MAX_COMMAND_MISMATCHES if self._tasks.flags[vertex] & COMMAND_FLAG else MAX_SYNTHETIC_MISMATCHES
+
+    # Errors
+
+    def handle_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
+        """Respond to the error of a current execution."""
+        vertex, kind = attempt.vertex, failure.kind
+        if role == COMPARE:
+            return self._end_comparison(vertex, failure.message)
+        is_speculative = attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0
+        if is_speculative and kind in _INPUT_DEPENDENT and attempt.phase == AWAITS_BOTH:
+            return self.stop_speculation(attempt, site, "failed on unverified inputs")
+        self._record_failed_fetches(vertex, site, failure)
+        if kind is ErrorKind.MOUNT_CHANGED or (
+            any(failure.failed_sources.values()) and not failure.unreachable_sources
+        ):
+            return self._instructions.request_executions([attempt], role)
+
+        history = self._attempts.get_history(vertex)
+        if not is_speculative:
+            history.record_machine(site, failure.command.tools if failure.command else b"")
+        is_repeated = history.record_error(attempt.id, role, site, kind, failure.is_inconclusive or is_speculative)
+        confirmed_kind = history.find_confirmed_error()
+        if is_speculative and confirmed_kind is not None:
+            return self.stop_speculation(attempt, site, "failed on unverified inputs")
+        history.add_note(attempt.id, [site], "ran out of memory" if kind is ErrorKind.OUT_OF_MEMORY else "failed")
+        if confirmed_kind is not None:
+            return self._end_failed_attempt(attempt, role, site, confirmed_kind, failure)
+        if is_repeated:
+            # The message of an error on unverified inputs may quote unverified bytes.
+            is_quotable = not is_speculative or kind is ErrorKind.INPUT_UNAVAILABLE
+            cause = failure.message.partition("\n")[0][:MAX_REASON_LENGTH] if is_quotable else "on unverified inputs"
+            history.record_stall(f"it keeps failing on {site.worker} ({cause}), and needs another failure domain")
+        self._reissue_execution(attempt, role)
+
+    def _record_failed_fetches(self, vertex: int, site: Site, failure: Failure) -> None:
+        for index, input_vertex in enumerate(self._tasks.get_inputs(vertex) if failure.failed_sources else ()):
+            if blob := self._outputs.find_blob(input_vertex):
+                for address in failure.failed_sources.get(index, ()):
+                    reader = site.domain if address in failure.unreachable_sources else None
+                    self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)
+
+    def _end_failed_attempt(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
+        history = self._attempts.histories[attempt.vertex]
+        has_result = bool(attempt.worker or attempt.auditor)
+        may_retry = history.count_failed_attempt(kind, has_result)
+        if may_retry and (role == RECOMPUTE or (has_result and kind is ErrorKind.TERMINATED)):
+            self._reissue_execution(attempt, role)  # A signal casts no doubt on the other execution's result.
+        elif may_retry:
+            if len(history.error_roles) == 1 and not has_result:
+                workers = self._instructions.list_capable_workers(attempt)
+                history.record_interruption({each.site.domain for each in workers if each.has_execution})
+            self._rollbacks.supersede_attempt(attempt)
+        elif attempt.role != PRIMARY:
+            self._abandon_recomputation(attempt.vertex, error.message)
+        elif kind in BLAMABLE_ERRORS + OMISSIBLE_ERRORS:
+            self._probe_or_fail(attempt, role, site, kind, error)
+        else:
+            self._fail_task(attempt, _build_failure(attempt, site.worker, error.message, False, error.command))
+
+    def _probe_or_fail(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
+        """A probe continues the attempt, so that machines that fail quickly cannot cancel a slower success."""
+        history, step = self._attempts.histories[attempt.vertex], self._steps.get_step(attempt.vertex)
+        workers = self._instructions.list_capable_workers(attempt)
+        tools = self._steps.collect_tools(history.error_tools) | step.tools if history.error_tools else {}
+        probed_domains, is_at_fault = attribute_errors(history, step, workers, tools, history.is_omissible(kind))
+        if probed_domains:
+            history.start_probe([each.site for each in workers], probed_domains)
+            return self._reissue_execution(attempt, role)
+        message = error.message
+        if history.has_succeeded or (history.is_omissible(kind) and not is_at_fault):
+            evidence = "it succeeded elsewhere" if history.has_succeeded else "hosts that differ could not be tried"
+            domains = ", ".join(sorted(history.error_domains))
+            reason, newline, details = message.partition("\n")
+            message = f"{reason}\nhint: it failed on {domains}, which may be at fault: {evidence}{newline}{details}"
+        self._fail_task(attempt, _build_failure(attempt, site.worker, message, is_at_fault, error.command))
+
+    def stop_speculation(self, attempt: Attempt, site: Site, description: str) -> None:
+        """Roll back a speculative attempt. Its task runs again when its inputs are verified."""
+        self._attempts.get_history(attempt.vertex).add_note(attempt.id, [site], description)
+        self._queue.require_verified_inputs(attempt.vertex)
+        self._rollbacks.supersede_attempt(attempt)
+
+    # Retries
+
+    def _reissue_execution(self, attempt: Attempt, role: int) -> None:
+        self._attempts.update_requirements(attempt)
+        if not self.defer_if_stalled(attempt, role):
+            self._instructions.request_executions([attempt], role)
+
+    def defer_if_stalled(self, attempt: Attempt, role: int) -> bool:
+        """If retrying the task at once has not helped, request its execution after a delay, and return True."""
+        history = self._attempts.histories.get(attempt.vertex)
+        if history is None or not history.stall_count:
+            return False
+        due_at = self._instructions.get_time() + history.retry_delay_s
+        heappush(self._deferred, (due_at, next(self._sequence), attempt, role))
+        return True
+
+    def request_due_retries(self, now: float) -> None:
+        while self._deferred and self._deferred[0][0] <= now:
+            _, _, attempt, role = heappop(self._deferred)
+            self._instructions.request_executions([attempt], role)
+
+    def describe_stalls(self) -> Iterator[str]:
+        for vertex, history in self._attempts.histories.items():
+            if history.stall_count and (vertex in self._attempts.live or vertex in self._attempts.auxiliary):
+                yield f"Task {self._specs.read_task_id(vertex)!r} is retried slowly: {history.stall_reason}."
+
+    # Final failures
+
+    def _abandon_recomputation(self, vertex: int, cause: str) -> None:
+        task_id = self._specs.read_task_id(vertex)
+        self.fail_consumers(vertex, f"The committed output of {task_id!r} was lost and cannot be recomputed: {cause}")
+
+    def fail_consumers(self, lost_vertex: int, message: str) -> None:
+        for attempt in self._recovery.abandon_output(lost_vertex, message):
+            if attempt.phase != CLOSED:
+                self._fail_task(attempt, _build_failure(attempt, "", message, False, None))
+
+    def _fail_task(self, attempt: Attempt, failure: TaskFailure) -> None:
+        self._stop_task(attempt)
+        self._commits.add_failure(failure)
+
+    def _stop_task(self, attempt: Attempt) -> None:
+        self._rollbacks.supersede_attempt(attempt)
+        self._tasks.mark_failed([attempt.vertex])
+
+
+def _build_failure(
+    attempt: Attempt, worker: str, message: str, is_omissible: bool, command: CommandRecord | None
+) -> TaskFailure:
+    return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message, is_omissible, command)
+
+
+def _compute_signature(digest: bytes, output: Output | None) -> bytes:
+    return sha256(digest + msgpack.encode(output.files)).digest() if isinstance(output, FileSet) else digest

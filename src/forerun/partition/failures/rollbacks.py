@@ -1,0 +1,64 @@
+"""Supersedes attempts, and carries that to the workers, the other partitions and the log."""
+
+from forerun.job.format.graph import HUB_FLAG
+from forerun.lineage.tags import encode_hub
+from forerun.lineage.tasks import TaskTable
+from forerun.messages.worker import Cause
+from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.edges.exports import Exports
+from forerun.partition.interfaces import Instructions
+from forerun.partition.reuse.holds import HoldTable
+from forerun.partition.state.attempts import Attempt, AttemptTable
+from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.statistics import Statistics
+
+
+class Rollbacks:
+    """Safety needs only the walk over the records. The messages merely stop workers from wasting slots."""
+
+    def __init__(
+        self,
+        tasks: TaskTable,
+        attempts: AttemptTable,
+        outputs: OutputTable,
+        holds: HoldTable,
+        exports: Exports,
+        commits: CommitPipeline,
+        statistics: Statistics,
+        instructions: Instructions,
+    ) -> None:
+        self._tasks = tasks
+        self._attempts = attempts
+        self._outputs = outputs
+        self._holds = holds
+        self._exports = exports
+        self._commits = commits
+        self._statistics = statistics
+        self._instructions = instructions
+
+    def supersede_attempt(self, attempt: Attempt) -> None:
+        """Roll back a live attempt of this partition and everything that descends from it."""
+        tasks, hub, now = self._tasks, encode_hub(attempt.id), self._instructions.get_time()
+        is_hub = tasks.has_output(attempt.vertex) and tasks.flags[attempt.vertex] & HUB_FLAG
+        cause = Cause(attempt.id, now, hub + tasks.hub_table.list_aliases(hub) if is_hub else b"")
+        # Sent before the walk, which takes longer than the broadcast does.
+        self._roll_back([attempt.vertex], cause, self._instructions.revoke_hub(cause) if is_hub else [])
+
+    def supersede_remote_attempts(self, vertices: list[int], cause: Cause | None = None) -> None:
+        """Roll back the descendants of the live attempts of remote inputs."""
+        if vertices:
+            root = self._tasks.get_attempt_id(vertices[0])
+            self._roll_back(vertices, cause or Cause(root, self._instructions.get_time()), [])
+
+    def _roll_back(self, roots: list[int], cause: Cause, broadcast_sizes: list[int]) -> None:
+        started_at = self._instructions.get_time()
+        superseded = self._tasks.roll_back(roots)
+        own_vertices = superseded if roots[0] < self._tasks.task_count else superseded[len(roots) :]
+        own = self._attempts.close_attempts(own_vertices)
+        messages = self._instructions.withdraw_executions(own, cause, self._outputs.has_blobs)
+        messages += self._exports.announce_superseded(own, cause)
+        self._commits.add_superseded(own, is_urgent=bool(cause.revoked_hubs))
+        self._holds.remove_holds(own_vertices)
+        self._outputs.unmark_published(superseded)
+        self._outputs.discard_outputs(superseded, kept_replicas=self._attempts.auxiliary)
+        self._statistics.record_rollback(cause, len(superseded) - len(roots), broadcast_sizes, messages, started_at)

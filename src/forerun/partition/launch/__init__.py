@@ -1,0 +1,1 @@
+"""Which task launches next, and what its workers are sent."""

@@ -1,0 +1,197 @@
+"""A partition's ready queue: which task launches next, and which tasks are throttled."""
+
+from array import array
+from collections import deque
+from heapq import heappop, heappush
+from math import inf
+
+import numpy as np
+
+from forerun.job.format.graph import PartitionGraph
+from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING, TaskTable, copy_to_array
+from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
+from forerun.partition.launch.ranking import MAX_WAVE_COUNT, WIDE_JOIN_INPUT_COUNT, Ranking
+from forerun.partition.launch.throttle import AuditEstimates, ExposureEstimator
+
+RECHECKS_PER_TURNAROUND = 32
+MIN_RECHECK_INTERVAL_PER_TASK_S = 0.001  # Keeps rechecks to a few percent of a core, however many tasks are throttled.
+MAX_RECHECK_COUNT = 256
+MIN_WINDOW_REMOTE_SHARE = 0.05  # A partition with this many remote inputs per task also has a LevelWindow.
+WAVE_WIDTH_MARGIN = 4  # Levels differ in width, and a join moves the ancestors of later sinks into an earlier wave.
+
+
+class ReadyQueue:
+    """Orders runnable tasks by rank and throttles those that are likely to be rolled back.
+
+    Entries are validated when they are taken, so a rollback does not have to find them.
+    """
+
+    def __init__(
+        self, graph: PartitionGraph, tasks: TaskTable, estimator: ExposureEstimator, speculation: bool
+    ) -> None:
+        self.estimates = AuditEstimates()
+        self.ready_count = 0  # An upper bound, because it includes entries that a rollback made obsolete.
+        self._tasks = tasks
+        self._speculation = speculation
+        self._estimator = estimator
+        self._suspect_inputs: dict[int, list[int]] = {}  # The attempt numbers of the inputs on which a task failed.
+        self._throttled: dict[int, None] = {}  # Ordered set, least recently checked first.
+        self._next_recheck_at = 0.0
+        self._window: LevelWindow | None = None
+        self._window_levels = array("i")  # By vertex, with a wide join beyond every window. Empty without a window.
+        self._last_level = -1  # Of the window.
+        self._initial_verified_count = tasks.states.count(COMMITTED, 0, tasks.task_count)
+        if len(graph.remote_tasks) >= MIN_WINDOW_REMOTE_SHARE * graph.task_count:
+            vertices, is_wide = range(graph.task_count), np.diff(graph.input_offsets) >= WIDE_JOIN_INPUT_COUNT
+            self._window = LevelWindow(graph.levels, measure_ancestry_widths(vertices, vertices, tasks.get_inputs))
+            self._window_levels = copy_to_array(np.where(is_wide, np.iinfo(np.int32).max, graph.levels))
+
+        self._ranking = Ranking(graph)
+        self._wave_count = MAX_WAVE_COUNT
+        self._level_count = int((graph.levels + graph.heights).max()) + 1
+        self._launch_count = 0
+        self._first_launch_at = inf
+        self._task_ranks = self._ranking.compute_ranks(self._wave_count)
+        self._queued = bytearray(graph.task_count)
+        self._buckets: dict[int, deque[int]] = {}
+        self._bucket_ranks: list[int] = []  # A heap of the keys of _buckets.
+
+    def require_verified_inputs(self, vertex: int) -> None:
+        """Stop speculating on a task that failed on unverified inputs, unless one of them is superseded."""
+        self._suspect_inputs[vertex] = self._list_input_attempts(vertex)
+
+    def _list_input_attempts(self, vertex: int) -> list[int]:
+        return list(map(self._tasks.attempt_numbers.__getitem__, self._tasks.get_inputs(vertex)))
+
+    def is_throttled(self, vertex: int) -> bool:
+        """Return whether a WAITING task whose inputs all exist is throttled."""
+        return not self._queued[vertex]
+
+    def count_throttled(self) -> int:
+        tasks = self._tasks
+        is_waiting = np.frombuffer(tasks.states, np.uint8, tasks.task_count) == WAITING
+        is_runnable = is_waiting & (np.frombuffer(tasks.missing_counts, np.int32) == 0)
+        return int(np.count_nonzero(is_runnable & ~np.frombuffer(self._queued, np.bool_)))
+
+    def offer_tasks(self, vertices: list[int]) -> None:
+        """Queue tasks whose inputs all exist. A waiting task is offered again whenever an input is verified."""
+        if not self._speculation:
+            unverified_counts = self._tasks.unverified_counts
+            vertices = [vertex for vertex in vertices if not unverified_counts[vertex]]
+        elif throttled := self._throttled:
+            limit, infer_exposure = self.estimates.exposure_limit, self._estimator.infer_exposure
+            for vertex in throttled.keys() & vertices:
+                if infer_exposure(vertex) <= limit:
+                    del throttled[vertex]
+            vertices = [vertex for vertex in vertices if vertex not in throttled]
+        self._enqueue_tasks(vertices)
+
+    def recheck_throttled(self, now: float) -> None:
+        """Queue the throttled tasks whose exposure has fallen. Distant audits lower it without any offer."""
+        if self._window:
+            self._move_window(self._window)
+        if not self._throttled or now < self._next_recheck_at:
+            return
+        throttled, limit = self._throttled, self.estimates.exposure_limit
+        vertices = list(throttled)[:MAX_RECHECK_COUNT]
+        self._next_recheck_at = now + max(
+            self.estimates.turnaround_s / RECHECKS_PER_TURNAROUND, len(vertices) * MIN_RECHECK_INTERVAL_PER_TASK_S
+        )
+        for vertex in vertices:
+            del throttled[vertex]
+            if self._tasks.missing_counts[vertex] or self._tasks.states[vertex] != WAITING:
+                continue
+            if self._estimator.estimate_exposure(vertex, limit) <= limit:
+                self._enqueue_tasks([vertex])
+            else:
+                throttled[vertex] = None
+
+    def _move_window(self, window: LevelWindow) -> None:
+        tasks, previous_level = self._tasks, self._last_level
+        states = np.frombuffer(tasks.states, np.uint8, tasks.task_count)
+        verified_count = int(np.count_nonzero((states == VERIFIED) | (states == COMMITTED)))
+        kept_count = verified_count - self._initial_verified_count + tasks.live_count
+        extra_attempt_share = self._launch_count / max(kept_count, 1) - 1
+        limit = self.estimates.conservative_exposure_limit
+        self._last_level = window.find_last_level(verified_count, limit, extra_attempt_share)
+        if self._last_level > previous_level:
+            vertices = [vertex for vertex in self._throttled if self._window_levels[vertex] <= self._last_level]
+            for vertex in vertices:
+                del self._throttled[vertex]
+            self._enqueue_tasks(vertices)
+
+    def launch_tasks(self, count: int, now: float) -> list[int]:
+        """Open attempts for up to count of the best tasks. Fewer are returned only if the queue is empty."""
+        buckets, bucket_ranks = self._buckets, self._bucket_ranks
+        launched: list[int] = []
+        while bucket_ranks and len(launched) < count:
+            bucket = buckets[bucket_ranks[0]]
+            vertices = [bucket.popleft() for _ in range(min(count - len(launched), len(bucket)))]
+            if not bucket:
+                del buckets[heappop(bucket_ranks)]
+            self.ready_count -= len(vertices)
+            launched += self._select_launchable(vertices)
+        self._tasks.open_attempts(launched)
+        self._launch_count += len(launched)
+        if launched and self._wave_count > 1:
+            self._merge_short_waves(now)
+        return launched
+
+    def _select_launchable(self, dequeued: list[int]) -> list[int]:
+        tasks, queued, suspect_inputs = self._tasks, self._queued, self._suspect_inputs
+        states, missing_counts = tasks.states, tasks.missing_counts
+        limit, estimate_exposure = self.estimates.exposure_limit, self._estimator.estimate_exposure
+        levels, last_level = self._window_levels, self._last_level
+        launchable = []
+        for vertex in dequeued:
+            queued[vertex] = 0
+            if missing_counts[vertex] or states[vertex] != WAITING:
+                continue
+            if vertex in suspect_inputs:
+                if tasks.unverified_counts[vertex] and suspect_inputs[vertex] == self._list_input_attempts(vertex):
+                    continue
+                del suspect_inputs[vertex]
+            if estimate_exposure(vertex, limit, last_level > 0 and levels[vertex] <= last_level) > limit:
+                self._throttled[vertex] = None
+            else:
+                launchable.append(vertex)
+        return launchable
+
+    def launch_source(self, vertex: int) -> None:
+        """Open an attempt for a WAITING task without inputs, whatever its rank."""
+        self._estimator.estimate_exposure(vertex, inf)
+        self._tasks.open_attempts([vertex])
+
+    def _enqueue_tasks(self, vertices: list[int]) -> None:
+        queued, buckets, task_ranks = self._queued, self._buckets, self._task_ranks
+        for vertex in vertices:
+            if not queued[vertex]:
+                queued[vertex] = 1
+                self.ready_count += 1
+                rank = task_ranks[vertex]
+                if rank not in buckets:
+                    buckets[rank] = deque()
+                    heappush(self._bucket_ranks, rank)
+                buckets[rank].append(vertex)
+
+    def _merge_short_waves(self, now: float) -> None:
+        """Halve the wave count unless an average level of a wave keeps the slots busy until its audits return."""
+        self._first_launch_at = min(self._first_launch_at, now)
+        launch_rate = self._launch_count / (now - self._first_launch_at or inf)
+        min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)
+        if self._tasks.task_count < self._wave_count * self._level_count * min_width:
+            self._wave_count //= 2
+            self._set_ranks(self._ranking.compute_ranks(self._wave_count))
+
+    def prefer_depth(self) -> None:
+        """From now on launch the tasks nearest to a final result first, which keeps the fewest outputs alive."""
+        if self._wave_count:
+            self._wave_count = 0
+            self._set_ranks(self._ranking.compute_depth_first_ranks())
+
+    def _set_ranks(self, task_ranks: "array[int]") -> None:
+        self._task_ranks = task_ranks
+        vertices = [vertex for rank in sorted(self._buckets) for vertex in self._buckets[rank]]
+        self._queued, self._buckets, self._bucket_ranks = bytearray(len(self._queued)), {}, []
+        self.ready_count = 0
+        self._enqueue_tasks(vertices)

@@ -1,0 +1,1 @@
+"""Results of earlier jobs that a partition takes over."""

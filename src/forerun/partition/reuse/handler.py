@@ -1,0 +1,253 @@
+"""Takes over the results of earlier jobs (journal/reuse.md).
+
+A task whose inputs exist and have the digests that a candidate read gets an attempt that is audited from the start.
+Like any other attempt, it is rolled back with its inputs and released after them.
+"""
+
+from math import ceil
+
+import numpy as np
+
+from forerun.job.arrays import Array
+from forerun.job.format.graph import HUB_FLAG, PUBLISH_FLAG
+from forerun.job.format.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG, ReusePlan
+from forerun.lineage.tags import TASK_BITS
+from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAITING
+from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
+from forerun.partition.components import Components
+from forerun.partition.edges.imports import SubscriptionState
+from forerun.partition.interfaces import Claim
+from forerun.partition.reuse.candidates import CandidateTable, Match
+from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
+
+MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
+BACKGROUND_SHARE = 1 / 16
+MIN_BULK_COUNT = 16  # Fewer tasks do not repay the overhead of numpy.
+BULK_SPEEDUP = 8  # This many tasks in bulk count as one match.
+MIN_REVIEW_INTERVAL_S = 0.05
+MIN_REVIEW_INTERVAL_PER_ATTEMPT_S = 0.00004  # Keeps reviews to a tenth of a core.
+
+
+class ResultReuse:
+    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components) -> None:
+        self._key = claim.key
+        self._plan = plan
+        self._parts = parts
+        self._candidates = candidates = CandidateTable(plan)
+        self._has_candidates = bytearray((candidates.row_counts > 0).tobytes())
+        is_unneeded = np.frombuffer(plan.flags, np.uint8, parts.tasks.task_count) & UNNEEDED_FLAG > 0
+        may_be_needed = ~is_unneeded | (np.frombuffer(parts.tasks.flags, np.uint8) & PUBLISH_FLAG > 0)
+        self._may_be_needed = may_be_needed.tobytes()
+        is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
+        # On verified inputs, these need no live attempt: nothing holds them, and no other partition reads them.
+        self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_bytes | ~may_be_needed)
+        self._are_mounts_pinned = not plan.mount_fingerprints
+        self._unmatched: list[int] = []  # Entries are validated when they are taken.
+        self._needed: list[int] = []  # Held results that are to be copied.
+        self._next_review_at = 0.0
+        parts.recovery.set_inline_source(candidates.find_inline_output)
+        parts.commits.set_attempt_factory(self._create_verified_attempts)
+
+    def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
+        expected = self._plan.mount_fingerprints
+        self._are_mounts_pinned = expected.keys() <= pinned.keys()
+        if self._are_mounts_pinned and not expected.items() <= pinned.items():
+            self._has_candidates = bytearray(len(self._has_candidates))
+
+    def offer_tasks(self, runnable: list[int]) -> None:
+        """Keep the tasks that have candidates for the next tick, and pass the others to the ready queue."""
+        has_candidates = self._has_candidates
+        self._unmatched += [vertex for vertex in runnable if has_candidates[vertex]]
+        self._offer_for_execution([vertex for vertex in runnable if not has_candidates[vertex]])
+
+    def _offer_for_execution(self, vertices: list[int]) -> None:
+        parts = self._parts
+        parts.queue.offer_tasks(vertices)
+        for vertex in dict.fromkeys(vertices) if parts.holds.held else ():
+            self._needed += filter(parts.holds.held.__contains__, parts.tasks.get_inputs(vertex))
+
+    def run_tick(self, now: float) -> None:
+        parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
+        self._copy_needed()
+        self.offer_tasks(parts.take_runnable())
+        while self._unmatched and budget > 0 and self._are_mounts_pinned and parts.commits.allows_launches:
+            vertices = self._unmatched[: budget * BULK_SPEEDUP]
+            others = self._verify_in_bulk(vertices) if len(vertices) >= MIN_BULK_COUNT else vertices
+            self._unmatched[: len(vertices)] = others[budget:]
+            self._match_tasks(others[:budget])
+            budget -= len(vertices) // BULK_SPEEDUP + len(others)
+            self.offer_tasks(parts.take_runnable())
+        if not (self._unmatched or self._needed) and parts.holds.held and now >= self._next_review_at:
+            self._review_holds(now)
+
+    # Matching
+
+    def _verify_in_bulk(self, vertices: list[int]) -> list[int]:
+        """Verify the simple tasks whose candidate read their verified inputs, and return the other tasks.
+
+        Their attempts are created only for the commit, so that the tasks that have to run start first.
+        """
+        parts, tasks = self._parts, self._parts.tasks
+        offered = np.unique(np.array(vertices, np.int32))
+        is_selected = (
+            self._is_simple[offered]
+            & np.frombuffer(self._has_candidates, np.bool_)[offered]
+            & (np.frombuffer(tasks.states, np.uint8)[offered] == WAITING)
+            & (np.frombuffer(tasks.unverified_counts, np.int32)[offered] == 0)
+            & ~np.isin(offered, [*parts.attempts.histories, *parts.omissions.omitted])
+        )
+        selected: Array = offered[is_selected]
+        is_selected[is_selected] = self._candidates.compare_inputs(
+            selected, tasks.gather_inputs(selected), np.frombuffer(parts.outputs.digests, DIGEST_TYPE)
+        )
+        selected = offered[is_selected]
+        tasks.verify_reused(selected)
+        parts.outputs.store_verified(selected, *self._candidates.gather_results(selected))
+        parts.commits.add_reused(selected.tolist())
+        others: list[int] = offered[~is_selected].tolist()
+        return others
+
+    def _match_tasks(self, vertices: list[int]) -> None:
+        tasks, omissions = self._parts.tasks, self._parts.omissions
+        matches: list[Match] = []
+        executed = []
+        for vertex in dict.fromkeys(vertices):
+            if tasks.states[vertex] != WAITING or tasks.missing_counts[vertex]:
+                continue
+            if tasks.unverified_counts[vertex] and self._plan.flags[vertex] & VERIFIED_INPUTS_FLAG:
+                continue  # The task is offered again whenever an input is verified.
+            if not all(input_digests := list(map(self._find_digest, tasks.get_inputs(vertex)))):
+                continue  # The task is offered again when that input is committed.
+            read_digest = logged_digest = combine_input_digests(input_digests)
+            if vertex in omissions.omitted:
+                logged_digest = omissions.compute_input_digest(vertex, self._find_digest)
+            row = self._candidates.find_row(vertex, logged_digest)
+            if row is not None and self._has_candidates[vertex]:
+                matches.append((vertex, row, read_digest))
+            else:
+                executed.append(vertex)
+        self._offer_for_execution(executed)
+        if matches:
+            self._open_attempts(matches)
+
+    def _find_digest(self, vertex: int) -> bytes:
+        """Return the digest of a vertex's output, or nothing for an uncommitted remote input that has no value."""
+        parts = self._parts
+        if parts.tasks.states[vertex] >= VERIFIED:
+            return parts.outputs.get_digest(vertex)
+        if vertex < parts.tasks.task_count:
+            return parts.attempts.live[vertex].digest
+        value = parts.outputs.get_output(vertex)
+        return b"" if value is None else compute_output_digest(value)
+
+    def _create_verified_attempts(self, vertices: list[int]) -> list[Attempt]:
+        attempts = self._create_attempts(self._candidates.list_first_matches(vertices), CLOSED)
+        for attempt in attempts:
+            assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
+        return attempts
+
+    def _open_attempts(self, matches: list[Match]) -> None:
+        parts, tasks, vertices = self._parts, self._parts.tasks, [vertex for vertex, _, _ in matches]
+        tasks.open_attempts(vertices)
+        for attempt in self._create_attempts(matches, REPORTED):
+            parts.attempts.add_reused(attempt)
+        for vertex, row, _ in matches:
+            if (output := self._candidates.outputs[row]) is not None:
+                parts.outputs.store_output(vertex, output)
+            if self._may_be_needed[vertex] and (output is None or parts.outputs.find_blob(vertex)):
+                parts.holds.add_hold(vertex)
+                if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
+                    self._needed.append(vertex)
+        tasks.mark_produced(vertices)
+        tasks.mark_audited(vertices)
+        parts.exports.announce_outputs(vertices)
+        parts.frontier.release_attempts(vertices)
+
+    def _create_attempts(self, matches: list[Match], phase: int) -> list[Attempt]:
+        """Create the attempts that the TaskTable has numbered."""
+        parts, candidates, key = self._parts, self._candidates, self._key
+        first_task, numbers, hubs = parts.tasks.first_task, parts.tasks.attempt_numbers, parts.tasks.hubs
+        attempts = []
+        for vertex, row, input_digest in matches:
+            output = candidates.outputs[row]
+            attempt = Attempt(
+                vertex,
+                numbers[vertex] << TASK_BITS | first_task + vertex,
+                key,
+                hubs.get(vertex, b""),
+                phase=phase,
+                worker=candidates.workers[row],
+                auditor=candidates.auditors[row],
+                digest=candidates.get_digest(row),
+                input_digest=input_digest,
+                file_count=len(output.files) if type(output) is FileSet else 0,
+                command=self._plan.commands.get(row),
+                reused_from=candidates.origins[row],
+            )
+            if numbers[vertex] != candidates.attempt_numbers[row]:
+                parts.commits.set_original_attempt(attempt.id, candidates.attempt_numbers[row])
+            attempts.append(attempt)
+        return attempts
+
+    # Held results
+
+    def _review_holds(self, now: float) -> None:
+        parts, tasks = self._parts, self._parts.tasks
+        if any(each.state is not SubscriptionState.SYNCHRONIZED for each in parts.imports.subscriptions.values()):
+            return
+        self._next_review_at = now + max(MIN_REVIEW_INTERVAL_S, tasks.live_count * MIN_REVIEW_INTERVAL_PER_ATTEMPT_S)
+        released, boundary = parts.holds.review_holds()
+        parts.frontier.release_attempts(released)
+        may_wait = bool(released) or self._expects_progress()
+        self._needed += [vertex for vertex in boundary if not may_wait or self._has_certain_reader(vertex)]
+
+    def _has_certain_reader(self, vertex: int) -> bool:
+        """A failed or blocked consumer counts, because `retry` may run it."""
+        lost_vertices = self._parts.omissions.lost_vertices
+        consumers = self._parts.tasks.get_consumers(vertex)
+        return any(not self._has_candidates[each] or each in lost_vertices for each in consumers)
+
+    def _expects_progress(self) -> bool:
+        """Return whether some outcome is due that no hold delays. It may show that a held result is not needed."""
+        parts, task_count = self._parts, self._parts.tasks.task_count
+        states = np.frombuffer(parts.tasks.states, np.uint8)
+        is_open = (states[:task_count] <= PRODUCED) | (states[:task_count] == SUPERSEDED)
+        is_delayed = np.frombuffer(self._plan.flags, np.uint8)[task_count:] & DELAYED_FLAG > 0
+        awaited_inputs = task_count + np.flatnonzero((states[task_count:] != COMMITTED) & ~is_delayed)
+        return bool(
+            (is_open & (np.frombuffer(parts.tasks.unverified_counts, np.int32) == 0)).any()
+            or not parts.omissions.lost_vertices.issuperset(awaited_inputs.tolist())
+            or parts.publisher.list_attempts()
+        )
+
+    def _copy_needed(self) -> None:
+        parts = self._parts
+        needed, self._needed = self._needed, []
+        for vertex in needed:
+            if parts.holds.held.get(vertex) is not False:
+                continue
+            attempt, blob = parts.attempts.live[vertex], parts.outputs.find_blob(vertex)
+            assert attempt.worker and attempt.auditor
+            if blob is None:
+                self._discard_candidates(attempt)
+                continue
+            parts.holds.mark_copying(vertex)
+            parts.replicas.add_holders(blob.task, blob.digest, [attempt.worker.worker, attempt.auditor.worker])
+            has_consumers = parts.tasks.count_consumers(vertex) or parts.exports.is_exported[vertex]
+            parts.publisher.store_reused(attempt, is_urgent=bool(has_consumers))
+
+    def end_copies(self, stored: list[Attempt], lost: list[Attempt]) -> None:
+        parts = self._parts
+        vertices = [attempt.vertex for attempt in stored if attempt.reused_from]
+        parts.holds.remove_holds(vertices)
+        for vertex in vertices:
+            parts.outputs.mark_published(vertex)
+            parts.recovery.resume_if_available(vertex)
+        for attempt in lost:
+            if attempt.phase == REPORTED:
+                self._discard_candidates(attempt)
+
+    def _discard_candidates(self, attempt: Attempt) -> None:
+        """Run the task of a reused attempt whose bytes are gone."""
+        self._has_candidates[attempt.vertex] = 0
+        self._parts.rollbacks.supersede_attempt(attempt)

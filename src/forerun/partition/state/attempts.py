@@ -1,0 +1,227 @@
+"""Attempts, from their launch until they are verified or superseded.
+
+| From                 | To             | Method                       |
+| (new)                | AWAITS_BOTH    | open_attempts                |
+| (new)                | AWAITS_PRIMARY | open_auxiliary               |
+| (new)                | REPORTED       | add_reused                   |
+| AWAITS_BOTH          | AWAITS_AUDIT   | record_results: the primary  |
+| AWAITS_BOTH          | AWAITS_PRIMARY | record_results: the audit    |
+| AWAITS_AUDIT/PRIMARY | REPORTED       | record_results: the other    |
+| Any                  | CLOSED         | close_attempts               |
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from msgspec import Struct
+
+from forerun.job.format.graph import HUB_FLAG, PartitionGraph
+from forerun.lineage.tags import TASK_BITS
+from forerun.lineage.tasks import TaskTable, copy_to_narrow_array
+from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey, Result
+from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.partition.failures.retries import Site, TaskHistory
+from forerun.sink.records import CommandRecord
+
+# Phases. The low bits say which results are outstanding.
+REPORTED = 0
+AWAITS_PRIMARY = 1
+AWAITS_AUDIT = 2
+AWAITS_BOTH = 3
+CLOSED = 4
+WIDE_INPUT_COUNT = 64
+PHASE_BITS = (AWAITS_PRIMARY, AWAITS_AUDIT, AWAITS_PRIMARY, AWAITS_PRIMARY)  # By role.
+
+
+class Requirements(Struct, frozen=True, eq=False, gc=False):
+    """What placement must know of an attempt. Attempts that share one object can share a Dispatch."""
+
+    cpus: int = 1
+    memory_mb: int = 0
+    preferred_memory_mb: int = 0  # Granted as far as two failure domains have it.
+    urgent: bool = False
+    avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
+    mounts: tuple[str, ...] = ()  # Besides the job's.
+    is_wide: bool = False  # Its inline inputs alone can make a large frame.
+
+
+DEFAULT_REQUIREMENTS = Requirements()
+
+
+class Attempt(Struct, gc=False, eq=False):
+    vertex: int
+    id: int
+    partition_key: PartitionKey
+    hubs: bytes = b""
+    launched_at: float = 0
+    requirements: Requirements = DEFAULT_REQUIREMENTS
+    phase: int = AWAITS_BOTH
+    role: int = PRIMARY  # An *auxiliary* attempt has the role RECOMPUTE or COMPARE, no audit and no lineage.
+    # The rest describes the accepted results.
+    worker: Site | None = None
+    auditor: Site | None = None
+    primary_execution: int = 0
+    audit_execution: int = 0
+    reported_at: float = 0
+    digest: bytes = b""
+    audit_digest: bytes = b""
+    unhashed_audit: bytes | None = None  # An audit's output until the primary's arrives, which is probably equal.
+    input_digest: bytes = b""  # Empty if the two executions read different inputs.
+    audit_files: FileSet | None = None  # Until the audit has passed.
+    file_count: int = 0  # From then on.
+    command: CommandRecord | None = None
+    audit_command: CommandRecord | None = None  # Only if it read large mounted files.
+    reused_from: str = ""  # The job that ran the two executions, if it is another one.
+
+    def discard_audit_files(self) -> None:
+        assert self.audit_files is not None
+        self.file_count, self.audit_files, self.audit_digest = len(self.audit_files.files), None, self.digest
+
+    def awaits_result(self, role: int) -> bool:
+        return bool(self.phase & PHASE_BITS[role])
+
+
+class EndedExecution(Protocol):
+    """A current execution whose result has arrived."""
+
+    attempt: Attempt
+    role: int
+
+
+class RecordedResults(NamedTuple):
+    produced: list[Attempt]  # The attempts that have gained their primary result.
+    outputs: list[Output]  # Of produced.
+    compared: list[Attempt]  # The attempts that have gained their second result.
+    # Superseded results, auxiliary ones, and those whose domain has supplied the attempt's other result.
+    unrecorded: list[tuple[EndedExecution | None, Result]]
+
+
+class AttemptTable:
+    """Holds the live attempts by vertex, and the history of each task that has had a failure."""
+
+    def __init__(self, key: PartitionKey, graph: PartitionGraph, tasks: TaskTable) -> None:
+        self.live: dict[int, Attempt] = {}
+        self.auxiliary: dict[int, Attempt] = {}
+        self.histories: dict[int, TaskHistory] = {}
+        self._key = key
+        self._tasks = tasks
+        self._cpus = copy_to_narrow_array(graph.cpus)
+        self._memory_mb = copy_to_narrow_array(graph.memory_mb)
+        vertices = graph.mount_set_indices.nonzero()[0]
+        mount_sets = map(
+            [tuple(each) for each in graph.mount_sets].__getitem__, graph.mount_set_indices[vertices].tolist()
+        )
+        self._mounts = dict(zip(vertices.tolist(), mount_sets, strict=True))
+        has_requirements = (graph.flags & HUB_FLAG > 0) | (graph.cpus > 1) | (graph.memory_mb > 0)
+        has_requirements[vertices] = True
+        has_requirements |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
+        self._has_requirements = has_requirements.tobytes()
+
+    def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
+        """Create the attempts that the TaskTable has just opened or adopted."""
+        tasks, key, live = self._tasks, self._key, self.live
+        first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
+        has_requirements, histories = self._has_requirements, self.histories
+        opened = []
+        for vertex in vertices:
+            attempt_id = numbers[vertex] << TASK_BITS | first_task + vertex
+            attempt = live[vertex] = Attempt(vertex, attempt_id, key, hubs.get(vertex, b""), now)
+            if has_requirements[vertex] or vertex in histories:
+                self.update_requirements(attempt)
+            opened.append(attempt)
+        return opened
+
+    def add_reused(self, attempt: Attempt) -> None:
+        self.live[attempt.vertex] = attempt
+
+    def open_auxiliary(self, vertex: int, role: int) -> Attempt:
+        attempt = Attempt(vertex, self._tasks.get_attempt_id(vertex), self._key, phase=AWAITS_PRIMARY, role=role)
+        self.update_requirements(attempt)
+        self.auxiliary[vertex] = attempt
+        return attempt
+
+    def update_requirements(self, attempt: Attempt) -> None:
+        """Apply the task's history to the attempt's later executions."""
+        vertex = attempt.vertex
+        memory_mb, history = self._memory_mb[vertex], self.histories.get(vertex)
+        attempt.requirements = Requirements(
+            cpus=self._cpus[vertex],
+            memory_mb=memory_mb,
+            preferred_memory_mb=memory_mb << history.memory_doubling_count if history else 0,
+            urgent=bool(history or self._tasks.flags[vertex] & HUB_FLAG),
+            avoided=history.list_avoided() if history else (),
+            mounts=self._mounts.get(vertex, ()),
+            is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
+        )
+
+    def record_results(
+        self,
+        site: Site,
+        executions: Sequence[EndedExecution | None],
+        results: list[Result],
+        primary_outputs: Sequence[object],
+        now: float,
+    ) -> RecordedResults:
+        """Record one worker's results, given the current execution of each. primary_outputs is by vertex."""
+        produced, outputs, compared, unrecorded = recorded = RecordedResults([], [], [], [])
+        independent_site = None
+        for execution, result in zip(executions, results, strict=True):
+            if execution is None or (role := execution.role) > AUDIT:
+                unrecorded.append((execution, result))
+                continue
+            attempt, output = execution.attempt, result.output
+            partner = attempt.worker if role == AUDIT else attempt.auditor
+            if partner is None:
+                attempt.input_digest, attempt.reported_at = result.input_digest, now
+            elif partner is independent_site or (partner.domain != site.domain and partner.worker != site.worker):
+                independent_site = partner
+                compared.append(attempt)
+                if attempt.input_digest != result.input_digest:
+                    attempt.input_digest = b""
+            else:
+                unrecorded.append((execution, result))
+                continue
+            if role == AUDIT:
+                attempt.phase -= AWAITS_AUDIT
+                attempt.auditor, attempt.audit_execution = site, result.execution
+                # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
+                if not isinstance(output, bytes):
+                    attempt.audit_digest, attempt.audit_files = compute_output_digest(output), output
+                    if result.command and result.command.file_checksums:
+                        attempt.audit_command = result.command
+                elif partner is None:
+                    attempt.unhashed_audit = output
+                elif output == primary_outputs[attempt.vertex]:
+                    attempt.audit_digest = attempt.digest
+                else:
+                    attempt.audit_digest = compute_output_digest(output)
+            else:
+                attempt.phase -= AWAITS_PRIMARY
+                attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
+                attempt.digest = compute_output_digest(output)
+                if (audit := attempt.unhashed_audit) is not None:
+                    attempt.audit_digest = attempt.digest if audit == output else compute_output_digest(audit)
+                    attempt.unhashed_audit = None
+                produced.append(attempt)
+                outputs.append(output)
+        return recorded
+
+    def close_attempts(self, vertices: list[int]) -> list[Attempt]:
+        """Remove and return the live attempts of vertices that are verified or superseded."""
+        closed = list(map(self.live.pop, vertices))
+        for attempt in closed:
+            attempt.phase = CLOSED
+        return closed
+
+    def close_auxiliary(self, vertex: int) -> Attempt:
+        attempt = self.auxiliary.pop(vertex)
+        attempt.phase = CLOSED
+        return attempt
+
+    def get_history(self, vertex: int) -> TaskHistory:
+        """Return the task's history, which begins with this call if it has none."""
+        return self.histories.get(vertex) or self.histories.setdefault(vertex, TaskHistory())
+
+    def pop_history(self, vertex: int) -> TaskHistory | None:
+        return self.histories.pop(vertex, None)

@@ -1,0 +1,1 @@
+"""What a new owner takes over from the log and from the workers."""

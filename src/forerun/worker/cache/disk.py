@@ -1,0 +1,84 @@
+"""The free space and the budget of a worker's disk, and whether the task or the worker is at fault when it runs out."""
+
+import asyncio
+import re
+import shutil
+import time
+from pathlib import Path
+
+from forerun.blocking import CHUNK_BYTES
+from forerun.messages.worker import ErrorKind
+from forerun.worker.request import ExecutionError
+
+# A disk has enough space if it has either of these free.
+MIN_FREE_FRACTION = 0.1
+MIN_FREE_BYTES = 10 << 30
+# Shares of the space that would be free without the cache. The rest is for commands' own files and other programs.
+CACHE_FRACTION = 0.75
+RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
+MAX_DIRTY_BYTES = 2 << 30
+
+_SPACE_TIMEOUT_S = 1.0
+_SPACE_POLL_INTERVAL_S = 0.02
+
+
+class DiskSpaceError(ExecutionError):
+    """An execution's files did not fit on the disk."""
+
+
+def is_writeback_behind() -> bool:
+    """Return whether the kernel holds more than MAX_DIRTY_BYTES that it has yet to write to the disks."""
+    sizes_kb = re.findall(r"^(?:Dirty|Writeback): +(\d+)", Path("/proc/meminfo").read_text(), re.MULTILINE)
+    return sum(map(int, sizes_kb)) << 10 > MAX_DIRTY_BYTES
+
+
+class Disk:
+    """The filesystem that holds directory, which has cached_bytes of blobs."""
+
+    def __init__(self, directory: Path, cached_bytes: int, budget_mb: int | None) -> None:
+        self._directory = directory
+        self._budget_mb = budget_mb
+        self._reserved_bytes = int((1 - RELEASED_FRACTION) * (self.get_free_bytes() + cached_bytes))
+
+    def compute_limits(self, cached_bytes: int) -> tuple[int, int]:
+        """Return the cache size above which released blobs are evicted, and the budget."""
+        available_bytes = self.get_free_bytes() + cached_bytes
+        budget_bytes = int(CACHE_FRACTION * available_bytes)
+        if self._budget_mb is None:
+            return available_bytes - self._reserved_bytes, budget_bytes
+        return budget_bytes, min(budget_bytes, self._budget_mb << 20)
+
+    def get_free_bytes(self) -> int:
+        try:
+            return shutil.disk_usage(self._directory).free
+        except OSError:
+            return 0
+
+    async def wait_for_space(self, size: int) -> None:
+        """An evicted blob keeps its space until the kernel has destroyed the last sandbox that mounted it."""
+        deadline = time.monotonic() + _SPACE_TIMEOUT_S
+        while size > self.get_free_bytes() and time.monotonic() < deadline:
+            await asyncio.sleep(_SPACE_POLL_INTERVAL_S)
+
+    def check_space(self, subject: str, size: int) -> None:
+        """Raise ExecutionError if size bytes cannot fit, before writing them fails the other executions too."""
+        if size > CHUNK_BYTES and size > self.get_free_bytes():
+            raise self.build_size_error(subject, size)
+
+    def build_size_error(self, subject: str, size: int, written_bytes: int = 0) -> ExecutionError:
+        """Return the error for size bytes that did not fit, of which written_bytes are still on the disk."""
+        error = self.build_full_error(f"No space left on the worker for {subject} ({size:,} bytes)", written_bytes)
+        if size < self.get_free_bytes() // 2:  # Another task had filled the disk, or the worker has a quota.
+            error.kind = ErrorKind.WORKER_FAULT
+        return error
+
+    def build_full_error(self, message: str, written_bytes: int = 0) -> ExecutionError:
+        """Classify a full disk, and add its sizes to the first line of message."""
+        usage = shutil.disk_usage(self._directory)
+        free_bytes = usage.free + written_bytes
+        has_space = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
+        reason, separator, details = message.partition("\n")
+        return DiskSpaceError(
+            ErrorKind.OUT_OF_SPACE if has_space else ErrorKind.WORKER_FAULT,
+            f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free{separator}{details}",
+        )

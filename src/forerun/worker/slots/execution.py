@@ -1,0 +1,125 @@
+"""The executions that a worker has accepted."""
+
+from collections.abc import Callable
+from hashlib import sha256
+from typing import Any
+
+from msgspec import Struct, structs
+
+from forerun.job.format.spec import SyntheticSpec, TaskSpec
+from forerun.lineage.tags import TASK_BITS, TASK_MASK
+from forerun.messages.worker import AUDIT, Dispatch, DispatchEntry, Failure, InventoryEntry, Result
+from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
+from forerun.sink.records import CommandRecord
+from forerun.worker.cache.packs import MAX_PACKED_BLOB_BYTES, WRITE_DELAY_S
+from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.slots.partitions import WorkerPartition
+from forerun.worker.synthetic.outputs import compute_output, corrupt_output, wrap_as_file
+
+# Selects executions by (partition, execution id, hubs).
+Selector = Callable[[WorkerPartition, int, bytes], bool]
+
+MAX_SMALL_INPUT_BYTES = 1 << 20
+
+
+def is_small_task(spec: SyntheticSpec, inputs: list[Output]) -> bool:
+    """A task that takes longer than WRITE_DELAY_S is not small: its output is written before it is reported."""
+    if spec.output_bytes > MAX_PACKED_BLOB_BYTES or spec.sleep_ms + spec.cpu_ms > 1000 * WRITE_DELAY_S:
+        return False
+    sizes = [sum([file.size for file in value.files]) if isinstance(value, FileSet) else len(value) for value in inputs]
+    return sum(sizes) <= MAX_SMALL_INPUT_BYTES
+
+
+class AcceptedExecution(Struct, gc=False, eq=False):
+    partition: WorkerPartition
+    dispatch: Dispatch
+    id: int
+    entry: DispatchEntry
+    spec: TaskSpec
+    inputs: list[Output]
+    is_inline: bool  # Its output is a small hash, which the ResultTable computes. Otherwise the executor runs it.
+    sleep_s: float
+    cpu_s: float
+    is_small: bool = False  # The SmallTaskRunner may run it.
+    request: ExecutionRequest | None = None  # From its preparation on.
+    started_at: float = 0
+    ended_at: float = 0  # When it left its slot.
+    is_dropped: bool = False
+    outcome: Result | Failure | None = None
+
+    def matches(self, is_selected: Selector) -> bool:
+        return is_selected(self.partition, self.id, self.entry.hubs)
+
+    def assume_identity(self, other: "AcceptedExecution") -> None:
+        """Continue, and be reported, as other, which is the same work."""
+        self.partition, self.dispatch, self.id, self.entry = other.partition, other.dispatch, other.id, other.entry
+        if isinstance(outcome := self.outcome, Result):
+            self.outcome = self.build_result(outcome.output, outcome.input_digest, outcome.command)
+        elif outcome is not None:
+            self.outcome = structs.replace(outcome, execution=self.id, attempt_id=self.entry.attempt_id)
+
+    def draw_corruption(self) -> bytes | None:
+        attempt_number = self.entry.attempt_id >> TASK_BITS
+        return self.partition.injector.draw_corruption(self.spec, attempt_number, self.dispatch.role == AUDIT)
+
+    def build_result(self, output: Output, input_digest: bytes, command: CommandRecord | None = None) -> Result:
+        if isinstance(self.spec, SyntheticSpec) and self.spec.as_file and isinstance(output, bytes):
+            output = wrap_as_file(self.spec.id, output)
+        return Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output, command)
+
+    def build_failure(self, error: ExecutionError) -> Failure:
+        unavailable = ((index, self.inputs[index]) for index in error.input_indices)
+        sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
+        return Failure(
+            self.id,
+            self.entry.attempt_id,
+            error.kind,
+            str(error),
+            sources,
+            error.unreachable_sources,
+            error.command,
+            error.is_inconclusive,
+        )
+
+    def compute_inline_result(self) -> Result:
+        assert isinstance(self.spec, SyntheticSpec)
+        inputs: list[Any] = self.inputs
+        output = compute_output(self.spec.id, inputs, self.spec.output_bytes)
+        if corruption := self.draw_corruption():
+            output = corrupt_output(output, corruption)
+        return self.build_result(output, combine_input_digests([sha256(value).digest() for value in inputs]))
+
+    def build_request(self) -> ExecutionRequest:
+        return ExecutionRequest(
+            *self.dispatch.partition_key,
+            task=self.entry.attempt_id & TASK_MASK,
+            spec=self.spec,
+            settings=self.partition.injector.settings,
+            inputs=self.inputs,
+            input_tasks=self.entry.input_tasks or [],
+            omits_all_inputs=self.entry.input_tasks == [],
+            cpus=self.dispatch.cpus,
+            memory_mb=self.dispatch.memory_mb,
+            corruption=self.draw_corruption(),
+            mount_fingerprints=self.partition.definition.mount_fingerprints,
+            run=self.partition.definition.run,
+            inline_bytes=self.entry.inline_bytes,
+        )
+
+    def list_input_replicas(self) -> list[tuple[int, bytes]]:
+        """Return the (task index, output digest) that the execution pins when it is prepared."""
+        inputs = zip(self.entry.input_tasks or (), self.inputs, strict=False)
+        return [(task, compute_output_digest(value)) for task, value in inputs if isinstance(value, FileSet)]
+
+    def build_inventory_entry(self, now: float) -> InventoryEntry:
+        return InventoryEntry(
+            execution=self.id,
+            attempt_id=self.entry.attempt_id,
+            hubs=self.entry.hubs,
+            role=self.dispatch.role,
+            remote_attempts=self.entry.remote_attempts,
+            input_digest=combine_input_digests(map(compute_output_digest, self.inputs)),
+            age_s=now - self.started_at if self.started_at else 0,
+            cpus=self.dispatch.cpus,
+            memory_mb=self.dispatch.memory_mb,
+        )

@@ -1,0 +1,50 @@
+"""Serves the schedulers' messages that concern a worker's files and use no slot."""
+
+import logging
+from collections.abc import Callable
+
+from forerun.concurrency import TaskSet
+from forerun.messages.worker import EndedJobs, FromWorker, GetMounts, Mounts, Recheck, Release, Replicate, Replicated
+from forerun.outputs import compute_output_digest
+from forerun.worker.executor import Executor
+from forerun.worker.request import ExecutionError
+
+logger = logging.getLogger(__name__)
+
+
+class FileRequests:
+    def __init__(self, executor: Executor, send_reply: Callable[[str, FromWorker], None]) -> None:
+        self._executor = executor
+        self._send_reply = send_reply
+        self._tasks = TaskSet()
+
+    def handle_message(self, scheduler: str, message: Release | Replicate | Recheck | GetMounts | EndedJobs) -> None:
+        match message:
+            case Release(key, replicas):
+                self._executor.release_replicas(*key, replicas)
+            case Recheck(key, tasks):
+                self._executor.recheck_inputs(*key, tasks)
+            case Replicate():
+                self._tasks.start_task(self._replicate_outputs(scheduler, message))
+            case GetMounts():
+                self._tasks.start_task(self._report_mounts(scheduler, message))
+            case EndedJobs(job_keys, resumable_keys):
+                for job_key in job_keys:
+                    self._executor.release_job(job_key)
+                self._executor.release_job_for_space(resumable_keys)
+
+    async def close(self) -> None:
+        await self._tasks.cancel_tasks()
+
+    async def _replicate_outputs(self, scheduler: str, message: Replicate) -> None:
+        replicas = list(zip(message.tasks, map(compute_output_digest, message.outputs), strict=True))
+        try:
+            await self._executor.replicate_outputs(message.partition_key, message.tasks, message.outputs)
+        except ExecutionError as error:
+            logger.warning("cannot copy %d outputs from other workers: %s", len(replicas), error)
+            replicas = []
+        self._send_reply(scheduler, Replicated(message.partition_key, replicas))
+
+    async def _report_mounts(self, scheduler: str, message: GetMounts) -> None:
+        fingerprints = await self._executor.get_mount_fingerprints(message.paths, message.job_key)
+        self._send_reply(scheduler, Mounts(message.job_key, fingerprints))

@@ -1,0 +1,455 @@
+"""The worker's state machine. It performs no I/O: events are method calls, and actions go to WorkerEffects.
+
+The caller delivers any number of events, then calls run_step, and calls it again at the time that it returns.
+"""
+
+from collections.abc import Iterator, Sequence
+from heapq import heappop, heappush
+from itertools import chain, count, takewhile
+from math import inf
+from random import Random
+from typing import Any
+
+from msgspec import msgpack
+
+from forerun.job.format.spec import SyntheticSpec, TaskSpec
+from forerun.lineage.tags import create_hub_matcher, encode_hub
+from forerun.messages.worker import (
+    COMPARE,
+    Cancel,
+    Contained,
+    DefinePartition,
+    Discard,
+    Dispatch,
+    EndedJobs,
+    ForgetPartition,
+    FromWorker,
+    Inventory,
+    Occupancy,
+    PartitionKey,
+    Ping,
+    Pong,
+    Recall,
+    Release,
+    RenewEarly,
+    Replicate,
+    Revoke,
+    StartEarly,
+    ToWorker,
+    list_replicas,
+)
+from forerun.outputs import Output
+from forerun.sink.records import CommandRecord
+from forerun.worker.request import ExecutionError
+from forerun.worker.slots.early_start import EarlyExecutions
+from forerun.worker.slots.effects import WorkerEffects
+from forerun.worker.slots.execution import AcceptedExecution, Selector, is_small_task
+from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
+from forerun.worker.slots.queue import ExecutionQueue
+from forerun.worker.slots.results import ResultTable
+
+LONG_RUNNING_S = 0.2
+LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
+OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
+OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
+# Revoked results that wait out an audit delay use no slot. Finding them at once would delay the host's other workers.
+RESULT_SCAN_DELAY_S = 0.3
+# These two bound the time for which messages wait behind short tasks.
+MAX_STARTS_PER_STEP = 512
+MAX_HASHING_PER_STEP_S = 0.02
+MAX_INLINE_INPUT_BYTES = 64 << 10  # Larger joins are hashed off the event loop.
+
+_decode_spec = msgpack.Decoder(TaskSpec).decode
+
+
+class WorkerSlots:
+    """Starts prepared executions in order of arrival, urgent ones first. The first of them waits until it fits.
+
+    An execution is queued while its inputs are fetched and staged, running while it has a slot, and finishing while its
+    outputs are hashed.
+    """
+
+    def __init__(
+        self,
+        effects: WorkerEffects,
+        rng: Random,
+        slots: int,
+        memory_mb: int,
+        corrupt_rate: float = 0,
+        slowdown: float = 1,
+    ) -> None:
+        self._effects = effects
+        self._partitions = PartitionTable(corrupt_rate, rng)
+        self._foreign_slots: dict[str, int] = {}  # As last reported to each connected scheduler.
+        self._free_slots = slots
+        self._free_memory_mb = memory_mb
+        self._slowdown = slowdown
+        self._queue = ExecutionQueue(slots)
+        self._running: dict[AcceptedExecution, None] = {}  # In order of start.
+        self._finishing: dict[AcceptedExecution, None] = {}
+        self._aborting: set[AcceptedExecution] = set()  # Dropped after their start, and perhaps not yet dead.
+        self._unconfirmed: list[tuple[str, Revoke | Cancel, Selector]] = []  # Each waits for one of those.
+        self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
+        self._results = ResultTable(effects)
+        self._early = EarlyExecutions(effects, self._results)
+        self._sequence = count()
+        self._occupancy_at = inf
+        self._result_scan_at = inf
+        self._step_hashing_s = 0.0
+
+    @property
+    def is_idle(self) -> bool:
+        return not any(self._iterate_accepted()) and self._results.flush_at == inf
+
+    def _iterate_accepted(self) -> Iterator[AcceptedExecution]:
+        return chain(self._finishing, self._running, self._queue.executions)
+
+    def list_job_keys(self) -> set[int]:
+        return {key.job_key for key in self._partitions.by_key}
+
+    def list_owners(self) -> set[str]:
+        """Return the connected schedulers that own a partition here."""
+        return {partition.owner for partition in self._partitions.by_key.values() if partition.owner is not None}
+
+    def add_scheduler(self, scheduler: str) -> None:
+        self._foreign_slots[scheduler] = 0
+        self._occupancy_at = -inf
+
+    def remove_scheduler(self, scheduler: str) -> None:
+        """The scheduler's executions continue, for its next connection or its successor."""
+        del self._foreign_slots[scheduler]
+        self._partitions.detach_owner(scheduler)
+        self._results.drop_messages(scheduler)
+
+    def send_message(self, scheduler: str, message: FromWorker) -> None:
+        if scheduler in self._foreign_slots:
+            self._results.add_message(scheduler, message)
+
+    def receive_messages(self, scheduler: str, messages: Sequence[ToWorker]) -> None:
+        find_owned = self._partitions.find_owned
+        for message in messages:
+            match message:
+                case Dispatch():
+                    if partition := find_owned(message.partition_key, scheduler):
+                        self._accept_dispatch(partition, message)
+                case StartEarly():
+                    self._start_early(message)
+                case RenewEarly(job_id):
+                    self._early.renew_leases(job_id)
+                case Discard(executions):
+                    self._results.discard_results(executions)
+                case DefinePartition() | Revoke() if self._partitions.is_fenced(message.partition_key, message.epoch):
+                    pass
+                case DefinePartition():
+                    self._define_partition(scheduler, message)
+                case Revoke():
+                    self._revoke_hub(scheduler, message)
+                case Cancel():
+                    self._cancel_executions(scheduler, message)
+                case Recall(executions):
+                    self._return_queued(scheduler, set(executions))
+                case Ping(sent_at):
+                    self._answer_ping(scheduler, sent_at)
+                case Release(key) if key not in self._partitions.by_key:  # Its run has ended.
+                    self._effects.handle_cache_message(scheduler, message)
+                case ForgetPartition() | Release() | Replicate() if not find_owned(message.partition_key, scheduler):
+                    pass
+                case ForgetPartition(key, has_ended):
+                    self._remove_partitions([key] if has_ended else [])
+                    self._partitions.detach_owner(scheduler, key)
+                case EndedJobs(job_keys, resumable_keys):
+                    # An owned partition may belong to a retry that the sender has not seen.
+                    orphans = [key for key, each in self._partitions.by_key.items() if each.owner is None]
+                    self._remove_partitions([key for key in orphans if key.job_key in job_keys + resumable_keys])
+                    self._effects.handle_cache_message(scheduler, self._early.exclude_live_keys(message))
+                case _:
+                    self._effects.handle_cache_message(scheduler, message)
+
+    def _answer_ping(self, scheduler: str, sent_at: float) -> None:
+        has_executions = any(each.partition.owner == scheduler for each in self._iterate_accepted())
+        is_idle = not (has_executions or self._results.has_unreported(scheduler))
+        pong = Pong(sent_at, self._effects.get_time(), is_idle, self._effects.get_disk_usage())
+        self._results.add_message(scheduler, pong)
+
+    def _define_partition(self, scheduler: str, definition: DefinePartition) -> None:
+        key, partitions = definition.partition_key, self._partitions
+        if key in partitions.by_key and partitions.by_key[key].definition.run != definition.run:
+            self._remove_partitions([key])
+        self._results.flush_reports()  # An ended execution must be in the inventory, or else be reported after it.
+        revoked = partitions.list_revoked(key.job_key)
+        if partitions.define_partition(scheduler, definition):
+            partition, now = partitions.by_key[key], self._effects.get_time()
+            entries, started_count = self._results.take_inventory(partition, now)
+            accepted = [each for each in self._iterate_accepted() if each.partition is partition]
+            entries += [execution.build_inventory_entry(now) for execution in accepted]
+            replicas = [(*replica, False) for execution in accepted for replica in execution.list_input_replicas()]
+            replicas += self._effects.list_replicas(key)
+            inventory = Inventory(key, definition.epoch, entries, replicas, revoked, started_count)
+            self._results.add_message(scheduler, inventory)
+            self._occupancy_at = -inf
+            self._return_unrevoked()
+
+    def _return_unrevoked(self) -> None:
+        for partition, execution_id in self._partitions.take_returned():
+            if partition.owner is not None:
+                self._results.add_returned(partition, execution_id)
+
+    def _remove_partitions(self, keys: list[PartitionKey]) -> None:
+        if keys:
+            self._drop_executions(lambda partition, _id, _hubs: partition.key in keys)
+        for key in keys:
+            if replicas := list_replicas(self._results.drop_partition(self._partitions.by_key[key])):
+                self._effects.handle_cache_message("", Release(key, replicas))
+            self._partitions.remove_partition(key)
+
+    def _start_early(self, start: StartEarly) -> None:
+        definition, dispatch = self._early.build_messages(start)
+        accepted = self._build_executions(self._partitions.create_partition(definition), dispatch)
+        self._early.add_execution(accepted[0], start.job_id)
+        self._queue.add_executions(accepted, dispatch.urgent)
+
+    def _check_early(self, now: float) -> None:
+        if expired_keys := self._early.take_expired(now):
+            self._drop_executions(lambda partition, _id, _hubs: partition.key.job_key in expired_keys)
+        for scheduler in self._foreign_slots:
+            self._results.add_message(scheduler, self._early.build_offers())
+
+    def _accept_dispatch(self, partition: WorkerPartition, dispatch: Dispatch) -> None:
+        accepted = self._build_executions(partition, dispatch)
+        if not (dispatch.early_key and accepted and self._early.claim_execution(accepted[0])):
+            self._queue.add_executions(accepted, dispatch.urgent)
+
+    def _build_executions(self, partition: WorkerPartition, dispatch: Dispatch) -> list[AcceptedExecution]:
+        shared_inputs, partitions = partition.definition.shared_inputs, self._partitions
+        hub_lists = {entry.hubs for entry in dispatch.entries} if partitions.has_revocations else ()
+        revoked = {hubs: hub for hubs in hub_lists if (hub := partitions.find_revoked_hub(partition.key.job_key, hubs))}
+        accepted = []
+        for execution_id, entry in enumerate(dispatch.entries, dispatch.first_execution):
+            if entry.hubs in revoked:
+                partitions.record_revoked_execution(partition, execution_id, revoked[entry.hubs])
+                continue
+            inputs: list[Any] = entry.inputs
+            for index, value in enumerate(inputs) if shared_inputs else ():
+                if type(value) is int:
+                    inputs[index] = shared_inputs[value]
+            spec = _decode_spec(entry.spec)
+            is_inline, is_small, sleep_s, cpu_s = False, False, 0.0, 0.0
+            if isinstance(spec, SyntheticSpec) and dispatch.role != COMPARE:
+                has_small_inputs = entry.input_tasks is None and sum(map(len, inputs)) <= MAX_INLINE_INPUT_BYTES
+                is_inline = has_small_inputs and spec.output_bytes <= entry.inline_bytes
+                is_small = is_inline or is_small_task(spec, inputs)
+                sleep_s, cpu_s = spec.sleep_ms * self._slowdown / 1000, spec.cpu_ms * self._slowdown / 1000
+            accepted.append(
+                AcceptedExecution(
+                    partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s, is_small
+                )
+            )
+        return accepted
+
+    def _revoke_hub(self, scheduler: str, revoke: Revoke) -> None:
+        job_key, hub = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
+        is_revoked = create_hub_matcher(revoke.cause.revoked_hubs)
+
+        def is_selected(partition: WorkerPartition, _id: int, hubs: bytes) -> bool:
+            return partition.key.job_key == job_key and is_revoked(hubs)
+
+        self._partitions.add_revocation(revoke)
+        for execution in self._drop_executions(is_selected):
+            self._partitions.record_revoked_execution(execution.partition, execution.id, hub)
+        self._confirm_containment(scheduler, revoke, is_selected)
+        self._return_unrevoked()
+        self._result_scan_at = min(self._result_scan_at, self._effects.get_time() + RESULT_SCAN_DELAY_S)
+
+    def _drop_revoked_results(self) -> None:
+        self._result_scan_at, partitions = inf, self._partitions
+
+        def record_if_revoked(partition: WorkerPartition, execution_id: int, hubs: bytes) -> bool:
+            if hub := partitions.find_revoked_hub(partition.key.job_key, hubs):
+                partitions.record_revoked_execution(partition, execution_id, hub)
+            return hub is not None
+
+        self._results.drop_delayed(record_if_revoked)
+
+    def _cancel_executions(self, scheduler: str, cancel: Cancel) -> None:
+        """A delayed result that this misses occupies no slot and is refused later, which is cheaper than a search."""
+        ids = set(cancel.executions)
+
+        def is_selected(partition: WorkerPartition, execution_id: int, _hubs: bytes) -> bool:
+            return execution_id in ids and partition.owner == scheduler
+
+        for execution in self._drop_executions(is_selected):
+            if cancel.cause is None:  # An inventory that lists it may have crossed the Cancel.
+                self._results.add_returned(execution.partition, execution.id)
+        self._confirm_containment(scheduler, cancel, is_selected)
+
+    def _confirm_containment(self, scheduler: str, message: Revoke | Cancel, is_selected: Selector) -> None:
+        if any(execution.matches(is_selected) for execution in self._aborting):
+            self._unconfirmed.append((scheduler, message, is_selected))
+        elif (cause := message.cause) and message.partition_key:
+            delay_s = self._effects.get_time() - cause.verdict_at
+            start_count = self._results.count_starts(is_selected, cause.verdict_at)
+            self.send_message(scheduler, Contained(message.partition_key, cause.root, delay_s, start_count))
+
+    def _drop_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
+        started = [execution for execution in chain(self._finishing, self._running) if execution.matches(is_selected)]
+        for execution in started:
+            execution.is_dropped = True
+            self._end_execution(execution, self._effects.get_time())
+            if not self._effects.abort_execution(execution):
+                self._aborting.add(execution)
+        return started + self._dequeue_executions(is_selected)
+
+    def _dequeue_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
+        selected = self._queue.remove_selected(is_selected)
+        for execution in selected:
+            execution.is_dropped = True
+            self._effects.abort_execution(execution)
+            if execution.dispatch.early_key:
+                self._early.remove_execution(execution)
+        return selected
+
+    def _return_queued(self, scheduler: str, ids: set[int]) -> None:
+        """An execution that has a free slot stays, because its transfer would only start again elsewhere."""
+        ids -= {execution.id for execution in self._queue.list_transfer_waits(self._free_slots)}
+        for execution in self._dequeue_executions(
+            lambda partition, each, _: each in ids and partition.owner == scheduler
+        ):
+            self._results.add_returned(execution.partition, execution.id)
+
+    def run_step(self) -> float:
+        """Do everything that is due, and return the time of the next step."""
+        now = self._effects.get_time()
+        if self._early.check_at <= now:
+            self._check_early(now)
+        if self._result_scan_at <= now:
+            self._drop_revoked_results()
+        sleeping, results, queue = self._sleeping, self._results, self._queue
+        self._step_hashing_s = 0.0
+        while sleeping and sleeping[0][0] <= now and self._step_hashing_s < MAX_HASHING_PER_STEP_S:
+            self._advance_execution(heappop(sleeping)[2], now)
+        has_startable = self._start_queued(now)
+        if queue.unprepared and self._prepare_queued(now) and self._free_slots:
+            has_startable = True
+        if self._occupancy_at <= now:
+            self._report_occupancy(now)
+        # Reporting when half of the prefetched work is done lets the refill arrive before the queue is empty.
+        if has_startable or results.flush_at <= now or len(results.ended) > len(queue.executions):
+            results.flush_reports()
+        if has_startable:
+            return now
+        wake_at = min(sleeping[0][0], self._result_scan_at) if sleeping else self._result_scan_at
+        return min(self._occupancy_at + OCCUPANCY_SLACK_S, results.flush_at, self._early.check_at, wake_at)
+
+    def _prepare_queued(self, now: float) -> bool:
+        """Returns whether an execution has begun its preparation."""
+        executions = self._queue.begin_preparations(now)
+        for execution in executions:
+            execution.request = execution.build_request()
+            if self._effects.prepare_request(execution, execution.request):
+                self._queue.mark_prepared(execution)
+            else:
+                self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
+        return bool(executions)
+
+    def _start_queued(self, now: float) -> bool:
+        """Returns whether more executions could start."""
+        queue, start_count, max_hashing_s = self._queue, 0, self._step_hashing_s + MAX_HASHING_PER_STEP_S
+        while self._free_slots and (execution := queue.find_next()):
+            dispatch = execution.dispatch
+            if dispatch.cpus > self._free_slots or dispatch.memory_mb > self._free_memory_mb:
+                break
+            if start_count >= MAX_STARTS_PER_STEP or self._step_hashing_s >= max_hashing_s:
+                return True
+            queue.remove_execution(execution)
+            execution.started_at = now
+            start_count += 1
+            self._free_slots -= dispatch.cpus
+            self._free_memory_mb -= dispatch.memory_mb
+            self._running[execution] = None
+            if self._occupancy_at == inf:
+                self._occupancy_at = now + LONG_RUNNING_S
+            if execution.sleep_s:
+                heappush(self._sleeping, (now + execution.sleep_s, next(self._sequence), execution))
+            else:
+                self._advance_execution(execution, now)
+        return False
+
+    def _advance_execution(self, execution: AcceptedExecution, now: float) -> None:
+        """Begin the phase that follows the sleep or the CPU burn."""
+        if execution.is_dropped:
+            return
+        if execution.cpu_s:
+            self._effects.burn_cpu(execution)
+        elif execution.is_inline:
+            self._end_execution(execution, now)
+        else:
+            called_at = self._effects.get_time()
+            if result := self._effects.run_prepared(execution):
+                execution.outcome = execution.build_result(result.output, result.input_digest)
+                hashing_s = self._effects.get_time() - called_at
+                self._step_hashing_s += hashing_s
+                self._end_execution(execution, now + hashing_s)
+
+    def end_preparation(self, execution: AcceptedExecution) -> None:
+        self._queue.mark_prepared(execution)
+
+    def end_abort(self, execution: AcceptedExecution) -> None:
+        self._aborting.discard(execution)
+        unconfirmed, self._unconfirmed = self._unconfirmed, []
+        for arguments in unconfirmed:
+            self._confirm_containment(*arguments)
+
+    def end_burn(self, execution: AcceptedExecution) -> None:
+        execution.cpu_s = 0
+        self._advance_execution(execution, self._effects.get_time())
+
+    def complete_execution(
+        self, execution: AcceptedExecution, output: Output, input_digest: bytes, command: CommandRecord | None = None
+    ) -> None:
+        if not execution.is_dropped:
+            execution.outcome = execution.build_result(output, input_digest, command)
+            self._end_execution(execution, self._effects.get_time())
+
+    def fail_execution(self, execution: AcceptedExecution, error: ExecutionError) -> None:
+        if not execution.is_dropped:
+            execution.outcome = execution.build_failure(error)
+            self._end_execution(execution, self._effects.get_time())
+
+    def release_slot(self, execution: AcceptedExecution) -> None:
+        if execution in self._running:
+            self._free_slot(execution, self._effects.get_time())
+            self._finishing[execution] = None
+
+    def _end_execution(self, execution: AcceptedExecution, now: float) -> None:
+        if execution in self._running:
+            self._free_slot(execution, now)
+        elif execution in self._finishing:
+            del self._finishing[execution]
+        else:  # Its preparation failed.
+            self._queue.remove_execution(execution)
+            execution.started_at = execution.ended_at = now
+        if execution.dispatch.early_key:
+            self._early.end_execution(execution)
+        else:
+            self._results.add_ended(execution, len(self._queue.executions))
+
+    def _free_slot(self, execution: AcceptedExecution, now: float) -> None:
+        del self._running[execution]
+        self._free_slots += execution.dispatch.cpus
+        self._free_memory_mb += execution.dispatch.memory_mb
+        execution.ended_at = now
+        if now - execution.started_at >= LONG_RUNNING_S:
+            self._occupancy_at = min(self._occupancy_at, now + OCCUPANCY_DELAY_PER_EXECUTION_S * len(self._running))
+
+    def _report_occupancy(self, now: float) -> None:
+        waits = self._queue.list_transfer_waits(self._free_slots)
+        self._occupancy_at = now + LONG_RUNNING_S if self._running or waits else inf
+        long_running = list(takewhile(lambda execution: now - execution.started_at >= LONG_RUNNING_S, self._running))
+        start_times = {execution: execution.started_at for execution in long_running}
+        start_times |= {execution: since for execution, since in waits.items() if now - since >= LONG_TRANSFER_S}
+        for scheduler, reported_slots in self._foreign_slots.items():
+            elapsed_s = {each.id: now - start_times[each] for each in start_times if each.partition.owner == scheduler}
+            foreign_slots = sum([each.dispatch.cpus for each in long_running if each.partition.owner != scheduler])
+            if elapsed_s or foreign_slots != reported_slots:
+                self._foreign_slots[scheduler] = foreign_slots
+                self._results.add_message(scheduler, Occupancy(foreign_slots, elapsed_s))

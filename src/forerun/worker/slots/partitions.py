@@ -1,0 +1,102 @@
+"""The partitions that a worker knows, their owners, and the hubs that those have revoked."""
+
+from collections.abc import Callable
+from random import Random
+from typing import NamedTuple
+
+from msgspec import msgpack
+
+from forerun.job.format.spec import JobSettings
+from forerun.lineage.tags import create_hub_matcher, encode_hub
+from forerun.messages.worker import DefinePartition, PartitionKey, Revoke
+from forerun.worker.synthetic.outputs import FaultInjector
+
+RETAINED_REVOCATION_COUNT = 256  # Forgetting one only lets a superseded execution run.
+
+
+class WorkerPartition:
+    """One run of a partition, over all its epochs."""
+
+    def __init__(self, definition: DefinePartition, injector: FaultInjector) -> None:
+        self.key = definition.partition_key
+        self.definition = definition
+        self.injector = injector
+        self.owner: str | None = None  # The scheduler whose present connection has defined the latest epoch.
+
+
+class _Revocation(NamedTuple):
+    message: Revoke
+    matches: Callable[[bytes], bool]
+    dropped: list[tuple[WorkerPartition, int]]  # With the execution id. Their owners have not been told.
+
+
+class PartitionTable:
+    def __init__(self, corrupt_rate: float, rng: Random) -> None:
+        self.by_key: dict[PartitionKey, WorkerPartition] = {}
+        self._corrupt_rate = corrupt_rate
+        self._rng = rng
+        self._revocations: dict[tuple[int, bytes], _Revocation] = {}  # By (job key, hub), oldest first.
+        self._returned: list[tuple[WorkerPartition, int]] = []
+
+    def find_owned(self, key: PartitionKey, scheduler: str) -> WorkerPartition | None:
+        """Return the partition unless a later epoch has fenced scheduler."""
+        partition = self.by_key.get(key)
+        return partition if partition is not None and partition.owner == scheduler else None
+
+    def is_fenced(self, key: PartitionKey, epoch: int) -> bool:
+        return key in self.by_key and epoch < self.by_key[key].definition.epoch
+
+    def create_partition(self, definition: DefinePartition) -> WorkerPartition:
+        """Return a partition that has no owner and is not in this table."""
+        settings = msgpack.decode(definition.settings, type=JobSettings)
+        return WorkerPartition(definition, FaultInjector(settings, self._corrupt_rate, self._rng))
+
+    def define_partition(self, scheduler: str, definition: DefinePartition) -> bool:
+        """Apply a definition that is not fenced. Returns whether it is the first of its epoch or connection."""
+        key = definition.partition_key
+        if key not in self.by_key:
+            self.by_key[key] = self.create_partition(definition)
+        partition = self.by_key[key]
+        is_first = partition.owner != scheduler or partition.definition.epoch != definition.epoch
+        partition.owner, partition.definition = scheduler, definition
+        for hub_key, (revoke, _, _) in list(self._revocations.items()) if is_first else ():
+            if revoke.partition_key == key and revoke.epoch < definition.epoch:
+                self._returned += self._revocations.pop(hub_key).dropped
+        return is_first
+
+    def detach_owner(self, scheduler: str, key: PartitionKey | None = None) -> None:
+        for partition in self.by_key.values():
+            if partition.owner == scheduler and key in (None, partition.key):
+                partition.owner = None
+
+    def remove_partition(self, key: PartitionKey) -> None:
+        self.by_key.pop(key).owner = None
+        for revocation in self._revocations.values():
+            revocation.dropped[:] = [each for each in revocation.dropped if each[0].key != key]
+
+    def add_revocation(self, revoke: Revoke) -> None:
+        hub_key = revoke.partition_key.job_key, encode_hub(revoke.cause.root)
+        previous = self._revocations.pop(hub_key, None)
+        matches = create_hub_matcher(revoke.cause.revoked_hubs)
+        self._revocations[hub_key] = _Revocation(revoke, matches, previous.dropped if previous else [])
+        if len(self._revocations) > RETAINED_REVOCATION_COUNT:
+            self._returned += self._revocations.pop(next(iter(self._revocations))).dropped
+
+    def find_revoked_hub(self, job_key: int, hubs: bytes) -> bytes | None:
+        revocations = self._revocations.items() if hubs else ()
+        return next((hub for (key, hub), each in revocations if key == job_key and each.matches(hubs)), None)
+
+    def record_revoked_execution(self, partition: WorkerPartition, execution: int, hub: bytes) -> None:
+        self._revocations[partition.key.job_key, hub].dropped.append((partition, execution))
+
+    @property
+    def has_revocations(self) -> bool:
+        return bool(self._revocations)
+
+    def list_revoked(self, job_key: int) -> list[int]:
+        return [each.message.cause.root for (key, _), each in self._revocations.items() if key == job_key]
+
+    def take_returned(self) -> list[tuple[WorkerPartition, int]]:
+        """Return the executions that lifted revocations had dropped. Their owners may still await them."""
+        returned, self._returned = self._returned, []
+        return returned

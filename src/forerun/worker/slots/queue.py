@@ -1,0 +1,90 @@
+"""The executions that wait for a slot, and the order in which they are prepared and started."""
+
+from collections import deque
+
+from forerun.worker.slots.execution import AcceptedExecution, Selector
+
+# A prepared execution holds files and a sandbox. These limits are in addition to one execution for each slot.
+EXTRA_PREPARED_COUNT = 3
+EXTRA_PREPARING_COUNT = 7
+SMALL_EXECUTIONS_PER_UNIT = 32  # This many small executions count as one, so that their inputs travel in batches.
+
+
+class ExecutionQueue:
+    """An execution is unprepared, then preparing, then prepared. An inline one is prepared from the start.
+
+    Preparation begins in queue order, and the first prepared execution starts next. So an execution is overtaken only
+    until it is prepared.
+    """
+
+    def __init__(self, slots: int) -> None:
+        self.executions: deque[AcceptedExecution] = deque()
+        self._slots = slots
+        self.unprepared: set[AcceptedExecution] = set()
+        self._preparing: dict[AcceptedExecution, float] = {}  # Since when.
+
+    def add_executions(self, executions: list[AcceptedExecution], is_urgent: bool) -> None:
+        self.unprepared.update([execution for execution in executions if not execution.is_inline])
+        if is_urgent:
+            self.executions.extendleft(executions)
+        else:
+            self.executions.extend(executions)
+
+    def begin_preparations(self, now: float) -> list[AcceptedExecution]:
+        """Return the executions that the caller must prepare now."""
+        selected: list[AcceptedExecution] = []
+        unprepared, preparing = self.unprepared, self._preparing
+        prepared_capacity = (self._slots + EXTRA_PREPARED_COUNT) * SMALL_EXECUTIONS_PER_UNIT
+        preparing_capacity = (self._slots + EXTRA_PREPARING_COUNT) * SMALL_EXECUTIONS_PER_UNIT
+        for execution in self.executions:
+            if not unprepared or prepared_capacity <= 0 or preparing_capacity <= 0:
+                break
+            if execution in unprepared:
+                unprepared.remove(execution)
+                preparing[execution] = now
+                selected.append(execution)
+            weight = 1 if execution.is_small else SMALL_EXECUTIONS_PER_UNIT
+            if execution in preparing:
+                preparing_capacity -= weight
+            else:
+                prepared_capacity -= weight
+        return selected
+
+    def mark_prepared(self, execution: AcceptedExecution) -> None:
+        self._preparing.pop(execution, None)
+
+    def find_next(self) -> AcceptedExecution | None:
+        """Return the first prepared execution, unless the head of the queue is about to begin its preparation."""
+        if not (self.unprepared or self._preparing):
+            return self.executions[0] if self.executions else None
+        for execution in self.executions:
+            if execution in self.unprepared:
+                if execution is self.executions[0]:
+                    break
+            elif execution not in self._preparing:
+                return execution
+        return None
+
+    def list_transfer_waits(self, free_slots: int) -> dict[AcceptedExecution, float]:
+        """Return the executions that would run in free_slots if they were prepared, and since when each waits."""
+        waits = {}
+        for execution in self.executions:
+            free_slots -= execution.dispatch.cpus
+            if free_slots < 0 or execution not in self._preparing:
+                break
+            waits[execution] = self._preparing[execution]
+        return waits
+
+    def remove_execution(self, execution: AcceptedExecution) -> None:
+        self.executions.remove(execution)
+        self._preparing.pop(execution, None)
+
+    def remove_selected(self, is_selected: Selector) -> list[AcceptedExecution]:
+        executions, self.executions = self.executions, deque()
+        selected: list[AcceptedExecution] = []
+        for execution in executions:
+            (selected if execution.matches(is_selected) else self.executions).append(execution)
+        for execution in selected:
+            self.unprepared.discard(execution)
+            self._preparing.pop(execution, None)
+        return selected

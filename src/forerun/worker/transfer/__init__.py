@@ -1,0 +1,1 @@
+"""Brings inputs and external files into the worker's cache."""
