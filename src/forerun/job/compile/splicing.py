@@ -10,8 +10,9 @@ from msgspec import msgpack
 from forerun.job.arrays import RaggedArray
 from forerun.job.format.spec import CommandSpec, encode_command, encode_leading_fields
 
-Fields = tuple[bytes, bytes]  # The one-byte header of the MessagePack array, and the items from `files` on.
+Fields = tuple[bytes, bytes]  # The header of the MessagePack array, and the items from `files` on.
 
+_ARRAY_16 = 0xDC  # Starts a MessagePack array of more than 15 items.
 _decode_command = msgpack.Decoder(CommandSpec).decode
 
 
@@ -25,8 +26,9 @@ class SpecSplicer:
         self._group_indices = np.full(len(specs), len(groups))  # The last index stands for no group.
         rows = np.fromiter(chain.from_iterable(groups), np.intp)
         self._group_indices[rows] = np.arange(len(groups)).repeat(list(map(len, groups)))
-        trailing_sizes = np.append(specs.lengths[self._first_rows] - self._leading_sizes, 0)
-        starts = specs.offsets[:-1] + (self._group_indices < len(groups))
+        header_sizes = np.array([_get_header_size(specs.get_row(row).data) for row in self._first_rows], np.intp)
+        trailing_sizes = np.append(specs.lengths[self._first_rows] - header_sizes - self._leading_sizes, 0)
+        starts = specs.offsets[:-1] + np.append(header_sizes, 0)[self._group_indices]
         ends = specs.offsets[1:] - trailing_sizes[self._group_indices]
         self._kept_sizes = ends - starts
         data = specs.values.tobytes()
@@ -39,7 +41,8 @@ class SpecSplicer:
     def encode_fields(self, group_index: int, spec: CommandSpec) -> Fields:
         """spec is the result of decode_spec, with other values from `files` on."""
         data = encode_command(spec)
-        return data[:1], data[self._leading_sizes[group_index] :]
+        header_size = _get_header_size(data)
+        return data[:header_size], data[header_size + self._leading_sizes[group_index] :]
 
     def join_specs(self, fields: Sequence[Fields]) -> RaggedArray:
         """Return the specs of all rows, given the new fields of each group."""
@@ -51,7 +54,7 @@ class SpecSplicer:
         data = bytearray()
         for start in range(0, len(parts), 4096):  # join needs 80 bytes for each part.
             data += b"".join(parts[start : start + 4096])
-        added_sizes = np.array([*(1 + len(tail) for _, tail in fields), 0])[self._group_indices]
+        added_sizes = np.array([*(len(header) + len(tail) for header, tail in fields), 0])[self._group_indices]
         return RaggedArray((self._kept_sizes + added_sizes).astype(np.int32), np.frombuffer(data, np.uint8))
 
     def iterate_parts(self, encode_fields: Callable[[int], Fields]) -> Iterator[bytes]:
@@ -60,3 +63,7 @@ class SpecSplicer:
         for index, part in zip(self._group_indices.tolist(), self._kept_parts, strict=True):
             header, tail = get_fields(index) if index < len(self._first_rows) else (b"", b"")
             yield from (header, part, tail)
+
+
+def _get_header_size(encoded_spec: bytes | memoryview) -> int:
+    return 3 if encoded_spec[0] == _ARRAY_16 else 1

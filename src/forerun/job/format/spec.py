@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from msgspec import Struct, msgpack, structs
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
-SANDBOX_VERSION = 1
+SANDBOX_VERSION = 2
 # Stands for the host's programs among the paths whose fingerprints a worker is asked for. Mounts are absolute paths.
 HOST_PROGRAMS = "host programs"
 STAMP_PREFIX = "stamp of "  # Before a mount among those paths, it asks for MountState.stamp.
@@ -109,7 +109,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     directories: list[ExternalDirectory] = []  # Those that are too large for files, sorted by name.
     declared_files: list[DeclaredFile] = []  # Sorted by name. Empty in partition-graph 2.
     real_mtimes: RealMtimes = RealMtimes()
-    # No further field fits: the compiler replaces the array's header, which has one byte for up to 15 items.
+    # Append new fields here, each with a default that is false.
 
     def list_declared_files(self) -> list[tuple[str, str, bytes]]:
         """Return the name, the path as submitted and the digest of each of declared_files."""
@@ -118,17 +118,17 @@ class CommandSpec(Struct, array_like=True, tag=1):
 
 
 def encode_leading_fields(spec: CommandSpec) -> bytes:
-    """Return an encoding that is as long as the part of encode_command's before files."""
-    return msgpack.encode((1, spec.id, spec.audit_delay_ms, spec.corrupt_attempts, spec.command, spec.outputs))
+    """Return the part of encode_command's result between the array's header and files."""
+    return msgpack.encode((1, spec.id, spec.audit_delay_ms, spec.corrupt_attempts, spec.command, spec.outputs))[1:]
 
 
 def encode_command(spec: CommandSpec) -> bytes:
-    """Encode spec without its optional fields if all are empty: a job's content digest covers these bytes."""
-    if spec.declared_files or spec.mtime_ranks or spec.mounts or spec.environment or spec.image:
+    """Encode spec with the fields of the oldest format that can hold it: a job's content digest covers these bytes."""
+    fields = structs.astuple(spec)
+    if any(fields[14:]):
         return msgpack.encode(spec)
-    return msgpack.encode(
-        (1, spec.id, spec.audit_delay_ms, spec.corrupt_attempts, spec.command, spec.outputs, spec.files, spec.timeout_s)
-    )
+    has_optional_fields = spec.declared_files or spec.mtime_ranks or spec.mounts or spec.environment or spec.image
+    return msgpack.encode((1, *fields[: 14 if has_optional_fields else 7]))
 
 
 TaskSpec = SyntheticSpec | CommandSpec
