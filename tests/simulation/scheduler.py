@@ -183,8 +183,9 @@ class SchedulerProcess(Process):
         omitting = [log[entry] for log, each in zip(logs, summaries, strict=True) for entry in each.omitting_entries]
         omitted_tasks = collect_omitted_tasks(omitting if claim.job.run > 1 else [])
         plan = REUSE_PLAN_FORMAT.decode(job.reuse_plans[index]) if job.reuse_plans else None
+        seed = self._sink.read_cost_seed(claim.job)
         partition = self.core.partitions.build_partition(
-            claim, StoredPartition(job.manifest, job.graphs[index], batches, counters, omitted_tasks, plan)
+            claim, StoredPartition(job.manifest, job.graphs[index], batches, counters, omitted_tasks, plan, seed)
         )
         self._deliver_event(self._add_partition, claim, partition)
 

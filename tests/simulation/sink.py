@@ -110,6 +110,12 @@ class Sink:
     def read_assignments(self, known_revision):
         return self._loop.rng.choice(self.history[known_revision:]) if self.draw_fault() else self.history[-1]
 
+    def read_cost_seed(self, record):
+        for key, job in reversed(self.jobs.items()):
+            if key < record.key and job.record.name == record.name and job.record.state in ("succeeded", "failed"):
+                return max((log[-1] for log in job.logs), key=lambda batch: batch.committed_at).job_step_costs
+        return b""
+
     def exchange_heartbeat(self, name, heartbeat):
         self._heartbeats[name] = heartbeat
         return self._heartbeats.copy()

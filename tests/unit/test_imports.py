@@ -12,7 +12,7 @@ LAYERS = [
     ["formats", "locks", "programs", "sink.records", "workloads"],
     ["job", "lineage.tags"],
     ["lineage", "net"],
-    ["config", "messages", "metrics"],
+    ["config", "costs", "messages", "metrics"],
     ["blobs", "cluster"],
     ["sink"],
     ["monitoring"],

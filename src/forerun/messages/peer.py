@@ -125,6 +125,13 @@ class HubAliases(Message):
     aliases: dict[bytes, bytes]
 
 
+class StepCosts(Message):
+    """Replaces a partition's samples in the receiver's table of the job's step costs."""
+
+    partition_key: PartitionKey
+    samples: bytes  # See costs/samples.py.
+
+
 class PeerPong(Message):
     """Answers a Ping."""
 
@@ -138,7 +145,7 @@ class Preempt(Message):
     worker: str
 
 
-PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | HubAliases | Ping | PeerPong | Preempt
+PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | HubAliases | StepCosts | Ping | PeerPong | Preempt
 
 
 def split_frames(messages: Iterable[PeerMessage]) -> Iterator[list[Raw]]:

@@ -191,6 +191,7 @@ class Result(Struct, array_like=True, gc=False):
     input_digest: bytes
     output: Output
     command: CommandRecord | None = None
+    duration_s: float | None = None  # In its slots.
 
 
 def list_replicas(results: Iterable[Result]) -> list[tuple[int, bytes]]:
@@ -256,6 +257,7 @@ class InventoryEntry(Struct, array_like=True, gc=False):
     memory_mb: int = 0
     output: Output | None = None  # None until the result is due.
     command: CommandRecord | None = None
+    duration_s: float | None = None
 
 
 class Inventory(Message):

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.reuse import ReusePlan
@@ -40,6 +41,7 @@ class StoredPartition(NamedTuple):
     counters: Counters
     omitted_tasks: frozenset[int] = frozenset()  # Those without which a task of any partition has committed.
     reuse_plan: ReusePlan | None = None
+    cost_seed: bytes = b""  # CommitBatch.job_step_costs of the previous job with the same name.
 
 
 class Components:
@@ -52,6 +54,10 @@ class Components:
         self.levels = narrow_integers(graph.levels)
         self.statistics = statistics = Statistics(counters)
         self.specs = specs = SpecTable(graph)
+        samples = next((batch.step_costs for batch in reversed(batches) if batch.step_costs), b"")
+        self.costs = costs = CostEstimates(
+            graph, list(map(str, range(manifest.level_count))), samples, stored.cost_seed
+        )
         self.steps = steps = StepTable(graph)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
@@ -63,7 +69,7 @@ class Components:
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
         self.holds = holds = HoldTable(tasks, attempts)
         self.commits = commits = CommitPipeline(
-            claim, log, tasks, outputs, exports, omissions, statistics, instructions
+            claim, log, tasks, outputs, exports, omissions, statistics, costs, instructions
         )
         self.rollbacks = rollbacks = Rollbacks(
             tasks, attempts, outputs, holds, exports, commits, statistics, instructions

@@ -133,6 +133,7 @@ class PartitionReactor:
             if execution:
                 self._instructions.request_executions([execution.attempt], execution.role)
         if produced:
+            parts.costs.record_outputs(vertices, [attempt.duration_s for attempt in produced], outputs)
             self._announce_produced(produced, vertices)
         if compared:
             self._apply_verdicts(compared, now)
@@ -187,7 +188,9 @@ class PartitionReactor:
             parts.statistics.add_counts(audit_failure_count=len(failed))
             for attempt, value in [(attempt, parts.outputs.get_output(attempt.vertex)) for attempt in failed]:
                 parts.failures.handle_mismatch(attempt, value)
-        audited = [attempt.vertex for attempt in passed if attempt.phase != CLOSED]
+        passed = [attempt for attempt in passed if attempt.phase != CLOSED]
+        audited = [attempt.vertex for attempt in passed]
+        parts.costs.record_verdicts(audited, [now - attempt.reported_at for attempt in passed])
         parts.tasks.mark_audited(audited)
         parts.frontier.release_attempts(audited)
 

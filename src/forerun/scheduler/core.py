@@ -21,6 +21,7 @@ from forerun.messages.peer import (
     PeerMessage,
     PeerPong,
     Preempt,
+    StepCosts,
     Subscribe,
     Superseded,
 )
@@ -55,6 +56,7 @@ from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.replication import Replicator
 from forerun.placement.shares import ShareAllocator, is_significant_change, sum_remaining_counts
 from forerun.placement.tables import Partition, PlacementTables
+from forerun.scheduler.costs import CostExchange
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.handover import HandoverPlanner
 from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
@@ -89,6 +91,7 @@ class Scheduler:
         self._preemptor = Preemptor(tables, self._dispatcher, active)
         self._early_starter = EarlyStarter(tables)
         self._handover = HandoverPlanner(name)
+        self._costs = CostExchange(self._peers, active)
         self._peer_clocks: dict[str, RemoteClock] = {}
         self._pending_claims: set[PartitionKey] = set()
         self._next_check_at = 0.0
@@ -199,6 +202,7 @@ class Scheduler:
 
     def add_peer(self, scheduler: str) -> None:
         self._peers.add_peer(scheduler)
+        self._costs.add_peer(scheduler)
         self._peer_clocks[scheduler] = RemoteClock()
         self._peers.queue_message(scheduler, Ping(self.effects.get_time()))
         self._ownership.record_contact(scheduler, connected=True)
@@ -223,6 +227,8 @@ class Scheduler:
                     for key, (reactor, _) in self._active.items():
                         if key.job_key == job_key:
                             reactor.add_aliases(aliases)
+                case StepCosts():
+                    self._costs.receive_samples(message)
                 case Ping(sent_at):
                     self._peers.queue_message(scheduler, PeerPong(sent_at, self.effects.get_time()))
                 case PeerPong(sent_at, peer_time):
@@ -277,6 +283,7 @@ class Scheduler:
         if assignments.revision >= self.partitions.assignments.revision:
             self.partitions.apply_assignments(assignments)
             self._ownership.record_assignments(assignments)
+            self._costs.remove_ended_jobs(assignments)
             self._shares.set_jobs([assignment.job for assignment in assignments.jobs])
             self._claim_partitions()
             self._update_quarantines()
@@ -301,6 +308,7 @@ class Scheduler:
         self._pending_claims.discard(expected.key)
 
     def add_partition(self, partition: Partition) -> None:
+        self._costs.add_partition(partition.reactor)
         self.partitions.add_partition(partition)
         if self._active.get(partition.reactor.key) is partition:
             self._early_starter.claim_executions(partition.reactor, self.effects.get_time())
@@ -355,6 +363,7 @@ class Scheduler:
         self._has_ticked = True
         if is_check_due := now >= self._next_check_at:
             self._next_check_at = now + LIVENESS_INTERVAL_S
+            self._costs.exchange_samples()
             self._check_workers(now)
             self._offer_partition(now)
         if now >= self._next_ping_at:

@@ -2,10 +2,12 @@
 
 import asyncio
 from concurrent.futures import Executor
+from contextlib import suppress
 
 import numpy.ma  # noqa: F401  np.unique imports it on first use, which would delay a scheduler's first job.
 from msgspec.structs import replace
 
+from forerun.errors import ForerunError
 from forerun.job.format.codec import decode_graph, decode_manifest
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
@@ -14,16 +16,28 @@ from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
 from forerun.partition.takeover.replay import collect_omitted_tasks
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommitBatch, Counters
+from forerun.sink.records import CommitBatch, Counters, JobRecord
 
 ENTRIES_PER_READ = 64
+SEED_TIMEOUT_S = 1.0  # The partition starts without a seed if the stores that hold it are silent.
 
 
 async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> StoredPartition:
-    (manifest, graph, plan), (batches, counters, omitted_tasks) = await asyncio.gather(
-        _read_submission(sink, claim, executor), _read_logs(sink, claim)
+    (manifest, graph, plan), (batches, counters, omitted_tasks), cost_seed = await asyncio.gather(
+        _read_submission(sink, claim, executor), _read_logs(sink, claim), _read_cost_seed(sink, claim.job)
     )
-    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan)
+    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, cost_seed)
+
+
+async def _read_cost_seed(sink: SinkClient, job: JobRecord) -> bytes:
+    with suppress(ForerunError, TimeoutError):  # The previous job may be deleted meanwhile.
+        async with asyncio.timeout(SEED_TIMEOUT_S):
+            if progress := await sink.find_previous_job(job):
+                previous, summaries = progress
+                partition = max(range(len(summaries)), key=lambda index: summaries[index].committed_at)
+                digests = (await sink.read_logs(previous, {partition: 0}))[partition]
+                return b"".join(batch.job_step_costs for batch in await sink.read_batches(digests[-1:]))
+    return b""
 
 
 async def _read_submission(

@@ -64,8 +64,8 @@ def apply_inventory(
             if entry.execution not in executions.by_worker.get(name, ()):
                 executions.attach_execution(tables.loads.by_name[name], attempt, entry, now)
             if entry.output is not None:
-                tag = entry.attempt_id, entry.hubs
-                results.append(Result(entry.execution, *tag, entry.input_digest, entry.output, entry.command))
+                outcome = entry.input_digest, entry.output, entry.command, entry.duration_s
+                results.append(Result(entry.execution, entry.attempt_id, entry.hubs, *outcome))
         elif entry.output is None:
             cancelled.append(entry.execution)
         elif (state := reactor.get_result_state(entry)) != VERIFIED:

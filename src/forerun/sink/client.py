@@ -132,6 +132,12 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
         return reply if isinstance(reply, JobRecord) else None
 
+    async def find_previous_job(self, job: JobRecord) -> JobProgress | None:
+        """See FindPreviousJob."""
+        request = protocol.FindPreviousJob(job.name, job.key)
+        progress: JobProgress | None = await self._pool.call_any(request, JobProgress | None)
+        return progress
+
     async def get_job(self, job_id: str) -> JobProgress:
         return await self.wait_for_job(job_id, 0)
 

@@ -140,6 +140,13 @@ class WatchAssignments(Struct, tag=True):
     after_key: int = 0
 
 
+class FindPreviousJob(Struct, tag=True):
+    """Answered by the JobProgress of the latest job with this name that has succeeded or failed, or by None."""
+
+    name: str
+    before_key: int
+
+
 class PinMounts(Struct, tag=True):
     job: JobRecord
     fingerprints: dict[str, bytes]

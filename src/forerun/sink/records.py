@@ -100,6 +100,8 @@ class CommitBatch(Struct):
     stored: list[int] = []  # Those of tasks that are not published, but whose reused blobs the stores hold.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
+    step_costs: bytes = b""  # The partition's samples (costs/samples.py), unless they are those of an earlier entry.
+    job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

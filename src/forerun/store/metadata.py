@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forerun.errors import InvalidInputError
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
-from forerun.sink.protocol import AppendBatch, JobImage, LogEntry, Segment
+from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, Segment
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
@@ -35,6 +35,8 @@ class Metadata:
     def __init__(self, records: ReplicatedRecords, read_blobs: Callable[[list[bytes]], Awaitable[list[bytes]]]) -> None:
         self._records = records
         self._read_blobs = read_blobs
+        self._keys_by_name = defaultdict[str, list[int]](list)  # Of jobs, ascending. Some may be deleted.
+        self._last_indexed_key = ""
 
     async def list_jobs(self) -> list[JobRecord]:
         return [assignment.job for assignment in (await self._records.read_records()).read_table(tables.JOBS).values()]
@@ -49,6 +51,20 @@ class Metadata:
         if deleted:
             return take_page(records.require_record(tables.TOMBSTONES, key) for key in keys)
         return take_page(records.require_record(tables.JOBS, key).job for key in keys)
+
+    async def find_previous_job(self, request: FindPreviousJob) -> JobProgress | None:
+        records = await self._records.read_records()
+        keys = records.list_keys(tables.JOBS)
+        for key in keys[bisect_right(keys, self._last_indexed_key) :]:
+            self._keys_by_name[records.require_record(tables.JOBS, key).job.name].append(int(key))
+            self._last_indexed_key = key
+        running_keys = set(tables.list_job_keys(records, tables.RUNNING_JOBS))
+        for job_key in reversed(self._keys_by_name.get(request.name, ())):
+            if job_key < request.before_key and job_key not in running_keys:
+                assignment = tables.get_assignment(records, job_key)
+                if assignment and assignment.job.state != "cancelled":
+                    return assignment.job, [log.summary for log in tables.list_log_states(records, assignment.job)]
+        return None
 
     async def list_sealed_digests(self) -> Mapping[int, list[bytes]]:
         digests = defaultdict[int, list[bytes]](list)

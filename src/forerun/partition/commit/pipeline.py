@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
 from forerun.outputs import Output
@@ -43,6 +44,7 @@ class CommitPipeline:
         exports: Exports,
         omissions: Omissions,
         statistics: Statistics,
+        costs: CostEstimates,
         instructions: Instructions,
     ) -> None:
         self.committed_count = int(log.committed[: tasks.task_count].sum())
@@ -56,6 +58,8 @@ class CommitPipeline:
         self._exports = exports
         self._omissions = omissions
         self._statistics = statistics
+        self._costs = costs
+        self._logged_samples = costs.encoded_samples
         self._instructions = instructions
         self._groups = GroupCounter(log.graph, log.committed)
         self._log_length = log.length
@@ -162,6 +166,10 @@ class CommitPipeline:
         self._is_urgent = bool(self._verified) and len(attempts) < MAX_BATCH_TASKS
         self._has_exports = self._has_exports and bool(self._verified)
         self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(batch.failures)
+        if self._is_settlement_recorded:
+            batch.job_step_costs = self._costs.encode_job_samples()
+        if self._logged_samples is not self._costs.encoded_samples:
+            batch.step_costs = self._logged_samples = self._costs.encoded_samples
         if batch.omitted_inputs:
             self._omitting_entries = [*self._omitting_entries, self._log_length]
         self._groups.record_commits(vertices)

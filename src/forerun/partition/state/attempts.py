@@ -64,6 +64,7 @@ class Attempt(Struct, gc=False, eq=False):
     primary_execution: int = 0
     audit_execution: int = 0
     reported_at: float = 0
+    duration_s: float | None = None  # Of the primary execution.
     digest: bytes = b""
     audit_digest: bytes = b""
     unhashed_audit: bytes | None = None  # An audit's output until the primary's arrives, which is probably equal.
@@ -199,7 +200,7 @@ class AttemptTable:
             else:
                 attempt.phase -= AWAITS_PRIMARY
                 attempt.worker, attempt.primary_execution, attempt.command = site, result.execution, result.command
-                attempt.digest = compute_output_digest(output)
+                attempt.digest, attempt.duration_s = compute_output_digest(output), result.duration_s
                 if (audit := attempt.unhashed_audit) is not None:
                     attempt.audit_digest = attempt.digest if audit == output else compute_output_digest(audit)
                     attempt.unhashed_audit = None

@@ -45,6 +45,7 @@ class _RetainedResult(Struct, gc=False):
             age_s=now - self.started_at,
             output=result.output if is_due else None,
             command=result.command if is_due else None,
+            duration_s=result.duration_s,
         )
 
 
@@ -180,7 +181,8 @@ class ResultTable:
                 self._recent_ends.append((ended_at, started_at, partition, execution.id, execution.entry.hubs))
                 if type(outcome) is Result:
                     report.ended_count += 1
-                    report.busy_s += ended_at - started_at + mean_hashing_s
+                    outcome.duration_s = ended_at - started_at + mean_hashing_s
+                    report.busy_s += outcome.duration_s
                     self._add_result(report, execution, outcome)
                 elif type(outcome) is Failure:
                     report.failures.append(outcome)

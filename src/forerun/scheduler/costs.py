@@ -1,0 +1,50 @@
+"""Shares the samples of step costs between the partitions of a job, whichever schedulers own them."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+
+from forerun.costs.samples import decode_samples
+from forerun.costs.table import CostTable
+from forerun.messages.peer import StepCosts
+from forerun.messages.worker import PartitionKey
+from forerun.partition.reactor import PartitionReactor
+from forerun.placement.tables import Partition
+from forerun.scheduler.routing import PeerOutbox
+from forerun.sink.records import Assignments
+
+
+class CostExchange:
+    """Keeps a table for every running job, because this scheduler may take over one of its partitions."""
+
+    def __init__(self, peers: PeerOutbox, partitions: Mapping[PartitionKey, Partition]) -> None:
+        self._peers = peers
+        self._partitions = partitions
+        self._tables = defaultdict[int, CostTable](CostTable)  # By job key.
+        self._sent: dict[PartitionKey, bytes] = {}
+
+    def add_partition(self, reactor: PartitionReactor) -> None:
+        if reactor.claim.job.partition_count > 1:
+            reactor.parts.costs.attach_table(self._tables[reactor.key.job_key])
+
+    def add_peer(self, scheduler: str) -> None:
+        for key, samples in self._sent.items():
+            self._peers.queue_message(scheduler, StepCosts(key, samples))
+
+    def receive_samples(self, message: StepCosts) -> None:
+        job_key, partition = message.partition_key
+        if message.partition_key not in self._partitions:
+            self._tables[job_key].set_samples(partition, decode_samples(message.samples))
+
+    def exchange_samples(self) -> None:
+        previous, self._sent = self._sent, {}
+        for key, (reactor, _) in self._partitions.items():
+            reactor.parts.costs.refresh_estimates()
+            if (samples := reactor.parts.costs.encoded_samples) and reactor.claim.job.partition_count > 1:
+                self._sent[key] = samples
+                if samples is not previous.get(key):
+                    self._peers.broadcast_message(StepCosts(key, samples))
+
+    def remove_ended_jobs(self, assignments: Assignments) -> None:
+        for job_key in self._tables.keys() - {assignment.job.key for assignment in assignments.jobs}:
+            if job_key <= assignments.revision:
+                del self._tables[job_key]
