@@ -29,6 +29,7 @@ class CostEstimates:
         self.row_indices = row_indices[graph.levels]  # By own task. The last row never has a sample.
         self.version = 0  # Changes with the estimates.
         self.encoded_samples = logged_samples  # Of this partition. Replaced whenever those of a step have doubled.
+        self._logged_samples = logged_samples
         self._partition = graph.index
         self._seed = seed
         self._step_names = [step_names[step] for step in steps.tolist()]
@@ -78,6 +79,10 @@ class CostEstimates:
             self._read_table()
         if has_samples or is_outdated:
             self._compute_estimates()
+
+    def take_unlogged_samples(self) -> bytes:
+        previous, self._logged_samples = self._logged_samples, self.encoded_samples
+        return b"" if previous is self.encoded_samples else self.encoded_samples
 
     def encode_job_samples(self) -> bytes:
         """Return the whole table, as the seed of the next job."""

@@ -1,6 +1,7 @@
 """Every event of one partition under one epoch. Events come in batches, and actions leave as Instructions."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Hashable, Sequence
+from typing import Any
 
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
@@ -23,7 +24,7 @@ from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.retries import Site
 from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.reuse.handler import ResultReuse
-from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution
+from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution, Requirements
 from forerun.partition.state.outputs import BlobOutput
 from forerun.sink.records import Assignment
 
@@ -60,10 +61,22 @@ class PartitionReactor:
             (self._reuse or parts.queue).offer_tasks(runnable)
         return parts.queue.ready_count if parts.commits.allows_launches else 0
 
-    def launch_attempts(self, count: int, now: float) -> list[Attempt]:
-        """Open up to count attempts, and return those whose primary execution is due."""
+    def set_size_classifier(self, classify: Callable[[Requirements], Hashable]) -> None:
+        """Until the first call, every task has the size class None."""
+        buckets = self.parts.queue.buckets
+        buckets.set_sizes([classify(self.parts.attempts.build_requirements(each)) for each in buckets.example_vertices])
+
+    def count_launchable_by_size(self) -> dict[Any, int]:
+        return self.parts.queue.buckets.count_by_size() if self.count_launchable() else {}
+
+    def get_best_rank(self, size: Hashable) -> int:
+        """size must have a launchable task. A lower rank launches first."""
+        return self.parts.queue.buckets.get_best_rank(size)
+
+    def launch_attempts(self, count: int, now: float, size: Hashable = None) -> list[Attempt]:
+        """Open up to count attempts of a size class, and return those whose primary execution is due."""
         parts = self.parts
-        vertices = parts.queue.launch_tasks(count, now)
+        vertices = parts.queue.launch_tasks(count, now, size)
         attempts = parts.attempts.open_attempts(vertices, now)
         parts.statistics.add_counts(attempt_count=len(attempts))
         for vertex in parts.attempts.histories.keys() & vertices:

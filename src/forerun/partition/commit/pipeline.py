@@ -59,7 +59,6 @@ class CommitPipeline:
         self._omissions = omissions
         self._statistics = statistics
         self._costs = costs
-        self._logged_samples = costs.encoded_samples
         self._instructions = instructions
         self._groups = GroupCounter(log.graph, log.committed)
         self._log_length = log.length
@@ -157,6 +156,7 @@ class CommitPipeline:
         values, published = self._select_logged_values(attempts, vertices)
         if attempts or self._failures:
             self._committed_at = self._instructions.get_wall_time()
+        self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
         batch = self.in_flight = self._build_batch(attempts, vertices, values, domains)
         self._statistics.add_counts(
             command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
@@ -165,11 +165,6 @@ class CommitPipeline:
         self._failures, self._superseded, self._adopted_ids = [], [], None
         self._is_urgent = bool(self._verified) and len(attempts) < MAX_BATCH_TASKS
         self._has_exports = self._has_exports and bool(self._verified)
-        self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(batch.failures)
-        if self._is_settlement_recorded:
-            batch.job_step_costs = self._costs.encode_job_samples()
-        if self._logged_samples is not self._costs.encoded_samples:
-            batch.step_costs = self._logged_samples = self._costs.encoded_samples
         if batch.omitted_inputs:
             self._omitting_entries = [*self._omitting_entries, self._log_length]
         self._groups.record_commits(vertices)
@@ -248,6 +243,8 @@ class CommitPipeline:
             stored=[first_task + vertex for vertex in stored if not flags[vertex] & PUBLISH_FLAG],
             omitted_inputs=omitted_inputs,
             omissions=omissions.take_unlogged(),
+            job_step_costs=self._costs.encode_job_samples() if self._is_settlement_recorded else b"",
+            step_costs=self._costs.take_unlogged_samples(),
         )
 
     def _select_logged_values(

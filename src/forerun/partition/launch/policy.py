@@ -1,14 +1,14 @@
 """A partition's ready queue: which task launches next, and which tasks are throttled."""
 
 from array import array
-from collections import deque
-from heapq import heappop, heappush
+from collections.abc import Hashable
 from math import inf
 
 import numpy as np
 
 from forerun.job.format.graph import PartitionGraph
 from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING, TaskTable, copy_to_array
+from forerun.partition.launch.buckets import RankedBuckets
 from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
 from forerun.partition.launch.ranking import MAX_WAVE_COUNT, WIDE_JOIN_INPUT_COUNT, Ranking
 from forerun.partition.launch.throttle import AuditEstimates, ExposureEstimator
@@ -30,7 +30,6 @@ class ReadyQueue:
         self, graph: PartitionGraph, tasks: TaskTable, estimator: ExposureEstimator, speculation: bool
     ) -> None:
         self.estimates = AuditEstimates()
-        self.ready_count = 0  # An upper bound, because it includes entries that a rollback made obsolete.
         self._tasks = tasks
         self._speculation = speculation
         self._estimator = estimator
@@ -51,10 +50,12 @@ class ReadyQueue:
         self._level_count = int((graph.levels + graph.heights).max()) + 1
         self._launch_count = 0
         self._first_launch_at = inf
-        self._task_ranks = self._ranking.compute_ranks(self._wave_count)
-        self._queued = bytearray(graph.task_count)
-        self._buckets: dict[int, deque[int]] = {}
-        self._bucket_ranks: list[int] = []  # A heap of the keys of _buckets.
+        self.buckets = RankedBuckets(graph, self._ranking.compute_ranks(self._wave_count))
+
+    @property
+    def ready_count(self) -> int:
+        """An upper bound, because it includes entries that a rollback made obsolete."""
+        return self.buckets.count_tasks()
 
     def require_verified_inputs(self, vertex: int) -> None:
         """Stop speculating on a task that failed on unverified inputs, unless one of them is superseded."""
@@ -65,13 +66,13 @@ class ReadyQueue:
 
     def is_throttled(self, vertex: int) -> bool:
         """Return whether a WAITING task whose inputs all exist is throttled."""
-        return not self._queued[vertex]
+        return not self.buckets.is_queued[vertex]
 
     def count_throttled(self) -> int:
         tasks = self._tasks
         is_waiting = np.frombuffer(tasks.states, np.uint8, tasks.task_count) == WAITING
         is_runnable = is_waiting & (np.frombuffer(tasks.missing_counts, np.int32) == 0)
-        return int(np.count_nonzero(is_runnable & ~np.frombuffer(self._queued, np.bool_)))
+        return int(np.count_nonzero(is_runnable & ~np.frombuffer(self.buckets.is_queued, np.bool_)))
 
     def offer_tasks(self, vertices: list[int]) -> None:
         """Queue tasks whose inputs all exist. A waiting task is offered again whenever an input is verified."""
@@ -84,7 +85,7 @@ class ReadyQueue:
                 if infer_exposure(vertex) <= limit:
                     del throttled[vertex]
             vertices = [vertex for vertex in vertices if vertex not in throttled]
-        self._enqueue_tasks(vertices)
+        self.buckets.add_tasks(vertices)
 
     def recheck_throttled(self, now: float) -> None:
         """Queue the throttled tasks whose exposure has fallen. Distant audits lower it without any offer."""
@@ -102,7 +103,7 @@ class ReadyQueue:
             if self._tasks.missing_counts[vertex] or self._tasks.states[vertex] != WAITING:
                 continue
             if self._estimator.estimate_exposure(vertex, limit) <= limit:
-                self._enqueue_tasks([vertex])
+                self.buckets.add_tasks([vertex])
             else:
                 throttled[vertex] = None
 
@@ -118,18 +119,12 @@ class ReadyQueue:
             vertices = [vertex for vertex in self._throttled if self._window_levels[vertex] <= self._last_level]
             for vertex in vertices:
                 del self._throttled[vertex]
-            self._enqueue_tasks(vertices)
+            self.buckets.add_tasks(vertices)
 
-    def launch_tasks(self, count: int, now: float) -> list[int]:
-        """Open attempts for up to count of the best tasks. Fewer are returned only if the queue is empty."""
-        buckets, bucket_ranks = self._buckets, self._bucket_ranks
+    def launch_tasks(self, count: int, now: float, size: Hashable = None) -> list[int]:
+        """Open attempts for up to count of the best tasks of a size class. Fewer mean that none is left."""
         launched: list[int] = []
-        while bucket_ranks and len(launched) < count:
-            bucket = buckets[bucket_ranks[0]]
-            vertices = [bucket.popleft() for _ in range(min(count - len(launched), len(bucket)))]
-            if not bucket:
-                del buckets[heappop(bucket_ranks)]
-            self.ready_count -= len(vertices)
+        while len(launched) < count and (vertices := self.buckets.take_tasks(size, count - len(launched))):
             launched += self._select_launchable(vertices)
         self._tasks.open_attempts(launched)
         self._launch_count += len(launched)
@@ -138,13 +133,12 @@ class ReadyQueue:
         return launched
 
     def _select_launchable(self, dequeued: list[int]) -> list[int]:
-        tasks, queued, suspect_inputs = self._tasks, self._queued, self._suspect_inputs
+        tasks, suspect_inputs = self._tasks, self._suspect_inputs
         states, missing_counts = tasks.states, tasks.missing_counts
         limit, estimate_exposure = self.estimates.exposure_limit, self._estimator.estimate_exposure
         levels, last_level = self._window_levels, self._last_level
         launchable = []
         for vertex in dequeued:
-            queued[vertex] = 0
             if missing_counts[vertex] or states[vertex] != WAITING:
                 continue
             if vertex in suspect_inputs:
@@ -162,18 +156,6 @@ class ReadyQueue:
         self._estimator.estimate_exposure(vertex, inf)
         self._tasks.open_attempts([vertex])
 
-    def _enqueue_tasks(self, vertices: list[int]) -> None:
-        queued, buckets, task_ranks = self._queued, self._buckets, self._task_ranks
-        for vertex in vertices:
-            if not queued[vertex]:
-                queued[vertex] = 1
-                self.ready_count += 1
-                rank = task_ranks[vertex]
-                if rank not in buckets:
-                    buckets[rank] = deque()
-                    heappush(self._bucket_ranks, rank)
-                buckets[rank].append(vertex)
-
     def _merge_short_waves(self, now: float) -> None:
         """Halve the wave count unless an average level of a wave keeps the slots busy until its audits return."""
         self._first_launch_at = min(self._first_launch_at, now)
@@ -181,17 +163,10 @@ class ReadyQueue:
         min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)
         if self._tasks.task_count < self._wave_count * self._level_count * min_width:
             self._wave_count //= 2
-            self._set_ranks(self._ranking.compute_ranks(self._wave_count))
+            self.buckets.set_ranks(self._ranking.compute_ranks(self._wave_count))
 
     def prefer_depth(self) -> None:
         """From now on launch the tasks nearest to a final result first, which keeps the fewest outputs alive."""
         if self._wave_count:
             self._wave_count = 0
-            self._set_ranks(self._ranking.compute_depth_first_ranks())
-
-    def _set_ranks(self, task_ranks: "array[int]") -> None:
-        self._task_ranks = task_ranks
-        vertices = [vertex for rank in sorted(self._buckets) for vertex in self._buckets[rank]]
-        self._queued, self._buckets, self._bucket_ranks = bytearray(len(self._queued)), {}, []
-        self.ready_count = 0
-        self._enqueue_tasks(vertices)
+            self.buckets.set_ranks(self._ranking.compute_depth_first_ranks())

@@ -144,9 +144,11 @@ class AttemptTable:
 
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""
-        vertex = attempt.vertex
-        memory_mb, history = self._memory_mb[vertex], self.histories.get(vertex)
-        attempt.requirements = Requirements(
+        attempt.requirements = self.build_requirements(attempt.vertex, self.histories.get(attempt.vertex))
+
+    def build_requirements(self, vertex: int, history: TaskHistory | None = None) -> Requirements:
+        memory_mb = self._memory_mb[vertex]
+        return Requirements(
             cpus=self._cpus[vertex],
             memory_mb=memory_mb,
             preferred_memory_mb=memory_mb << history.memory_doubling_count if history else 0,

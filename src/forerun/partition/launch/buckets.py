@@ -1,0 +1,91 @@
+"""Queued tasks by size class and rank."""
+
+from array import array
+from collections import deque
+from collections.abc import Hashable, Iterable
+from heapq import heappop, heappush
+
+import numpy as np
+
+from forerun.job.format.graph import HUB_FLAG, PartitionGraph
+from forerun.lineage.tasks import copy_to_narrow_array
+from forerun.partition.state.attempts import WIDE_INPUT_COUNT
+
+
+class _SizeQueue:
+    def __init__(self) -> None:
+        self.task_count = 0
+        self.buckets: dict[int, deque[int]] = {}  # By rank.
+        self.ranks: list[int] = []  # A heap of the keys of buckets.
+
+
+class RankedBuckets:
+    """Tasks of equal size class and rank leave in their order of arrival. A *kind* is a set of equal requirements."""
+
+    def __init__(self, graph: PartitionGraph, task_ranks: "array[int]") -> None:
+        keys = graph.memory_mb.astype(np.int64) << 18 | graph.cpus.astype(np.int64) << 2 | graph.flags & HUB_FLAG
+        keys |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
+        if len(graph.mount_set_indices):
+            keys = np.unique(keys, return_inverse=True)[1] * len(graph.mount_sets) + graph.mount_set_indices
+        starts = np.flatnonzero(np.diff(keys, prepend=-1))  # Sorting only the runs is quick if most tasks are alike.
+        _, examples, kinds = np.unique(keys[starts], return_index=True, return_inverse=True)
+        self.example_vertices: list[int] = starts[examples].tolist()  # By kind.
+        self.is_queued = bytearray(graph.task_count)
+        self._kinds = copy_to_narrow_array(kinds.repeat(np.diff(starts, append=graph.task_count)))
+        self._task_ranks = task_ranks
+        self._queues: dict[Hashable, _SizeQueue] = {}
+        self.set_sizes([None] * len(examples))
+
+    def set_sizes(self, sizes: list[Hashable]) -> None:
+        """sizes has the size class of each of example_vertices."""
+        vertices = self._take_all()
+        self._queues = {size: _SizeQueue() for size in dict.fromkeys(sizes)}
+        self._queues_by_kind = [self._queues[size] for size in sizes]
+        self.add_tasks(vertices)
+
+    def set_ranks(self, task_ranks: "array[int]") -> None:
+        if task_ranks != self._task_ranks:
+            self._task_ranks = task_ranks
+            self.add_tasks(self._take_all())
+
+    def count_tasks(self) -> int:
+        return sum([queue.task_count for queue in self._queues.values()])
+
+    def count_by_size(self) -> dict[Hashable, int]:
+        return {size: queue.task_count for size, queue in self._queues.items() if queue.task_count}
+
+    def get_best_rank(self, size: Hashable) -> int:
+        return self._queues[size].ranks[0]
+
+    def add_tasks(self, vertices: Iterable[int]) -> None:
+        is_queued, task_ranks, kinds, queues = self.is_queued, self._task_ranks, self._kinds, self._queues_by_kind
+        for vertex in vertices:
+            if not is_queued[vertex]:
+                is_queued[vertex] = 1
+                queue, rank = queues[kinds[vertex]], task_ranks[vertex]
+                queue.task_count += 1
+                if rank not in queue.buckets:
+                    queue.buckets[rank] = deque()
+                    heappush(queue.ranks, rank)
+                queue.buckets[rank].append(vertex)
+
+    def take_tasks(self, size: Hashable, count: int) -> list[int]:
+        """Remove up to count of the tasks that have the best rank of their size class."""
+        queue = self._queues[size]
+        if not queue.ranks:
+            return []
+        bucket = queue.buckets[queue.ranks[0]]
+        vertices = [bucket.popleft() for _ in range(min(count, len(bucket)))]
+        if not bucket:
+            del queue.buckets[heappop(queue.ranks)]
+        queue.task_count -= len(vertices)
+        for vertex in vertices:
+            self.is_queued[vertex] = 0
+        return vertices
+
+    def _take_all(self) -> list[int]:
+        vertices: list[int] = []
+        for size, queue in self._queues.items():
+            while queue.task_count:
+                vertices += self.take_tasks(size, queue.task_count)
+        return vertices
