@@ -1,3 +1,7 @@
+import os
+import shutil
+import subprocess
+
 import pytest
 
 from forerun.machine import get_core_count
@@ -9,3 +13,19 @@ MAX_TEST_PROCESSES = 12
 def pytest_xdist_auto_num_workers():
     """A cluster test starts about 10 processes but mostly waits for them, so 2 cores still suit 2 test processes."""
     return max(2, min(get_core_count() // 3, MAX_TEST_PROCESSES))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """With CI=true, a skipped test fails, because .ci/run provides every program and privilege that tests need."""
+    report = yield
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI") == "true":
+        report.outcome, report.longrepr = "failed", f"CI=true forbids skipping a test: {report.longrepr}"
+    return report
+
+
+@pytest.fixture
+def require_mount_namespaces(tmp_path):
+    command = ["unshare", "--map-root-user", "--mount", "--uts", "mount", "-t", "tmpfs", "tmpfs", tmp_path]
+    if not shutil.which("unshare") or subprocess.run(command, check=False).returncode:
+        pytest.skip("this user cannot mount a filesystem in a namespace")

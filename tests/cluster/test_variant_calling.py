@@ -1,21 +1,16 @@
 """examples/variant-calling with real bwa, samtools and bcftools."""
 
-import shutil
 import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from forerun import Client, verify_ledger
+from tests.harness.programs import require_programs
 from tests.harness.support import wait_until
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "variant-calling"
 
-pytestmark = pytest.mark.skipif(
-    not all(shutil.which(tool, path="/usr/local/bin:/usr/bin") for tool in ("bwa", "samtools", "bcftools")),
-    reason="needs the system's bwa, samtools and bcftools",
-)
+pytestmark = require_programs("bwa", "samtools", "bcftools")
 
 
 def run_program(*arguments):

@@ -1,5 +1,6 @@
 """Loads scripts/*.toml. Each table there is one script, and its keys are the fields of Script."""
 
+import re
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,6 +9,18 @@ from typing import Literal
 import msgspec
 
 MODES = ("confined", "unconfined")  # Every case runs in one job of each mode.
+
+# A case is skipped if a word of its scripts is one of these and is not installed.
+OPTIONAL_PROGRAMS = {
+    *("bwa", "samtools", "bcftools", "tabix", "bgzip", "fastqc", "PicardCommandLine", "java", "python3", "sqlite3"),
+    *("make", "rsync", "parallel", "zip", "unzip", "bzip2", "xz", "zstd", "file", "git"),
+}
+# By entry of data/, the programs without which create_data.sh omits it.
+DATA_PROGRAMS = {
+    **dict.fromkeys(("genome", "a.bam", "a.bam.bai"), ("bwa", "samtools")),
+    **dict.fromkeys(("a.vcf.gz", "a.vcf.gz.tbi"), ("bwa", "samtools", "bcftools", "tabix")),
+    **dict.fromkeys(("genes.db", "wal.db"), ("sqlite3",)),
+}
 
 # How a script gets its data: as stored external files, as in-place external files, or as another task's output.
 Source = Literal["stored", "in_place", "input"]
@@ -38,6 +51,12 @@ class Case:
     id: str
     script: Script
     tasks: list[dict]  # Lines of a job file, in topological order. The last one has the case's id.
+
+    def list_programs(self):
+        """Return the optional programs that the case or its data needs."""
+        script = self.script
+        words = re.findall(r"(?<![\w$.-])\w+", f"{script.command} {script.producer} {script.inspection}")
+        return OPTIONAL_PROGRAMS.intersection(words).union(*(DATA_PROGRAMS.get(name, ()) for name in script.data))
 
 
 def load_cases():

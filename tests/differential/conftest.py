@@ -12,7 +12,8 @@ from tempfile import TemporaryDirectory
 import pytest
 
 from tests.differential.cases import MODES, load_cases
-from tests.differential.plain_bash import BASH, SYSTEM_PATH, WITHOUT_CAPABILITIES, run_program
+from tests.differential.plain_bash import BASH, WITHOUT_CAPABILITIES, run_program
+from tests.harness.programs import SYSTEM_PATH, find_missing_programs
 
 TIMEOUT_S = 480
 # State that a worker can inherit from a login shell, nohup or a service manager. None of it may reach a command.
@@ -42,8 +43,9 @@ def job_directory(tmp_path_factory):
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not directory.exists():
             directory.mkdir()
-            process = run_program([*BASH, Path(__file__).with_name("create_data.sh")], directory, {"PATH": SYSTEM_PATH})
-            assert process.returncode == 0, f"create_data.sh needs the packages that .ci/run lists: {process.stderr}"
+            environment = {"PATH": SYSTEM_PATH, "PYTHON": sys.executable}
+            process = run_program([*BASH, Path(__file__).with_name("create_data.sh")], directory, environment)
+            assert process.returncode == 0, f"create_data.sh failed: {process.stderr}"
             run_jobs(directory)
     for mode in MODES:
         assert (directory / mode / "ledger.jsonl").exists(), (directory / mode / "log").read_text()[-2000:]
@@ -52,7 +54,8 @@ def job_directory(tmp_path_factory):
 
 def run_jobs(directory):
     """The two jobs run concurrently, because both spend most of their time waiting for idle processes."""
-    tasks = {task["id"]: task for case in load_cases() for task in case.tasks}
+    cases = [case for case in load_cases() if not find_missing_programs(case.list_programs())]
+    tasks = {task["id"]: task for case in cases for task in case.tasks}
     with ExitStack() as stack:
         processes = {}
         for mode in MODES:

@@ -1,8 +1,9 @@
 # Creates data/, whose entries the scripts name in `data`, and data.tar, which holds the same entries.
+# DATA_PROGRAMS in cases.py lists the entries that need optional programs.
 mkdir data elsewhere
 cd data
 
-python3 - <<'PYTHON'
+"$PYTHON" - <<'PYTHON'
 import random
 
 generator = random.Random(1)
@@ -21,14 +22,18 @@ PYTHON
 gzip -nk r1.fq r2.fq
 printf 'chr1\t100\t1200\nchr2\t2000\t3000\n' > targets.bed
 
-mkdir genome
-cp ref.fa genome
-bwa index genome/ref.fa
-samtools faidx genome/ref.fa
-bwa mem -R '@RG\tID:a\tSM:a' genome/ref.fa r1.fq r2.fq | samtools sort --no-PG -o a.bam
-samtools index a.bam
-bcftools mpileup --no-version -f genome/ref.fa a.bam | bcftools call --no-version -mv -Oz -o a.vcf.gz
-tabix a.vcf.gz
+if hash bwa samtools; then
+  mkdir genome
+  cp ref.fa genome
+  bwa index genome/ref.fa
+  samtools faidx genome/ref.fa
+  bwa mem -R '@RG\tID:a\tSM:a' genome/ref.fa r1.fq r2.fq | samtools sort --no-PG -o a.bam
+  samtools index a.bam
+fi
+if hash bwa samtools bcftools tabix; then
+  bcftools mpileup --no-version -f genome/ref.fa a.bam | bcftools call --no-version -mv -Oz -o a.vcf.gz
+  tabix a.vcf.gz
+fi
 
 # A sequencer's output directory.
 mkdir -p run/{L001,L002,Logs,Thumbnails/L001}
@@ -92,8 +97,10 @@ echo 'package Counting; sub get_value { 42 } 1;' > tool/lib/Counting.pm
 mkdir shards
 seq 300 | split -l 1 -a 3 -d - shards/
 
-sqlite3 genes.db "create table genes(name); insert into genes values ('BRCA1'), ('TP53')"
-cp genes.db wal.db
-sqlite3 wal.db 'pragma journal_mode=wal'
+if hash sqlite3; then
+  sqlite3 genes.db "create table genes(name); insert into genes values ('BRCA1'), ('TP53')"
+  cp genes.db wal.db
+  sqlite3 wal.db 'pragma journal_mode=wal'
+fi
 
 tar --format=posix -cf ../data.tar -- *

@@ -5,8 +5,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+from tests.harness.programs import SYSTEM_PATH
+
 TIMEOUT_S = 300
-SYSTEM_PATH = "/usr/local/bin:/usr/bin:/bin"
 BASH = ["/bin/bash", "-euo", "pipefail"]
 # Root ignores file modes. As another user of a new user namespace, it keeps its files but has no capabilities.
 WITHOUT_CAPABILITIES = ["unshare", "--map-user=1000", "--map-group=1000"] if os.geteuid() == 0 else []

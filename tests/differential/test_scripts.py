@@ -10,6 +10,7 @@ import pytest
 from forerun import verify_ledger
 from tests.differential import plain_bash
 from tests.differential.cases import MODES, load_cases
+from tests.harness.programs import require_programs
 
 MAX_LITERAL_BYTES = 2000
 
@@ -74,7 +75,9 @@ def find_difference(case, plain_directory, mode_directory):
     return None
 
 
-@pytest.mark.parametrize("case", load_cases(), ids=lambda case: case.id)
+@pytest.mark.parametrize(
+    "case", [pytest.param(case, id=case.id, marks=require_programs(*case.list_programs())) for case in load_cases()]
+)
 def test_script_agrees_with_plain_bash(case, job_directory, plain_root):
     if not case.script.leaves_daemon:
         process = plain_bash.run_case(case, job_directory, plain_root)

@@ -1,30 +1,11 @@
-import os
-import shutil
-import subprocess
 from contextlib import closing, contextmanager
 
 import pytest
 
-from tests.faults.cluster import NAMESPACE_PREFIX, FaultCluster
+from tests.faults.cluster import FaultCluster
 from tests.harness.network import LoopbackNetwork, NamespaceNetwork, find_missing_namespace_support
 
 pytest.register_assert_rewrite("tests.faults.jobs")
-
-
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport():
-    """With CI=true, a skipped fault test fails: it would leave a promise unchecked."""
-    report = yield
-    if report.skipped and os.environ.get("CI") == "true":
-        report.outcome, report.longrepr = "failed", f"CI=true forbids skipping a fault test: {report.longrepr}"
-    return report
-
-
-@pytest.fixture
-def require_mount_namespaces(tmp_path):
-    command = [*NAMESPACE_PREFIX, 'mount -t tmpfs tmpfs "$0"', tmp_path]
-    if not shutil.which("unshare") or subprocess.run(command, check=False).returncode:
-        pytest.skip("this user cannot mount a filesystem in a namespace")
 
 
 @pytest.fixture
