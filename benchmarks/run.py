@@ -4,6 +4,8 @@ python benchmarks/run.py nightly --workers 600 --slots 1                  # the 
 python benchmarks/run.py nightly --time-scale 0 --workers 16 --slots 64   # scheduler overhead only
 python benchmarks/run.py nightly --samples 1600 --workers 24 --fault kill-store --fault-at 30
 python benchmarks/run.py lab --samples 160 --workers 24 --slots 1         # commands and files
+python benchmarks/run.py mixed --nights 2                                 # unequal steps and workers, a second night
+python benchmarks/run.py mixed --output-bytes 8192 --turnover drain       # every worker is replaced each 30 s
 python benchmarks/run.py storm --cluster client.json                      # an existing cluster
 
 Exits 1 if the job does not succeed or its ledger has a violation.
@@ -24,7 +26,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, suppress
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from hashlib import sha256
 from itertools import pairwise
 from pathlib import Path
@@ -32,6 +34,7 @@ from typing import Any
 
 import msgspec
 import psutil
+from fleet import Turnover, WorkerSeries, add_turnover_arguments, run_fleet
 from platformdirs import user_cache_path
 
 from forerun import Client, Report
@@ -40,10 +43,11 @@ from forerun.cli.progress import show_progress
 from forerun.client.reading.commits import iterate_batches
 from forerun.cluster.local import LocalCluster, run_local_cluster
 from forerun.cluster.options import ClusterOptions
+from forerun.cluster.processes import is_node_running
 from forerun.cluster.state import NodeRecord
 from forerun.config import load_cluster_config
 from forerun.sink.client import SinkClient
-from forerun.workloads import check_ledger, generate, lab
+from forerun.workloads import check_ledger, generate, lab, mixed
 from forerun.workloads.generate import Workload
 
 Metrics = dict[str, Any]
@@ -51,6 +55,7 @@ Metrics = dict[str, Any]
 FAULTS = [f"{action}-{target}" for action in ("kill", "pause") for target in ("store", "scheduler", "workers")]
 # Gaps that begin later than this after a fault are waits for audits in the job's tail, not effects of the fault.
 FAULT_WINDOW_S = 5.0
+MIXED_SCHEDULER_COUNT = 4
 CHILD_ROLES = {"store": "etcd", "worker": "commands"}  # Where the CPU time of a node's child processes counts.
 TIMELINE_FIELDS = ["ready", "throttled", "running", "unverified", "committed", "execution", "invalidated"]
 
@@ -74,15 +79,17 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--fault-at", type=float, default=30, help="seconds after the acknowledgement; default 30")
     parser.add_argument("--fault-duration", type=float, help="resume or restart the nodes after this many seconds")
+    parser.add_argument("--nights", type=int, default=1, help="first run this many jobs less one, with later seeds")
+    add_turnover_arguments(parser)
     arguments = parser.parse_args()
-    if arguments.cluster and arguments.fault:
-        parser.error("--fault needs a local cluster, so it excludes --cluster")
+    if arguments.cluster and (arguments.fault or arguments.turnover):
+        parser.error("--fault and --turnover need a local cluster, so they exclude --cluster")
     return arguments
 
 
 def get_job_file(workload: Workload, cache_directory: Path) -> Path:
     """Return the workload's job file. It and its expected digests are cached for each version of their source code."""
-    sources = b"".join(Path(module.__file__).read_bytes() for module in (generate, lab, check_ledger))
+    sources = b"".join(Path(module.__file__).read_bytes() for module in (generate, lab, mixed, check_ledger))
     path = cache_directory / f"{workload.name}-{sha256(repr(workload).encode() + sources).hexdigest()[:16]}.jsonl"
     if not (path.exists() and path.with_suffix(".expected").exists()):
         cache_directory.mkdir(parents=True, exist_ok=True)
@@ -93,13 +100,13 @@ def get_job_file(workload: Workload, cache_directory: Path) -> Path:
 
 
 class ResourceMeter:
-    """Measures the CPU time and memory of a local cluster's processes, from its construction on."""
+    """Measures the CPU time and memory of a local cluster's processes, from its construction on. Omits a fleet."""
 
     def __init__(self, cluster: LocalCluster) -> None:
         self._cluster = cluster
         self._cpu_s: dict[tuple[str, int], float] = {}  # By role and pid.
         self._peak_bytes: dict[str, int] = {}  # By scheduler name.
-        self._idle_bytes = {node.name: read_memory_bytes(node, "VmRSS") for node in cluster.list_nodes()}
+        self._idle_bytes = {node.name: read_memory_bytes(node, "VmRSS") for node in cluster.list_nodes() if node.pid}
         self.take_sample()
         self._initial_cpu_s = dict(self._cpu_s)
 
@@ -107,7 +114,7 @@ class ResourceMeter:
         """Must also be called before a node is killed."""
         self._cpu_s["client", os.getpid()] = time.process_time()
         for node in self._cluster.list_nodes():
-            if not psutil.pid_exists(node.pid) or psutil.Process(node.pid).status() == psutil.STATUS_ZOMBIE:
+            if not is_node_running(node):
                 continue
             child_role = CHILD_ROLES.get(node.role, str(node.role))
             for pid in list_process_tree(node.pid):
@@ -126,12 +133,12 @@ class ResourceMeter:
         for (role, pid), seconds in self._cpu_s.items():
             cpu_s[role] += seconds - self._initial_cpu_s.get((role, pid), 0)
         growth_bytes = sum(peak - self._idle_bytes[name] for name, peak in self._peak_bytes.items())
-        worker_bytes = [self._idle_bytes[node.name] for node in self._cluster.list_nodes("worker")]
+        worker_bytes = [self._idle_bytes[node.name] for node in self._cluster.list_nodes("worker") if node.pid]
         return {
             "cpu_s": {role: round(seconds, 2) for role, seconds in cpu_s.items()},
             "cpu_us_per_task": {role: round(seconds * 1e6 / task_count, 1) for role, seconds in cpu_s.items()},
             "scheduler_peak_bytes_per_task": round(growth_bytes / task_count),
-            "idle_worker_rss_mb": round(statistics.median(worker_bytes) / 1e6, 1),
+            "idle_worker_rss_mb": round(statistics.median(worker_bytes) / 1e6, 1) if worker_bytes else None,
         }
 
 
@@ -234,23 +241,53 @@ def wait_with_timeline(client: Client, job_id: str, timeline_path: Path | None) 
         return client.wait(job_id, on_progress=handle_report)
 
 
-def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tuple[Report, Metrics]:
+def start_cluster(arguments: argparse.Namespace, stack: ExitStack) -> tuple[LocalCluster | None, list[WorkerSeries]]:
+    """Return the local cluster, and its workers if the local launcher cannot provide them."""
     options = ClusterOptions(
         workers=arguments.workers, slots=arguments.slots, schedulers=arguments.schedulers, stores=arguments.stores
     )
+    if arguments.cluster:
+        return None, []
+    if arguments.name == "mixed" and not arguments.workers:
+        options = msgspec.structs.replace(options, schedulers=arguments.schedulers or MIXED_SCHEDULER_COUNT)
+        sizes = [(slots, memory_gb * 1024) for slots, memory_gb in mixed.FLEET]
+    elif arguments.turnover:
+        size = options.resolve_defaults()
+        sizes = [(size.slots, size.memory_mb)] * size.workers
+    else:
+        return stack.enter_context(run_local_cluster(arguments.cluster_dir, options)), []
+    return stack.enter_context(run_fleet(arguments.cluster_dir, options, sizes))
+
+
+def run_earlier_nights(arguments: argparse.Namespace, client: Client) -> None:
+    for night in range(1, arguments.nights):
+        workload = replace(Workload.from_arguments(arguments), seed=arguments.seed + 100 * night)
+        report = client.wait(client.submit(get_job_file(workload, arguments.cache_dir)))
+        print(f"night {night}: seed={workload.seed} {report.state} in {report.submit_s + report.makespan_s:.2f} s")
+
+
+def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tuple[Report, Metrics]:
     with ExitStack() as stack:
-        cluster = None if arguments.cluster else stack.enter_context(run_local_cluster(arguments.cluster_dir, options))
+        cluster, fleet = start_cluster(arguments, stack)
         client = stack.enter_context(Client(arguments.cluster or cluster.directory))
         status = client.get_status(ended_job_limit=0)
         size = {role: len(getattr(status, role)) for role in ("stores", "schedulers", "workers")}
         metrics: Metrics = {"cluster": size | {"slots": sum(worker.slots for worker in status.workers)}}
+        run_earlier_nights(arguments, client)
         meter = ResourceMeter(cluster) if cluster else None
         job_id = client.submit(job_file, speculation=arguments.speculation == "on")
         injector = FaultInjector(arguments, cluster, client, meter) if arguments.fault else None
         if injector:
             injector.start()
             stack.callback(injector.stop)
+        if arguments.turnover:
+            turnover = Turnover(fleet, arguments.turnover, arguments.turnover_period, time.time())
+            turnover.start()
+            stack.callback(turnover.stop)
         report = wait_with_timeline(client, job_id, arguments.timeline)
+        if arguments.turnover:
+            turnover.stop()
+            metrics["drain_s"] = turnover.exit_durations_s if arguments.turnover == "drain" else None
         if meter:
             metrics |= meter.compute_metrics(report.task_count)
         if injector:
@@ -321,6 +358,7 @@ def main() -> int:
         "state": report.state,
         "violation_count": ledger_metrics["violations"].total(),
         "task_count": report.task_count,
+        "recomputed_count": report.recomputed_count,
         "submit_s": round(report.submit_s, 2),
         "makespan_s": round(report.makespan_s, 2),
         "total_s": round(total_s, 2),

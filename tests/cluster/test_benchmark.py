@@ -20,6 +20,16 @@ def test_benchmark_checks_the_ledger_and_prints_its_headline_last(tmp_path, pyte
     assert metrics["cpu_s"].keys() == {"client", "store", "etcd", "scheduler", "worker", "commands"}
 
 
+def test_benchmark_replaces_its_workers(tmp_path, pytestconfig):
+    arguments = ["nightly", "--samples=2", "--workers=2", "--schedulers=1", "--turnover=drain", "--turnover-period=10"]
+    paths = ["--cache-dir", tmp_path, "--json", tmp_path / "metrics.json"]
+
+    subprocess.check_call([sys.executable, pytestconfig.rootpath / "benchmarks/run.py", *arguments, *paths])
+
+    metrics = json.loads((tmp_path / "metrics.json").read_text())
+    assert metrics["drain_s"] and (metrics["state"], metrics["violation_count"]) == ("succeeded", 0)
+
+
 def test_interruption_benchmark_injects_its_fault(pytestconfig):
     script = pytestconfig.rootpath / "benchmarks/interruptions.py"
     arguments = ["--fault", "kill-owner", "--task-s", "5", "--fault-at", "0", "--outage-s", "0", "--workers", "2"]

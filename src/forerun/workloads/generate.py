@@ -3,6 +3,7 @@
 nightly nightly.jsonl                           # 2M tasks, for 600 slots
 nightly small.jsonl --samples 1600 --work cpu   # the same load per slot on 24 slots
 lab lab.jsonl --samples 160                     # nightly with commands and files, for 24 slots
+mixed mixed.jsonl                               # nightly with unequal steps, for 26 unequal workers
 storm storm.jsonl                               # a reference audit fails late
 mesh mesh.jsonl                                 # wide fan-in at each of 30 levels
 stencil stencil.jsonl                           # other layered graphs: also random, butterfly and shuffle
@@ -22,7 +23,7 @@ from typing import Any, Self
 import msgspec
 
 from forerun.atomic import open_atomically
-from forerun.workloads import lab, layers
+from forerun.workloads import lab, layers, mixed
 
 Task = dict[str, Any]
 
@@ -147,6 +148,18 @@ def generate_lab(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
         yield task
 
 
+def generate_mixed(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
+    """The graph of nightly with unequal steps, and a chain of three long tasks that every annotation needs."""
+    inputs: list[str] = []
+    for task_id in mixed.DATABASE_TASK_IDS:
+        task = factory.create_task(task_id, inputs, cpus=1, memory_mb=mixed.DATABASE_MEMORY_MB)
+        task["synthetic"][factory.work_field] = mixed.DATABASE_TASK_MS * factory.time_scale
+        inputs = [task_id]
+        yield task
+    for task in generate_nightly(factory, sample_count):
+        yield mixed.apply_profile(task, factory.work_field)
+
+
 def generate_storm(factory: TaskFactory, sample_count: int) -> Iterator[Task]:
     """5/6 of the samples descend from a corrupt reference with a very slow audit; the rest must not be redone."""
     split = sample_count * 5 // 6
@@ -166,6 +179,7 @@ def generate_layers(select_inputs: layers.InputSelector, factory: TaskFactory, w
 WORKLOADS: dict[str, tuple[Callable[[TaskFactory, int], Iterator[Task]], int]] = {
     "nightly": (generate_nightly, 40_000),
     "lab": (generate_lab, 4_000),
+    "mixed": (generate_mixed, 1_600),
     "storm": (generate_storm, 6_000),
     "mesh": (partial(generate_layers, layers.select_mesh_inputs), 2_000),
     "random": (partial(generate_layers, layers.select_random_inputs), 8_192),
