@@ -41,6 +41,7 @@ class DispatchEntry(Struct, array_like=True, gc=False):
     remote_attempts: list[int] | None = None  # The attempt number of each input from another partition.
     input_tasks: list[int] | None = None  # Set if an input is a FileSet. Empty if a command omits all its inputs.
     inline_bytes: int = MAX_INLINE_BYTES  # At most this much of the output travels in the Result.
+    input_levels: list[int] | None = None  # For a command with inputs, whose files are dated by them.
 
 
 class DefinePartition(Message):
@@ -55,6 +56,7 @@ class DefinePartition(Message):
     settings: bytes  # Encoded JobSettings.
     shared_inputs: dict[int, bytes]
     mount_fingerprints: dict[str, bytes]
+    submitted_at: float = 0  # JobRecord.submitted_at.
 
 
 class ForgetPartition(Message):

@@ -83,7 +83,9 @@ class Components:
         self.frontier = Frontier(
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics
         )
-        definition = DefinePartition(claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, {})
+        definition = DefinePartition(
+            claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, {}, claim.job.submitted_at
+        )
         self.builder = DispatchBuilder(
             graph, claim.job.task_count, definition, specs, tasks, outputs, self.recovery, failures, replicas
         )

@@ -62,6 +62,8 @@ class ExecutionRequest(Struct):
     run: int = 0  # JobRecord.run.
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
+    input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
+    submitted_at: float = 0  # JobRecord.submitted_at; 0 for an early execution.
 
     @property
     def partition_key(self) -> PartitionKey:

@@ -195,7 +195,13 @@ class _Session:
             memory_mb=int(graph.memory_mb[vertex]),
             corruption=None,
             omits_all_inputs=not inputs and bool(graph.levels[vertex]),
+            input_levels=[await self._read_level(each) for each in inputs],
+            submitted_at=self._catalog.job.submitted_at,
         )
+
+    async def _read_level(self, task: int) -> int:
+        graph = await self._load_graph(task)
+        return int(graph.levels[task - graph.first_task])
 
     async def _load_graph(self, task: int) -> PartitionGraph:
         if (partition := self._catalog.find_partition(task)) not in self._graphs:

@@ -87,6 +87,7 @@ class PartitionEncoder:
             export_partitions=pack_column(export_partitions),
             heights=pack_column(analysis.heights[rows]),
             levels=pack_column(analysis.levels[rows]),
+            remote_levels=pack_column(analysis.levels[self._layout.rows[inputs.remote_tasks]]),
             flags=pack_column(analysis.flags[rows]),
             cpus=pack_column(table.cpus[rows]),
             memory_mb=pack_column(table.memory_mb[rows]),

@@ -49,6 +49,7 @@ class StoredGraph(Struct):
     mount_sets: list[tuple[list[str], Column]] = []  # Each with the vertices that have it.
     group_numbers: Column = _EMPTY_COLUMN
     group_partition_counts: Column = _EMPTY_COLUMN
+    remote_levels: Column | None = None
 
 
 class StoredNames(Struct):
@@ -59,7 +60,8 @@ class StoredNames(Struct):
 
 # Version 2 has no compressed column and no group numbers.
 # Its specs have no OutputRule, no empty directory and no ExternalDirectory.
-GRAPH_FORMAT = StoredFormat("partition-graph", 3, StoredGraph, oldest_version=2)
+# Version 3 has no remote_levels, and its commands have at most 14 fields.
+GRAPH_FORMAT = StoredFormat("partition-graph", 4, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
 _SAMPLE_SIZE = 4096
@@ -119,6 +121,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         export_partitions=unpack_column(stored.export_partitions),
         heights=unpack_column(stored.heights),
         levels=unpack_column(stored.levels),
+        remote_levels=unpack_column(stored.remote_levels) if stored.remote_levels else np.zeros_like(remote_tasks),
         flags=unpack_column(stored.flags, np.uint8),
         cpus=unpack_column(stored.cpus, np.uint16),
         memory_mb=unpack_column(stored.memory_mb, np.uint32),

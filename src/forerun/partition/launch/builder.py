@@ -47,6 +47,7 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
+        self._levels = np.append(graph.levels, graph.remote_levels) if (graph.flags & COMMAND_FLAG).any() else None
         self._omission_limits = graph.max_failed_inputs
         self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [
@@ -107,6 +108,8 @@ class DispatchBuilder:
             if not inputs and vertex in self._omission_limits and flags[vertex] & COMMAND_FLAG:
                 input_tasks = []
             entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit)
+            if not is_inline and self._levels is not None:
+                entry.input_levels = list(map(self._levels.item, input_vertices))
             entries.append(entry)
             if role == PRIMARY and is_inline:
                 audit_entries[vertex] = entry

@@ -104,6 +104,8 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             mount_fingerprints=self.partition.definition.mount_fingerprints,
             run=self.partition.definition.run,
             inline_bytes=self.entry.inline_bytes,
+            input_levels=self.entry.input_levels or [],
+            submitted_at=self.partition.definition.submitted_at,
         )
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:
