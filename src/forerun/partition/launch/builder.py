@@ -107,9 +107,8 @@ class DispatchBuilder:
                     input_tasks = list(map(tasks.get_task, input_vertices))
             if not inputs and vertex in self._omission_limits and flags[vertex] & COMMAND_FLAG:
                 input_tasks = []
-            entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit)
-            if not is_inline and self._levels is not None:
-                entry.input_levels = list(map(self._levels.item, input_vertices))
+            levels = None if is_inline or self._levels is None else list(map(self._levels.item, input_vertices))
+            entry = DispatchEntry(attempt.id, attempt.hubs, spec, inputs, remote_attempts, input_tasks, limit, levels)
             entries.append(entry)
             if role == PRIMARY and is_inline:
                 audit_entries[vertex] = entry
