@@ -6,6 +6,8 @@ import resource
 from contextlib import suppress
 from pathlib import Path
 
+ARCHITECTURE = {"x86_64": "amd64", "aarch64": "arm64"}.get(os.uname().machine, os.uname().machine)  # As in OCI images.
+
 _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _TASK_MEMORY_SHARE = 0.8
 _M_TRIM_THRESHOLD = -1

@@ -10,6 +10,8 @@ import forerun
 LAYERS = [
     ["atomic", "blocking", "concurrency", "errors", "lru", "machine", "outputs", "text"],
     ["formats", "locks", "programs", "sink.records", "workloads"],
+    ["host_cache"],
+    ["images"],
     ["job", "lineage.tags"],
     ["lineage", "net"],
     ["config", "costs", "messages", "metrics"],

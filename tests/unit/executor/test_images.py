@@ -5,6 +5,8 @@ import os
 
 import pytest
 
+from forerun.images.archive import zstd
+from forerun.machine import ARCHITECTURE
 from forerun.messages.worker import ErrorKind
 from tests.images import create_base_layer, create_image, create_tar
 from tests.unit.executor.harness import JOB_KEY, create_command
@@ -24,13 +26,26 @@ def test_layers_are_applied_in_order(harness, worker, archive_format):
     assert stdout == "d/kept dir/é opaque/new /usr/bin/bash /usr/bin/cat /usr/bin/ls\ncontent"
 
 
-def test_compressed_archive_provides_defaults_for_the_environment(harness, worker):
+@pytest.mark.parametrize("compression", [gzip, zstd])
+def test_compressed_archive_provides_defaults_for_the_environment(harness, worker, compression):
     layers = [create_base_layer(), create_tar({"opt/bin/tool": b"#!/bin/bash\necho $A $B $HOME ~forerun"})]
-    archive = create_image(layers, environment=["PATH=/opt/bin", "A=a=1", "B=image", "HOME=/root"])
-    image = harness.store_file("image", gzip.compress(archive, 1))
+    archive = create_image(layers, Env=["PATH=/opt/bin", "A=a=1", "B=image"])
+    image = harness.store_file("image", compression.compress(archive, 1))
     result = worker.run(create_command("tool > out", image=image, environment={"B": "job"}))
     assert result.output.files[0].data == b"a=1 job /tmp /tmp\n"
     assert result.command.tools == image.digest
+
+
+def test_layer_may_have_devices_and_refer_to_the_files_and_links_of_lower_layers(harness, worker):
+    lower = {"t/file": b"content", "t/device": b"", "alias": "/t"}
+    upper = {"t/link": ("./t/file",), "t/device": None, "t/same-device": ("t/device",), "alias/new": b"", "dev/x": None}
+    stdout = worker.read_stdout("cd /t; echo *; cat link", image=store_image(harness, lower, upper, {"t/file": b"x"}))
+    assert stdout == "file link new\ncontent"
+
+
+def test_index_yields_the_image_for_this_architecture(harness, worker):
+    image = store_image(harness, archive_format="oci", architectures=["s390x", ARCHITECTURE, "riscv64"])
+    assert worker.read_stdout("echo ran", image=image) == "ran\n"
 
 
 def test_image_is_unpacked_once_and_is_read_only(harness):
@@ -82,12 +97,26 @@ def test_links_of_an_image_are_resolved_inside_it(harness, worker, tmp_path):
     ("archive", "message"),
     [
         (create_image([create_tar({"bin/sh": b""})]), "the image has none of /bin/bash"),
-        (create_image([create_tar({"a": bytes(9000)})[:5000]]), "bsdtar exited with status 1"),
-        (create_image([create_tar({"../a": b""})]), "Path contains '..'"),
+        (create_image([create_tar({"a": bytes(9000)})[:5000]]), "not a complete tar archive"),
+        (create_image([create_tar({"../a": b""})]), "contains '..'"),
+        (create_image([create_tar({"a": b"depth=30"})]).replace(b"=30", b"=10"), "'0/layer.tar' is damaged"),
+        (create_image([create_tar({"a": b"depth=30"})], "oci").replace(b"=30", b"=10"), "is damaged"),
+        (create_image([], "oci", Env=["DEPTH=30"]).replace(b"=30", b"=10"), "is damaged"),
+        (create_image([], architectures=["s390x"]), "built for s390x"),
         (create_tar({"manifest.json": b"[]"}), "holds 0 images"),
         (create_tar({"manifest.json": b'[{"Config": "../image.json", "Layers": []}]'}), "lacks '../image.json'"),
     ],
-    ids=["no-bash", "truncated", "outside", "empty", "no-configuration"],
+    ids=[
+        "no-bash",
+        "truncated",
+        "outside",
+        "layer",
+        "oci-layer",
+        "configuration",
+        "architecture",
+        "empty",
+        "no-configuration",
+    ],
 )
 def test_unusable_image_fails_the_task_with_the_cause(harness, worker, archive, message):
     error = worker.get_error("true", image=harness.store_file("image", archive))

@@ -4,9 +4,10 @@ import os
 
 import pytest
 
+from forerun import host_cache
 from forerun.messages.fingerprints import DIFFERING_FILE_PREFIX
 from forerun.messages.worker import ErrorKind
-from forerun.worker.mounts import content, host_cache, inotify, large_files, monitor, votes
+from forerun.worker.mounts import content, inotify, large_files, monitor, votes
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import JOB_KEY
 from tests.unit.executor.test_mounts import create_pinned_command, rewrite_file, write_file

@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
+from forerun import host_cache
 from forerun.job.format.spec import HOST_PROGRAMS, SANDBOX_VERSION
-from forerun.worker.mounts import host_cache, host_scan
+from forerun.worker.mounts import host_scan
 from tests.unit.executor.harness import create_command
 
 PACKAGE_MTIME_S = 1_600_000_000

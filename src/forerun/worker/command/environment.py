@@ -4,8 +4,8 @@ import os
 from pathlib import Path
 
 from forerun.blocking import read_chunks
+from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command.image_root import Image
 from forerun.worker.command.launcher.protocol import SANDBOX_USER_NAME, SHELL
 from forerun.worker.command.output_listing import build_output_error
 from forerun.worker.command.task_files import Node

@@ -2,40 +2,11 @@
 
 import os
 from collections.abc import Iterator
-from typing import NamedTuple
 
 from forerun.job.format.paths import iterate_ancestors
 from forerun.worker.command.launcher.protocol import Mount
-from forerun.worker.command.task_files import MAX_LINK_COUNT
 
 _PROVIDED_PATHS = ("/proc", "/dev")
-
-
-class Image(NamedTuple):
-    root: str
-    shell: str  # As the command sees it.
-    environment: dict[str, str]
-
-
-def resolve_path(root: str, path: str) -> str:
-    """Like os.path.realpath in a process whose root directory is root. The host must not follow an image's links."""
-    resolved, pending = "", path.split("/")[::-1]
-    link_count = 0
-    while pending:
-        name = pending.pop()
-        if name == "..":
-            resolved = resolved.rpartition("/")[0]
-        elif name in ("", "."):
-            continue
-        elif not os.path.islink(f"{root}{resolved}/{name}"):
-            resolved += f"/{name}"
-        elif (link_count := link_count + 1) > MAX_LINK_COUNT:
-            raise ValueError(f"the symbolic links of {path!r} form a loop")
-        else:
-            target = os.readlink(f"{root}{resolved}/{name}")
-            resolved = "" if target.startswith("/") else resolved
-            pending += target.split("/")[::-1]
-    return resolved or "/"
 
 
 def list_image_mounts(root: str, destinations: list[str]) -> list[Mount]:

@@ -6,12 +6,14 @@ from functools import cached_property
 from pathlib import Path
 
 from forerun.errors import ForerunError
+from forerun.images.paths import resolve_path
+from forerun.images.unpack import Image
 from forerun.job.format.spec import JobSettings
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
 from forerun.worker.command.directory import ExecutionDirectory
 from forerun.worker.command.external_files import ExternalLayout
-from forerun.worker.command.image_root import Image, list_image_mounts, resolve_path
+from forerun.worker.command.image_root import list_image_mounts
 from forerun.worker.command.launcher.confinement import CONFIGURATION_COPY
 from forerun.worker.command.launcher.protocol import SANDBOX_HOST_NAME, SANDBOX_USER_ID, Mount
 from forerun.worker.command.process import LauncherError, build_launcher_command

@@ -18,9 +18,9 @@ from zlib import crc32
 from msgspec import Struct
 
 from forerun.formats import StoredFormat
+from forerun.host_cache import update_cached_value
 from forerun.worker.command.launcher.configuration import scan_configuration
 from forerun.worker.mounts.content import hash_entry
-from forerun.worker.mounts.host_cache import update_cached_value
 
 HOST_ROOT = ""  # The prefix of every path below.
 

@@ -7,9 +7,9 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun.formats import StoredFormat
+from forerun.host_cache import update_cached_value
 from forerun.sink.file_pins import FILE_DIGEST_BYTES
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
-from forerun.worker.mounts.host_cache import update_cached_value
 from forerun.worker.mounts.snapshot import MountSnapshot
 
 _BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.

@@ -1,4 +1,4 @@
-"""Files in the user's cache directory, through which the workers of one host share what they have hashed."""
+"""Files in the user's cache directory, through which the processes of one host share what they have hashed."""
 
 import fcntl
 import os
