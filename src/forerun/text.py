@@ -15,3 +15,7 @@ def escape_text(text: str) -> str:
 def escape_lines(text: str) -> str:
     """Escape text like escape_text, but keep newlines and expand tabs."""
     return "\n".join(escape_text(line) for line in text.expandtabs().split("\n"))
+
+
+def format_bytes(byte_count: int) -> str:
+    return f"{byte_count / 1e9:,.1f} GB" if byte_count >= 1e9 else f"{byte_count / 1e6:.1f} MB"

@@ -7,7 +7,7 @@ import shutil
 import time
 from collections import Counter, deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
-from contextlib import aclosing, contextmanager
+from contextlib import AbstractAsyncContextManager, aclosing, contextmanager, nullcontext
 from hashlib import sha256
 from pathlib import Path
 from typing import Any, TypeVar
@@ -67,7 +67,9 @@ class BlobClient:
         server_role: Role,
         stall_timeout_s: float = DEFAULT_STALL_TIMEOUT_S,
         max_idle_connections: int = 32,
+        reserve_space: Callable[[int], AbstractAsyncContextManager[object]] = nullcontext,  # For a large blob's copy.
     ) -> None:
+        self._reserve_space = reserve_space
         self._credentials = credentials
         self._server_role = server_role
         self._stall_timeout_s = stall_timeout_s
@@ -85,10 +87,11 @@ class BlobClient:
         """Write blobs to target. Those that could be fetched stay even if others are unavailable."""
 
         async def save_large_blob(digest: bytes, size: int, chunks: Chunks) -> bool:
-            with PartialFile(target.temporary_directory) as file:
-                if is_intact := await _append_chunks(file, size, chunks) == digest:
-                    await target.install_file(digest, file.path)
-                return is_intact
+            async with self._reserve_space(size):
+                with PartialFile(target.temporary_directory) as file:
+                    if is_intact := await _append_chunks(file, size, chunks) == digest:
+                        await target.install_file(digest, file.path)
+                    return is_intact
 
         await self._fetch_from_sources(digests, sources, target.write_blobs, save_large_blob, wait_for_slow_disks)
 

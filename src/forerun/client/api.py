@@ -205,6 +205,7 @@ class Client:
         if isinstance(job, PreparedJob):
             return job, b""
         uploader = self._sink.blobs.create_uploader(job_id)
+        stack.callback(self._loop.start(uploader.hold_uploads()).cancel)
         listeners = Listeners(
             lambda *file: self._loop.start(uploader.upload_file(*file)), start_sources if starts_early else None
         )

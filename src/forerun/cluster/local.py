@@ -10,13 +10,14 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
+from msgspec import json
 from msgspec.structs import asdict
 
 from forerun.cluster.node import LaunchRequest
 from forerun.cluster.options import ClusterOptions, ClusterSize, list_worker_names
 from forerun.cluster.ports import LOOPBACK_HOST, is_port_free, reserve_ports
 from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_module, stop_nodes
-from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files, write_json_file
+from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeRecord, get_node_paths, lock_directory, read_state
 from forerun.concurrency import run_until_all
@@ -25,6 +26,7 @@ from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import raise_descriptor_limit
 from forerun.net.address import format_address, parse_address
 from forerun.net.tls import Role
+from forerun.spare_files import replace_file
 
 READY_TIMEOUT_S = 300.0  # The first start may have to install etcd.
 # A node that was just sent SIGKILL needs a moment to exit and to release its port.
@@ -201,7 +203,7 @@ class LocalCluster:
         self._children = {pid: child for pid, child in self._children.items() if child.poll() is None}
 
     def _write_state(self, state: ClusterState) -> None:
-        write_json_file(self.directory / STATE_FILE_NAME, state)
+        replace_file(self.directory / STATE_FILE_NAME, json.format(encode_json(state)) + b"\n", padding=b"\n")
 
 
 @contextmanager

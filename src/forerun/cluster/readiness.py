@@ -22,7 +22,7 @@ WaitObserver = Callable[[str], None]
 
 async def wait_for_stores(config: ClusterConfig, on_wait: WaitObserver) -> None:
     async with SinkClient(config) as sink:
-        while pending := [status for status in await sink.get_store_statuses() if status.state != "ready"]:
+        while pending := [status for status in await sink.get_store_statuses() if not status.is_serving]:
             on_wait("; ".join(f"{status.name}: {status.state}, {status.detail}" for status in pending))
             await asyncio.sleep(_POLL_INTERVAL_S)
 
@@ -33,7 +33,7 @@ async def wait_for_rejoin(config: ClusterConfig, name: str, timeout_s: float) ->
     async with SinkClient(config) as sink:
         while True:
             statuses = {status.name: status for status in await sink.get_store_statuses()}
-            ready_names = [status.name for status in statuses.values() if status.state == "ready"]
+            ready_names = [status.name for status in statuses.values() if status.is_serving]
             if name in ready_names or not ready_names or time.monotonic() > deadline:
                 return statuses[name]
             await asyncio.sleep(_POLL_INTERVAL_S)

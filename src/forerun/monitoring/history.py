@@ -52,7 +52,7 @@ class Observation(NamedTuple):
     observing_since: float  # The observer has run without interruption since this time.
 
 
-HISTORY_FORMAT = StoredFormat("job-history", 1, JobHistory)
+HISTORY_FORMAT = StoredFormat("job-history", 2, JobHistory, oldest_version=1)
 
 
 def encode_history(history: JobHistory) -> bytes:

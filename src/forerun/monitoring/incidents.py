@@ -11,8 +11,8 @@ from forerun.messages.status import SchedulerStatus
 from forerun.sink.quorum import compute_majority
 from forerun.sink.records import StoreStatus
 
-# "outage": no majority of stores is ready. "retry": from the end of a job's run until `retry` started the next.
-IncidentKind = Literal["outage", "input-mismatch", "store", "scheduler", "worker", "quarantine", "retry"]
+# "outage": no majority of stores serves. "retry": from the end of a job's run until `retry` started the next.
+IncidentKind = Literal["outage", "input-mismatch", "store", "disk", "scheduler", "worker", "quarantine", "retry"]
 
 MAX_DETAIL_LENGTH = 300
 MERGE_INTERVAL_S = 5.0  # A fault that recurs within this time continues its incident.
@@ -37,7 +37,7 @@ class ClusterHealth(NamedTuple):
 
 
 def has_majority(stores: Sequence[StoreStatus]) -> bool:
-    return sum(store.state == "ready" for store in stores) >= compute_majority(len(stores))
+    return sum(store.is_serving for store in stores) >= compute_majority(len(stores))
 
 
 def assess_health(
@@ -52,9 +52,10 @@ def assess_health(
     # During an outage, the other stores only wait for the failed ones.
     failed = [store for store in stores if faults and store.state in ("unreachable", "faulty")]
     for store in failed or stores:
-        if store.state != "ready":
+        if not store.is_serving:
             detail = "" if store.state == "unreachable" else f"{store.state}: {store.detail}"[:MAX_DETAIL_LENGTH]
             faults.append(Incident("store", store.name, now, detail=detail))
+    faults += [Incident("disk", store.name, now) for store in stores if store.state == "full"]
     answered = {scheduler.name for scheduler in schedulers}
     faults += [Incident("scheduler", name, now - timeout_s) for name in scheduler_names if name not in answered]
     responsive = frozenset().union(*(scheduler.responsive_workers for scheduler in schedulers))

@@ -10,7 +10,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, Digest, Group
-from forerun.errors import BlobUnavailableError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.formats import StoredFormat
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_stream import TOKEN_BYTES
@@ -23,6 +23,10 @@ DigestBatch = Annotated[list[Digest], Meta(max_length=MAX_BATCH_BLOBS)]
 
 class MissingUploadError(BlobUnavailableError):
     """The stores no longer hold an uploaded blob. The writer must upload it again."""
+
+
+class StoreFullError(ClusterUnavailableError):
+    """Blobs do not fit the disk of a store or, if a StorePool raises it, of a majority."""
 
 
 class BlobSet(Struct):
@@ -39,6 +43,18 @@ class PrepareUpload(Struct, tag=True):
 
     group: Group
     digests: DigestBatch
+
+
+class HoldUploads(Struct, tag=True):
+    """Never answered. The store does not collect group until the caller cancels this request or disconnects."""
+
+    group: Group
+
+
+class CheckSpace(Struct, tag=True):
+    """Raises StoreFullError unless the store has room for a submission that adds byte_count bytes."""
+
+    byte_count: Annotated[int, Meta(ge=0)]
 
 
 class CopyBlobs(Struct, tag=True):

@@ -18,8 +18,10 @@ from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import (
     UPLOAD_LIST_FORMAT,
     BlobSet,
+    CheckSpace,
     PrepareUpload,
     PublishBlobs,
+    get_parent_group,
     get_result_group,
     get_submission_group,
 )
@@ -175,13 +177,23 @@ class SinkBlobs:
         upload_limit = asyncio.Semaphore(self._pool.majority)
         preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
 
-        async def upload_batch(link: StoreLink, digests: list[bytes]) -> None:
-            missing = await link.call(PrepareUpload(group, digests), list[bytes])
-            await self._blob_client.upload_blobs(link.address, group, {digest: blobs[digest] for digest in missing})
+        async def upload_missing_blobs(link: StoreLink) -> None:
+            missing: list[bytes] = []
+
+            async def prepare_batch(digests: list[bytes]) -> None:
+                missing.extend(await link.call(PrepareUpload(group, digests), list[bytes]))
+
+            async def upload_batch(digests: list[bytes]) -> None:
+                await self._blob_client.upload_blobs(link.address, group, {digest: blobs[digest] for digest in digests})
+
+            await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
+            if missing and group == get_parent_group(group):
+                await link.call(CheckSpace(await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))), None)
+            await run_for_each(upload_batch, _split_streams(missing), _STREAM_COUNT)
 
         async def upload_to_store(link: StoreLink) -> None:
             try:
-                await upload_batch(link, [])
+                await link.call(PrepareUpload(group, []), list[bytes])
                 while link not in preferred_links and not all(each.is_suspected for each in preferred_links):
                     await asyncio.sleep(RETRY_INTERVAL_S)
             finally:
@@ -189,7 +201,7 @@ class SinkBlobs:
                     preferred_links.remove(link)
             await upload_limit.acquire()
             try:
-                await run_for_each(partial(upload_batch, link), _split_streams(list(blobs)), _STREAM_COUNT)
+                await upload_missing_blobs(link)
             except (DigestMismatchError, OSError) as error:
                 raise InvalidInputError(f"an external file changed during the submission: {error}") from error
             except Exception:
@@ -197,6 +209,10 @@ class SinkBlobs:
                 raise
 
         await self._pool.run_on_majority(upload_to_store)
+
+
+def _sum_sizes(contents: Iterable[bytes | Path]) -> int:
+    return sum(len(content) if isinstance(content, bytes) else content.stat().st_size for content in contents)
 
 
 def _split_streams(digests: list[bytes]) -> list[list[bytes]]:

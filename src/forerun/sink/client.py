@@ -17,7 +17,7 @@ from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_group
 from forerun.sink.blobs import SinkBlobs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
@@ -33,6 +33,7 @@ from forerun.sink.records import (
     PartitionSummary,
     StoreStatus,
 )
+from forerun.sink.uploads import hold_uploads
 
 if TYPE_CHECKING:
     from forerun.job.compile.compiler import CompiledJob
@@ -312,16 +313,20 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         check_job_id(job_id)
         staged: BlobSet | None = None
         job: JobRecord | None = None
-        while job is None:
-            reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
-            if isinstance(reply, JobRecord):
-                return reply
-            staged = staged or await self.blobs.stage_submission(job_id, group_key, blobs, reused_digests)
-            try:
-                job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
-            except MissingUploadError:
-                staged = None
-        return job
+        hold = asyncio.create_task(hold_uploads(self._pool, get_submission_group(job_id, group_key)))
+        try:
+            while job is None:
+                reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
+                if isinstance(reply, JobRecord):
+                    return reply
+                staged = staged or await self.blobs.stage_submission(job_id, group_key, blobs, reused_digests)
+                try:
+                    job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
+                except MissingUploadError:
+                    staged = None
+            return job
+        finally:
+            hold.cancel()
 
     async def _change_job(self, build_request: Callable[[JobRecord], Struct], job_id: str) -> JobRecord | None:
         # The request names the job's present run, so a delayed copy cannot affect a later one.

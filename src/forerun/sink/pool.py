@@ -15,7 +15,7 @@ from forerun.config import ClusterConfig, Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import MissingUploadError
+from forerun.sink.blob_protocol import MissingUploadError, StoreFullError
 from forerun.sink.protocol import ProbeStore
 from forerun.sink.quorum import compute_majority
 
@@ -195,6 +195,11 @@ class StorePool:
             blob_errors = [error for error in errors.values() if isinstance(error, BlobUnavailableError)]
             if len(blob_errors) >= self.majority and not results:
                 raise blob_errors[0]
+            shortages = [f"{name}: {error}" for name, error in errors.items() if isinstance(error, StoreFullError)]
+            if len(tasks) - len(shortages) < self.majority:
+                raise StoreFullError(
+                    f"not enough space on a majority of stores; delete jobs or free space ({'; '.join(shortages)})"
+                )
             if len(pending) + (len(results) or len(blob_errors)) < self.majority:
                 raise _create_outage_error(errors.items())
             for task in await _wait_for_first(pending, None):
@@ -209,8 +214,9 @@ class StorePool:
 
 
 def is_transient(error: BaseException | None) -> bool:
-    """Return whether the same request may succeed later or on another store."""
-    return isinstance(error, ClusterUnavailableError | InternalError) and not isinstance(error, BlobUnavailableError)
+    """Return whether the same request may succeed soon or on another store."""
+    is_final = isinstance(error, BlobUnavailableError | StoreFullError)  # A majority has been asked already.
+    return isinstance(error, ClusterUnavailableError | InternalError) and not is_final
 
 
 async def retry_operation(
@@ -237,13 +243,14 @@ async def retry_operation(
 
 
 async def retry_write(timeout_s: float, operation: Callable[[], Awaitable[T]]) -> T:
-    """Like retry_operation, but a blob that no source supplies ends the retries."""
-    return await retry_operation(
-        operation,
-        timeout_s,
-        RETRY_INTERVAL_S,
-        lambda error: is_transient(error) or isinstance(error, MissingUploadError),
-    )
+    """Like retry_operation, but not for a blob that no source supplies. Only an infinite timeout_s waits for space."""
+
+    def is_retryable(error: ClusterUnavailableError) -> bool:
+        if isinstance(error, StoreFullError):
+            return timeout_s == math.inf
+        return is_transient(error) or isinstance(error, MissingUploadError)
+
+    return await retry_operation(operation, timeout_s, RETRY_INTERVAL_S, is_retryable)
 
 
 async def _wait_for_first(tasks: Collection[asyncio.Task[T]], timeout_s: float | None) -> set[asyncio.Task[T]]:

@@ -183,7 +183,17 @@ class Heartbeat(Struct, frozen=True):
     worker_count: int  # Workers that respond to this scheduler.
 
 
-StoreState = Literal["unreachable", "waiting", "catching up", "no quorum", "faulty", "ready"]
+StoreState = Literal["unreachable", "waiting", "catching up", "no quorum", "faulty", "full", "ready"]
+LOW_SPACE_FRACTION = 0.2
+
+
+class DiskUsage(Struct, frozen=True):
+    total_bytes: int = 0
+    available_bytes: int = 0  # For further blobs: the free space and the caches, less the reserve.
+
+    @property
+    def is_low(self) -> bool:
+        return self.available_bytes < LOW_SPACE_FRACTION * self.total_bytes
 
 
 class StoreStatus(Struct, frozen=True):
@@ -195,3 +205,9 @@ class StoreStatus(Struct, frozen=True):
     detail: str = ""  # What a store that is not ready waits for, or the damage that a ready one has repaired.
     is_leader: bool = False
     etcd_bytes: int = 0
+    disk: DiskUsage = DiskUsage()
+
+    @property
+    def is_serving(self) -> bool:
+        """A full store serves every request that adds no blob."""
+        return self.state in ("ready", "full")

@@ -5,14 +5,15 @@ import itertools
 import logging
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
-from forerun.sink.blob_protocol import CopyBlobs, PrepareUpload, get_submission_group
-from forerun.sink.pool import StoreLink, StorePool
+from forerun.sink.blob_protocol import CheckSpace, CopyBlobs, HoldUploads, PrepareUpload, get_submission_group
+from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool
 from forerun.sink.protocol import PrepareSubmission
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
@@ -21,6 +22,18 @@ logger = logging.getLogger(__name__)
 
 MIN_STREAMED_BYTES = 64 << 20  # Of a submission so far. With less, starting the stores' receivers gains nothing.
 _CHAIN_RETRY_INTERVAL_S = 30.0
+
+
+async def hold_uploads(pool: StorePool, group: str) -> None:
+    """Keep every store from collecting group, until cancelled."""
+
+    async def hold_on_store(link: StoreLink) -> None:
+        while True:
+            with suppress(ForerunError):
+                await link.client.call(HoldUploads(group), None, None)
+            await asyncio.sleep(RETRY_INTERVAL_S)
+
+    await run_until_all(*map(hold_on_store, pool.links.values()))
 
 
 class EarlyUploader:
@@ -38,6 +51,13 @@ class EarlyUploader:
         self._lock = asyncio.Lock()
         self._file_numbers = itertools.count()
         self._failed_stores: set[str] = set()
+        self._has_started = asyncio.Event()
+        self._pending_bytes = 0
+
+    async def hold_uploads(self) -> None:
+        """Run this until the submission has ended."""
+        await self._has_started.wait()
+        await hold_uploads(self._pool, get_submission_group(self._job_id, self.upload_key))
 
     async def upload_file(self, digest: bytes, path: Path, size: int) -> None:
         """Bring the file to a majority, and send it at most once unless something fails."""
@@ -45,9 +65,19 @@ class EarlyUploader:
             if self._is_new_job is None:
                 self._is_new_job = await self._is_job_id_unused()
                 self.upload_key = os.urandom(16)
+                self._has_started.set()
         links = [link for link in self._pool.rank_links() if link.name not in self._failed_stores]
         if len(links := links[: self._pool.majority]) < self._pool.majority or not self._is_new_job:
             return
+        self._pending_bytes += size
+        try:
+            with suppress(ForerunError):  # Files that may not fit wait for the check of the whole submission.
+                await run_until_all(*(link.call(CheckSpace(self._pending_bytes), None) for link in links))
+                await self._send_file(links, digest, path, size)
+        finally:
+            self._pending_bytes -= size
+
+    async def _send_file(self, links: list[StoreLink], digest: bytes, path: Path, size: int) -> None:
         self._byte_count += size
         if (
             size > CHUNK_BYTES

@@ -14,11 +14,14 @@ from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.blob_protocol import (
     BlobSet,
+    CheckSpace,
     CopyBlobs,
     FindMissingBlobs,
+    HoldUploads,
     PrepareUpload,
     PublishBlobs,
     StoreBlobs,
+    StoreFullError,
     get_result_group,
     get_submission_group,
 )
@@ -37,6 +40,7 @@ class BlobService:
     ) -> None:
         self._pool = pool
         self._storage = BlobStorage(node.data_dir / "blobs")
+        self.space = self._storage.space
         self._replica = Replica(node.name, self._storage, config.credentials, pool)
         self.receivers = ReceiverTable(config, self._storage.temporary_directory, self._replica.open_group)
         self._maintenance = Maintenance(self._replica, self._storage, catalog, pool, excluded_stores)
@@ -102,19 +106,32 @@ class BlobService:
         register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
         self.receivers.register_handlers(server)
         register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
+        register(CheckSpace, self._check_space, {Role.CLIENT})
+        register(HoldUploads, lambda request: self._maintenance.collector.hold_group(request.group), {Role.CLIENT})
         register(CopyBlobs, lambda each: replica.pull_blobs(each.group, dict.fromkeys(each.digests, ())), writers)
         register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})
         register(StoreBlobs, lambda request: replica.store_blobs(request.group, request.blobs), {Role.STORE})
         register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
 
     def get_samples(self) -> list[Sample]:
-        maintenance = self._maintenance
+        maintenance, disk = self._maintenance, self.space.get_usage()
         return [
+            Sample("store_disk_bytes", "Size of the file system of data_dir.", disk.total_bytes),
+            Sample("store_available_bytes", "Space for further jobs and results.", disk.available_bytes),
+            Sample("store_disk_low", "1 if less than 20% of the disk is available.", disk.is_low),
+            Sample("store_disk_full", "1 if the store refuses results for lack of space.", self.space.is_full),
             Sample("store_repaired_blobs_total", "Blobs copied from other stores.", self._replica.copied_count),
             Sample("store_collected_blobs_total", "Blobs deleted with their jobs.", self._storage.deleted_count),
             Sample("store_corrupt_blobs_total", "Damaged blobs or files found.", self._storage.damage.report_count),
             Sample("store_lost_blobs", "Referenced blobs that no store holds.", maintenance.count_lost_blobs()),
         ]
+
+    async def _check_space(self, request: CheckSpace) -> None:
+        try:
+            await self.space.check_submission(request.byte_count)
+        except StoreFullError:  # Deleted jobs and abandoned uploads may still occupy the space.
+            await self._maintenance.wait_for_collection()
+            await self.space.check_submission(request.byte_count)
 
     async def _replicate_blobs(self, group: str, blobs: BlobSet) -> Acknowledgements:
         async def store_blobs(link: StoreLink) -> int:

@@ -1,7 +1,10 @@
 """Deletes the blobs of deleted jobs. The absence of a job's record never deletes a blob of that job."""
 
+import asyncio
 import logging
+import math
 import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 
 from forerun.sink.blob_protocol import get_parent_group, get_result_group, get_submission_group
@@ -11,16 +14,16 @@ from forerun.store.replica import Replica
 
 logger = logging.getLogger(__name__)
 
-# These two only save repeated uploads; the incarnation provides the safety.
+# Until then an interrupted upload can be resumed. The incarnation, not this timeout, provides the safety.
 ABANDONED_UPLOAD_TIMEOUT_S = 6 * 3600.0
-RESUBMISSION_TIMEOUT_S = 60.0  # For an upload that repeats the submission of a deleted job.
 
 
 class Collector:
     """A result group is deleted when its job has a tombstone.
 
     A store creates the result group of every job that it sees, and a submission group outlives its result groups. One
-    that has neither a result group nor a tombstone holds an upload that never became a job, and expires.
+    that has neither a result group nor a tombstone holds an upload that is not a job. It stays while its client
+    holds it, and afterwards until it expires or its space is needed.
     """
 
     def __init__(
@@ -32,34 +35,56 @@ class Collector:
         self._renew_incarnation = renew_incarnation
         self._deleted_jobs: set[tuple[str, int]] = set()
         self._tombstone_times: dict[str, float] = {}  # By group: when this process first saw its latest tombstone.
+        self._hold_counts: Counter[str] = Counter()
+        self._hold_times: dict[str, float] = {}  # By group: when its latest hold began.
+        self._unreferenced_groups: set[str] = set()
+        self._checked_group_count: int | None = None  # created_group_count at the last pass, if it found no garbage.
+
+    async def hold_group(self, group: str) -> None:
+        """Keep a submission group until cancelled."""
+        self._hold_counts[group] += 1
+        self._hold_times[group] = time.monotonic()
+        try:
+            await asyncio.Event().wait()
+        finally:
+            self._hold_counts -= Counter([group])
+
+    def is_collection_due(self) -> bool:
+        """Return whether collect_groups could find garbage without a new tombstone."""
+        has_new_groups = self._checked_group_count != self._storage.created_group_count
+        return has_new_groups or any(map(self._has_expired, self._unreferenced_groups))
 
     async def collect_groups(self) -> None:
+        self._checked_group_count, group_count = None, self._storage.created_group_count
         for job in await self._catalog.list_tombstones():
             if (job.id, job.key) not in self._deleted_jobs:
                 self._deleted_jobs.add((job.id, job.key))
                 group = get_result_group(job)
                 self._tombstone_times[group] = self._tombstone_times[get_parent_group(group)] = time.monotonic()
         if not await self._find_garbage():
+            self._checked_group_count = group_count
             return
         # A write that began before the fence can no longer commit with this store's acknowledgement, and a later one
         # updates the use time of its group. What is garbage below thus stays garbage.
         fenced_at = time.monotonic()
         await self._renew_incarnation()
         for group in await self._find_garbage():
-            if await self._replica.delete_group(group, unused_since=fenced_at):
+            if group not in self._hold_counts and await self._replica.delete_group(group, unused_since=fenced_at):
+                self._hold_times.pop(group, None)
                 logger.info("deleted the blobs of group %s", group)
 
     async def _find_garbage(self) -> set[str]:
         groups = set(await self._storage.list_groups())
         result_groups = {group for group in groups if group != get_parent_group(group)}
         garbage = result_groups & self._tombstone_times.keys()
-        unreferenced = groups - result_groups - set(map(get_parent_group, result_groups - garbage))
-        if expired := set(filter(self._has_expired, unreferenced)):
+        self._unreferenced_groups = groups - result_groups - set(map(get_parent_group, result_groups - garbage))
+        if expired := set(filter(self._has_expired, self._unreferenced_groups)):
             expired -= {get_submission_group(job.id, job.group_key) for job in await self._catalog.list_jobs()}
         return garbage | expired
 
     def _has_expired(self, group: str) -> bool:
-        used_at = self._replica.get_use_time(group)
-        if group not in self._tombstone_times:
-            return time.monotonic() - used_at > ABANDONED_UPLOAD_TIMEOUT_S
-        return used_at < self._tombstone_times[group] or time.monotonic() - used_at > RESUBMISSION_TIMEOUT_S
+        if group in self._hold_counts:
+            return False
+        needed_at = max(self._tombstone_times.get(group, -math.inf), self._storage.space.refused_at)
+        idle_s = time.monotonic() - self._replica.get_use_time(group)
+        return needed_at > self._hold_times.get(group, -math.inf) or idle_s > ABANDONED_UPLOAD_TIMEOUT_S

@@ -95,7 +95,7 @@ class HistoryService:
 
     async def _observe_jobs(self, sink: SinkClient, observing_since: float) -> None:
         stores, now = await sink.get_store_statuses(), round(time.time(), 1)
-        known_names, self._faulty_stores = self._faulty_stores, {each.name for each in stores if each.state != "ready"}
+        known_names, self._faulty_stores = self._faulty_stores, {each.name for each in stores if not each.is_serving}
         if self._faulty_stores - known_names:
             return  # One timeout can also mean that this process was paused.
         deadline = time.monotonic() - SCHEDULER_TIMEOUT_S

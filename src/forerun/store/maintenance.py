@@ -50,6 +50,7 @@ class Maintenance:
         self._pool = pool
         self._excluded_stores = excluded_stores
         self._collection_requested = asyncio.Event()
+        self._next_collection = asyncio.Event()  # Set once a collection that has not begun yet has ended.
         self._stale_groups: set[str] = set()  # Their jobs must be repaired from the start.
         self._rescan_times: dict[str, float] = {}  # By group: the earliest time.monotonic() of its next rescan.
         # By result group.
@@ -63,6 +64,12 @@ class Maintenance:
     def request_collection(self) -> None:
         self._collection_requested.set()
 
+    async def wait_for_collection(self) -> None:
+        """Return once the garbage from before this call is deleted, if the store has caught up."""
+        self.request_collection()
+        if self._replica.incarnation is not None:
+            await self._next_collection.wait()
+
     async def run_maintenance(self) -> NoReturn:
         """Catch up, let the replica acknowledge writes, and maintain it until cancelled."""
         try:
@@ -72,6 +79,8 @@ class Maintenance:
             await run_until_first(self._repair_continuously(), self._collect_continuously(), self._scrub_continuously())
         finally:
             self._replica.incarnation = None
+            self._next_collection.set()
+            self._next_collection = asyncio.Event()
 
     async def _catch_up(self) -> int:
         self._cursors.clear()
@@ -85,7 +94,8 @@ class Maintenance:
                 await self._repair_jobs()
                 await self._storage.delete_migrated_files()
                 return incarnation
-            await asyncio.sleep(_CATCH_UP_RETRY_INTERVAL_S)
+            is_full = self._storage.space.is_full
+            await self._wait_for_collection_request(REPAIR_INTERVAL_S if is_full else _CATCH_UP_RETRY_INTERVAL_S)
 
     async def _repair_continuously(self) -> NoReturn:
         retried_at = time.monotonic()
@@ -99,12 +109,21 @@ class Maintenance:
 
     async def _collect_continuously(self) -> NoReturn:
         while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(REPAIR_INTERVAL_S):
-                    await self._collection_requested.wait()
+            if await self._wait_for_collection_request(REPAIR_INTERVAL_S) or self.collector.is_collection_due():
+                finished, self._next_collection = self._next_collection, asyncio.Event()
+                try:
+                    with self._record_errors():
+                        await self.collector.collect_groups()
+                finally:
+                    finished.set()
+
+    async def _wait_for_collection_request(self, timeout_s: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._collection_requested.wait()
             self._collection_requested.clear()
-            with self._record_errors():
-                await self.collector.collect_groups()
+            return True
+        return False
 
     async def _renew_incarnation(self) -> None:
         """Retry until the outcome is known, because the current incarnation may have been revoked."""

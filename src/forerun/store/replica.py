@@ -10,6 +10,7 @@ import time
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from forerun.blobs.client import BlobClient
@@ -79,8 +80,9 @@ class Replica:
         self.copied_count = 0  # Blobs that came from other stores.
         self._storage = storage
         self._pool = pool
-        self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
-        self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        create_client = partial(BlobClient, credentials, reserve_space=storage.space.reserve_transfer)
+        self._store_client = create_client(Role.STORE, _STALL_TIMEOUT_S)
+        self._worker_client = create_client(Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
         self._fetchers = FetcherPool(
             FetcherConfig(credentials, _STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )
@@ -165,7 +167,9 @@ class Replica:
             if deletions := [self._deletions[name] for name in groups & self._deletions.keys()]:
                 await asyncio.wait(deletions)
             yield _GroupTarget(self._storage, group)
-        except (OSError, DiskFullError) as error:
+        except DiskFullError as error:
+            raise await self._storage.space.record_failed_write(error) from error
+        except OSError as error:
             raise DiskError(f"cannot write blobs: {error}") from error
         finally:
             self._user_counts -= Counter(groups)
@@ -197,7 +201,8 @@ class Replica:
         self._pulls.update(pulls)
         try:
             async with self.open_group(group) as target:
-                missing = await self._storage.adopt_blobs(group, sources)
+                if missing := await self._storage.adopt_blobs(group, sources):
+                    await self._storage.space.allocate_bytes(len(missing))  # A full store transfers nothing.
                 missing = await self._pull_through_fetchers(group, {key: sources[key] for key in missing})
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):

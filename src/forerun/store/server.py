@@ -123,7 +123,7 @@ class _Store:
     def _register_node_handlers(self) -> None:
         """Register the requests that a store answers in every state."""
         register = self.server.register
-        register(protocol.ProbeStore, lambda _: self._is_ready(), set(Role))
+        register(protocol.ProbeStore, lambda _: self._get_state()[0] in ("ready", "full"), set(Role))
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
         register(protocol.ExcludeStores, self._exclude_stores, _CLIENTS)
@@ -155,10 +155,10 @@ class _Store:
     def _register_sink_handler(
         self, request_type: type[RequestT], handler: Callable[[RequestT], object], roles: Collection[Role]
     ) -> None:
-        """Register a request that the store refuses until it has caught up."""
+        """Register a request that the store refuses until it has caught up, or has no room to."""
 
         def handle_request(request: RequestT) -> object:
-            if not self._blobs.has_caught_up:
+            if not (self._blobs.has_caught_up or self._get_state()[0] == "full"):
                 raise ClusterUnavailableError(self._get_state()[1])
             return handler(request)
 
@@ -174,6 +174,8 @@ class _Store:
             return "faulty", problem
         if problem := self._records.last_error:
             return "catching up", problem
+        if self._blobs.space.is_full:
+            return "full", self._blobs.space.describe_shortage()
         if problem := self._blobs.describe_problem():
             return "faulty" if self._blobs.has_caught_up else "catching up", problem
         return "ready", "; ".join(filter(None, [ordering.damage_log.describe_repair(), self._blobs.describe_damage()]))
@@ -184,7 +186,14 @@ class _Store:
     async def _get_status(self) -> StoreStatus:
         status = await self._ordering.get_etcd_status() if self._is_serving else None
         is_leader, etcd_bytes = (status.is_leader, status.database_bytes) if status else (False, 0)
-        return StoreStatus(self._node.name, self._node.address, *self._get_state(), is_leader, etcd_bytes)
+        return StoreStatus(
+            self._node.name,
+            self._node.address,
+            *self._get_state(),
+            is_leader,
+            etcd_bytes,
+            self._blobs.space.get_usage(),
+        )
 
     def _exclude_stores(self, request: protocol.ExcludeStores) -> None:
         if not (self._ordering.has_majority and self._blobs.has_caught_up):  # It applies to the present outage only.

@@ -7,9 +7,10 @@ import pytest
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
+from forerun.concurrency import cancel_tasks
 from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
-from forerun.sink.blob_protocol import BlobSet, get_result_group, get_submission_group
+from forerun.sink.blob_protocol import BlobSet, StoreFullError, get_result_group, get_submission_group
 from forerun.sink.blobs import SinkBlobs
 from forerun.sink.pool import MAX_LAGGING_OPERATIONS, StoreLink, StorePool
 from forerun.sink.records import JobRecord
@@ -177,12 +178,44 @@ async def test_submission_group_outlives_every_job_that_shares_it(tmp_path):
 
 
 @run_async
-async def test_collection_spares_a_submission_that_is_acknowledged_after_the_fence(tmp_path, monkeypatch):
-    monkeypatch.setattr("forerun.store.collection.RESUBMISSION_TIMEOUT_S", 0)
+async def test_collection_spares_a_submission_that_is_acknowledged_after_the_fence(tmp_path):
     store = Store(tmp_path)
     await store.write_job(1)
     store.tombstones.append(create_job(1))
     store.after_fence = lambda: store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"again"))
+    assert await store.collect_groups() == {SUBMISSION_GROUP}
+
+
+@pytest.mark.parametrize("cause", ["tombstone", "shortage", "timeout"])
+@run_async
+async def test_upload_is_collected_only_once_its_client_stops_holding_it(tmp_path, monkeypatch, cause):
+    store = Store(tmp_path)
+    hold = asyncio.create_task(store.collector.hold_group(SUBMISSION_GROUP))
+    await store.storage.check_disk()
+    await store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"upload"))
+    if cause == "tombstone":
+        store.tombstones.append(create_job(1))
+    elif cause == "shortage":
+        with pytest.raises(StoreFullError):
+            await store.storage.space.check_submission(1 << 60)
+    else:
+        monkeypatch.setattr("forerun.store.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
+    assert await store.collect_groups() == {SUBMISSION_GROUP}
+    assert not store.collector.is_collection_due()
+    await cancel_tasks([hold])
+    assert store.collector.is_collection_due()
+    assert await store.collect_groups() == set()
+
+
+@run_async
+async def test_interrupted_restore_of_a_deleted_job_keeps_its_uploads(tmp_path):
+    store = Store(tmp_path)
+    await store.write_job(1)
+    store.tombstones.append(create_job(1))
+    assert await store.collect_groups() == set()
+    hold = asyncio.create_task(store.collector.hold_group(SUBMISSION_GROUP))
+    await store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"upload"))
+    await cancel_tasks([hold])
     assert await store.collect_groups() == {SUBMISSION_GROUP}
 
 

@@ -13,7 +13,7 @@ from forerun.config import ClusterConfig
 from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus
 from forerun.monitoring.incidents import Incident, assess_health, update_incidents
 from forerun.sink.records import StoreStatus
-from forerun.text import format_quantity
+from forerun.text import format_bytes, format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
 _WORKER_STATES_BY_SEVERITY: list[WorkerState] = ["healthy", "probation", "unresponsive", "draining", "quarantined"]
@@ -59,7 +59,7 @@ def build_cluster_status(
     node_notices = describe_open_incidents(update_incidents(open_incidents.values(), health), now)
     problems = [*(describe_store_outage(stores) if jobs is None else ()), *_list_problems(schedulers, workers)]
     notices = sorted(
-        [*node_notices, *_list_job_notices(jobs or [], now)],
+        [*node_notices, *_list_space_notices(stores), *_list_job_notices(jobs or [], now)],
         key=lambda notice: notice.kind not in ("outage", "input-mismatch"),
     )
     return ClusterStatus(stores, summaries, workers, jobs, problems, notices)
@@ -97,6 +97,15 @@ def _list_problems(schedulers: Sequence[SchedulerStatus], workers: Sequence[Work
             f"An audit needs a second failure domain, but every worker is in {domains.pop()!r}. "
             "Start a worker on another machine, or with another --failure-domain."
         )
+
+
+def _list_space_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
+    if disks := {store.name: store.disk for store in stores if store.disk.is_low and store.state != "full"}:
+        amounts = (
+            f"{name} has {format_bytes(disk.available_bytes)} of {format_bytes(disk.total_bytes)} left"
+            for name, disk in disks.items()
+        )
+        yield Notice("low-space", f"Low disk space: {', '.join(amounts)}", list(disks))
 
 
 def _list_job_notices(jobs: Sequence[Report], now: float) -> Iterator[Notice]:

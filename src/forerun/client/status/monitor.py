@@ -237,6 +237,10 @@ def _build_progress_report(
     job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses, history: JobHistory
 ) -> Report:
     report = build_report(job, summaries, nodes.schedulers)
+    full_names = ", ".join(store.name for store in nodes.stores if store.state == "full")
+    ready_count = sum(store.state == "ready" for store in nodes.stores)
+    if job.state == "running" and full_names and ready_count < compute_majority(len(nodes.stores)):
+        report.wait_reasons.append(f"Results wait for disk space on {full_names}. Delete jobs or free space.")
     if job.state == "running" and any(scheduler.worker_count >= 2 for scheduler in nodes.schedulers):
         task_count = job.task_count - report.failed_count - report.blocked_count
         report.remaining_s = estimate_remaining_s(history, task_count, report.audit_failure_count)

@@ -13,6 +13,7 @@ _TEMPLATES: dict[IncidentKind, str] = {
     "outage": "No majority of stores: nothing can commit",
     "input-mismatch": "Input-mismatch alarm: an attempt read other inputs than the verified ones, and was redone",
     "store": "{count} store{s} down: {nodes}",
+    "disk": "Disk full on {count} store{s}: {nodes}. Results wait unless a majority has space; delete jobs to free it",
     "scheduler": "{count} scheduler{s} down: {nodes}",
     "worker": "{count} worker{s} lost: {nodes}",
     "quarantine": "{count} worker{s} quarantined: {nodes}",
@@ -21,7 +22,7 @@ _TEMPLATES: dict[IncidentKind, str] = {
 
 
 class Notice(Struct, frozen=True):
-    kind: IncidentKind | Literal["failures"]
+    kind: IncidentKind | Literal["failures", "low-space", "certificate"]
     text: str
     nodes: list[str] = []
     started_at: float | None = None  # None if it is not known yet.

@@ -3,19 +3,21 @@
 import errno
 import sqlite3
 import threading
-from collections.abc import Collection, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Annotated, Any, TypeVar
+from typing import Annotated, Any, ParamSpec, TypeVar
 
 from msgspec import Meta, ValidationError, convert
 
+from forerun.atomic import open_atomically
 from forerun.concurrency import split_batches
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.layout import NO_PACK, UNGROUPED, Location
 from forerun.store.disk.packs import Extent
 
 T = TypeVar("T")
+P = ParamSpec("P")
 
 _ROWS_PER_STATEMENT = 1024
 # With a write-ahead log, a power loss drops only the latest transactions. The exclusive mode needs no shared memory.
@@ -37,10 +39,27 @@ CREATE TABLE IF NOT EXISTS blobs (
 CREATE INDEX IF NOT EXISTS blobs_by_pack ON blobs (group_id, pack);
 """
 _IN_GROUP = "group_id = (SELECT id FROM groups WHERE name = ?)"
+_UNWRITABLE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_CANTOPEN)
+
+
+class _MovedToMemoryError(Exception):
+    """The transaction was rolled back, and can be repeated."""
+
+
+def _repeat_in_memory(method: Callable[P, T]) -> Callable[P, T]:
+    def call_method(*arguments: P.args, **keywords: P.kwargs) -> T:
+        while True:
+            with suppress(_MovedToMemoryError):
+                return method(*arguments, **keywords)
+
+    return call_method
 
 
 class BlobIndex:
-    """Thread-safe and blocking. A method that finds the database damaged empties it, and raises OSError."""
+    """Thread-safe and blocking. A method that finds the database damaged empties it, and raises OSError.
+
+    While its file cannot be written, as on a full disk, the database is in memory. The file is then merely old.
+    """
 
     def __init__(self, path: Path, damage: BlobDamageLog) -> None:
         self.reset_count = 0
@@ -48,12 +67,22 @@ class BlobIndex:
         self._damage = damage
         self._lock = threading.RLock()
         self._connection: sqlite3.Connection | None = None
+        self.is_in_memory = False
 
     def close(self) -> None:
         with self._lock:
             if self._connection is not None:
                 self._connection.close()
-            self._connection = None
+            self._connection, self.is_in_memory = None, False
+
+    def move_to_disk(self) -> None:
+        """After an OSError, the database stays in memory."""
+        with self._lock:
+            if self._connection and self.is_in_memory:
+                with open_atomically(self._path, is_only_writer=True) as file:
+                    file.write(self._connection.serialize())
+                    Path(f"{self._path}-wal").unlink(missing_ok=True)
+                self.close()
 
     def find_locations(self, digests: Collection[bytes], groups: Sequence[str] = ()) -> dict[bytes, Location]:
         """Return one location of each digest that has any, or any in groups if those are given."""
@@ -105,6 +134,7 @@ class BlobIndex:
         )
         return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, group)}
 
+    @_repeat_in_memory
     def add_blobs(self, group: str, pack: int, extents: Sequence[Extent]) -> None:
         """Record durable blobs. The extents of a pack are in ascending order."""
         if not extents:
@@ -123,10 +153,12 @@ class BlobIndex:
                     (group_id, pack, sum(extents[-1][1:])),
                 )
 
+    @_repeat_in_memory
     def set_mtime(self, group: str, mtime_ns: int) -> None:
         with self._open_transaction() as connection:
             connection.execute("UPDATE groups SET mtime_ns = ? WHERE id = ?", (mtime_ns, _add_group(connection, group)))
 
+    @_repeat_in_memory
     def set_fingerprint(self, group: str, fingerprint: bytes) -> None:
         with self._open_transaction() as connection:
             group_id = _add_group(connection, group)
@@ -150,16 +182,19 @@ class BlobIndex:
                 self._reset_database("a row that was just deleted is still found")
         return True
 
+    @_repeat_in_memory
     def remove_blobs(self, group: str, pack: int, digests: Collection[bytes]) -> None:
         with self._open_transaction() as connection:
             rows = [(digest, group, pack) for digest in digests]
             connection.executemany(f"DELETE FROM blobs WHERE digest = ? AND {_IN_GROUP} AND pack = ?", rows)
 
+    @_repeat_in_memory
     def remove_pack(self, group: str, pack: int) -> None:
         with self._open_transaction() as connection:
             for table in ("blobs", "packs"):
                 connection.execute(f"DELETE FROM {table} WHERE {_IN_GROUP} AND pack = ?", (group, pack))
 
+    @_repeat_in_memory
     def remove_group(self, group: str) -> None:
         for pack in (*self.list_packs(group), NO_PACK):  # Separate transactions let other jobs' writes proceed.
             self.remove_pack(group, pack)
@@ -174,24 +209,48 @@ class BlobIndex:
                 Path(f"{self._path}{suffix}").unlink(missing_ok=True)
             self._damage.report_damage(UNGROUPED, f"{self._path} is corrupt: {reason}")
 
+    @_repeat_in_memory
     def _select_rows(self, result_type: type[T], query: str, *parameters: object) -> T:
         with self._open_transaction() as connection:
             return convert(connection.execute(query, parameters).fetchall(), result_type)
 
+    def _move_to_memory(self) -> None:
+        connection = sqlite3.connect(":memory:", check_same_thread=False)
+        if self._connection is None and self._path.exists():  # An immutable database needs no write-ahead log.
+            self._connection = sqlite3.connect(f"{self._path.absolute().as_uri()}?immutable=1", uri=True)
+        try:
+            if self._connection:
+                self._connection.backup(connection)
+        finally:
+            self.close()
+        connection.executescript(_SCHEMA)
+        self._connection, self.is_in_memory = connection, True
+
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
-        with self._lock:
+        with self._lock, self._reset_if_damaged():
             try:
                 self._connection = self._connection or _open_database(self._path)
                 with self._connection:
                     yield self._connection
-            except (sqlite3.Error, ValidationError, UnicodeDecodeError, MemoryError) as error:
-                code = getattr(error, "sqlite_errorcode", None)
-                if code == sqlite3.SQLITE_FULL:
-                    raise OSError(errno.ENOSPC, "No space left on device", str(self._path)) from error
-                if code not in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_IOERR_WRITE):
-                    self._reset_database(str(error))
-                raise OSError(errno.EIO, str(error), str(self._path)) from error
+            except sqlite3.Error as error:
+                if self.is_in_memory or _get_error_code(error) not in _UNWRITABLE_CODES:
+                    raise
+                self._move_to_memory()
+                raise _MovedToMemoryError from error
+
+    @contextmanager
+    def _reset_if_damaged(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, ValidationError, UnicodeDecodeError, MemoryError) as error:
+            if _get_error_code(error) not in (sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY):
+                self._reset_database(str(error))
+            raise OSError(errno.EIO, str(error), str(self._path)) from error
+
+
+def _get_error_code(error: Exception) -> int | None:
+    return getattr(error, "sqlite_errorcode", None)
 
 
 def _open_database(path: Path) -> sqlite3.Connection:

@@ -1,7 +1,6 @@
 """Brings the index in line with the files. Everything here runs within run_reads, concurrently with writes."""
 
 import time
-from contextlib import suppress
 
 from forerun.atomic import sync_path
 from forerun.blobs.protocol import SlowReadError
@@ -19,6 +18,7 @@ class Indexer:
     """Indexes the files and records that a crash left out, and finds deleted and truncated files."""
 
     def __init__(self, layout: Layout, index: BlobIndex, damage: BlobDamageLog) -> None:
+        self.group_count = 0
         self._layout = layout
         self._index = index
         self._damage = damage
@@ -26,6 +26,7 @@ class Indexer:
     def update_index(self, is_rescan: bool) -> None:
         """Without is_rescan, an unchanged group costs one stat for its directory and one for each pack."""
         mtimes = self._index.list_groups()
+        self.group_count = len(mtimes)
         for group in {UNGROUPED, *mtimes, *self._layout.list_groups()}:
             self.update_group(group, None if is_rescan else mtimes.get(group, 0))
 
@@ -55,8 +56,7 @@ class Indexer:
         for pack, size in pack_sizes.items():
             self._update_pack(group, pack, size, known_mtime_ns is None)
         if is_settled and mtime_ns != known_mtime_ns:
-            with suppress(OSError):  # A store with a full disk must still be able to serve and delete.
-                self._index.set_mtime(group, mtime_ns)
+            self._index.set_mtime(group, mtime_ns)
 
     def _update_unpacked_blobs(self, group: str, indexed_digests: set[bytes], digests: set[bytes]) -> None:
         for digest in indexed_digests - digests:

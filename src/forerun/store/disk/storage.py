@@ -24,16 +24,16 @@ from forerun.store.disk.packs import Extent
 from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
 from forerun.store.disk.write_queue import WRITE_TIMEOUT_S, DiskError, WriteQueue
 from forerun.store.disk.writer import BlobWriter
+from forerun.store.space import DiskSpace
 
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
 DISK_ERRORS = (OSError, DiskFullError, ClusterUnavailableError)
-_MIN_CHECK_INTERVAL_S = 10.0
-_MAX_CHECK_INTERVAL_S = 600.0
+_PROBE_INTERVAL_S = 10.0
+_CHECKED_GROUPS_PER_S = 20  # On average. This costs about 0.1% of a core.
 _POLL_INTERVAL_S = 1.0
-_MAX_CHECK_DUTY_CYCLE = 0.01
 _MAX_COPY_BYTES = 8 << 20
 
 
@@ -48,7 +48,6 @@ class BlobStorage:
         self._indexer = Indexer(self._layout, self._index, self.damage)
         self._reader = BlobReader(self._layout, self._index, self.damage)
         self._writer = BlobWriter(self._layout, self._index)
-        self._writes = WriteQueue()
         self._batcher = WriteBatcher(self._write_batch)
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
@@ -58,6 +57,12 @@ class BlobStorage:
             self._writer.create_directories()
             if not self._layout.index_path.exists() and self._layout.list_groups():
                 self.damage.report_damage(UNGROUPED, f"{self._layout.index_path} is missing")
+        self.space = DiskSpace(root.parent)
+        self._writes = WriteQueue(self.space)
+
+    @property
+    def created_group_count(self) -> int:
+        return self._writer.created_group_count
 
     @property
     def deleted_count(self) -> int:
@@ -72,12 +77,17 @@ class BlobStorage:
 
     async def run_checks(self) -> NoReturn:
         """Keep the index in line with the files, and find out whether the disk accepts writes."""
-        next_check_at = 0.0
+        next_probe_at = next_check_at = 0.0
         while True:
-            if (started_at := time.monotonic()) >= next_check_at or self.describe_problem():
+            if (now := time.monotonic()) >= next_check_at or self.describe_problem():
                 await self.check_disk()
-                interval_s = (time.monotonic() - started_at) / _MAX_CHECK_DUTY_CYCLE
-                next_check_at = started_at + min(max(interval_s, _MIN_CHECK_INTERVAL_S), _MAX_CHECK_INTERVAL_S)
+                next_probe_at = now + _PROBE_INTERVAL_S
+                next_check_at = max(next_probe_at, now + self._indexer.group_count / _CHECKED_GROUPS_PER_S)
+            elif now >= next_probe_at:
+                await self._probe_disk()
+                next_probe_at = now + _PROBE_INTERVAL_S
+            with suppress(*DISK_ERRORS):
+                await self.space.measure_disk()
             if list_hanging_paths(HANG_TIMEOUT_S):
                 with suppress(*DISK_ERRORS):
                     await self._run_reads(self._reader.discard_hanging_files)
@@ -125,13 +135,16 @@ class BlobStorage:
         return missing if len(candidates) == len(missing) else await self.find_missing_digests(group, missing)
 
     async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
-        await self._batcher.write_blobs(group, blobs)
+        if blobs:
+            await self._batcher.write_blobs(group, blobs)
 
     async def write_records(self, group: str, records: memoryview, extents: list[Extent]) -> None:
         """Write padded records whose digests were checked, from memory that starts at a page boundary."""
+        await self.space.allocate_bytes(len(records))
         await self._run_write(group, lambda: self._writer.write_records(group, records, extents, is_aligned=True))
 
     async def install_file(self, group: str, digest: bytes, path: Path) -> None:
+        await self.space.check_reserve()
         timeout_s = WRITE_TIMEOUT_S + (await self._run_reads(path.stat)).st_size / MIN_DISK_BYTES_PER_S
         await self._run_write(group, lambda: self._writer.install_file(group, digest, path), timeout_s)
 
@@ -152,6 +165,7 @@ class BlobStorage:
                 raise
             finally:
                 self._writes.clear_error(group)
+        await self._save_index()  # After a restart, the old file would report the group as missing.
 
     async def delete_migrated_files(self) -> None:
         async with self._indexing_lock:
@@ -187,6 +201,12 @@ class BlobStorage:
             with suppress(*DISK_ERRORS):
                 await self._writes.run_write(group, partial(self._writer.probe_disk, group))
                 self._writes.clear_error(group)
+        await self._save_index()
+
+    async def _save_index(self) -> None:
+        if self._index.is_in_memory:
+            with suppress(OSError):
+                await asyncio.to_thread(self._index.move_to_disk)
 
     def _read_copies(self, digests: Collection[bytes]) -> dict[bytes, bytes | Path]:
         copies: dict[bytes, bytes | Path] = {}
@@ -218,6 +238,7 @@ class BlobStorage:
             raise DiskError(f"cannot read blobs: {error}") from error
 
     async def _write_batch(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+        await self.space.allocate_bytes(sum(map(len, blobs.values())))
         await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
 
     async def _run_write(self, group: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:

@@ -8,6 +8,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from forerun.errors import ClusterUnavailableError
 from forerun.net.dialer import describe_error
+from forerun.spare_files import DISK_FULL_ERRNOS
+from forerun.store.space import DiskSpace
 
 logger = logging.getLogger(__name__)
 
@@ -22,7 +24,8 @@ class DiskError(ClusterUnavailableError):
 class WriteQueue:
     """It has its own threads, so a disk that hangs under blobs blocks nothing else in the process."""
 
-    def __init__(self) -> None:
+    def __init__(self, space: DiskSpace) -> None:
+        self._space = space
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-writer")
         self._writes: dict[Future[object], tuple[str, float | None]] = {}  # The group and deadline of each.
         self._errors: dict[str, str] = {}  # By group.
@@ -41,7 +44,7 @@ class WriteQueue:
     async def run_write(
         self, group: str, function: Callable[[], object], timeout_s: float | None = WRITE_TIMEOUT_S
     ) -> None:
-        """Raises DiskError. A function that has begun outlasts a cancellation."""
+        """Raises DiskError or StoreFullError. A function that has begun outlasts a cancellation."""
         future = self._executor.submit(function)
         self._writes[future] = group, timeout_s and time.monotonic() + timeout_s
         future.add_done_callback(self._writes.pop)
@@ -49,6 +52,8 @@ class WriteQueue:
             async with asyncio.timeout(timeout_s):
                 await asyncio.wrap_future(future)
         except OSError as error:
+            if error.errno in DISK_FULL_ERRNOS:
+                raise await self._space.record_failed_write(error) from error
             description = f"cannot write blobs: {describe_error(error)}"
             if not self._errors:
                 logger.error("%s", description)

@@ -26,6 +26,7 @@ class BlobWriter:
 
     def __init__(self, layout: Layout, index: BlobIndex) -> None:
         self.deleted_count = 0
+        self.created_group_count = 0
         self._layout = layout
         self._index = index
         # By group, the number and size of each pack that this process began and that no thread is appending to. The
@@ -77,7 +78,9 @@ class BlobWriter:
 
     def create_group(self, group: str) -> Path:
         directory = self._layout.get_directory(group)
-        directory.mkdir(exist_ok=True)
+        if not directory.is_dir():
+            directory.mkdir(exist_ok=True)
+            self.created_group_count += 1
         sync_path(directory.parent)  # Also if it existed: its creator may not have flushed it yet.
         return directory
 
@@ -100,11 +103,9 @@ class BlobWriter:
     def delete_group(self, group: str) -> None:
         """No write to group may be in progress."""
         self._idle_packs.pop(group, None)
-        try:
-            self.deleted_count += self._index.count_blobs(group)
-            self._index.remove_group(group)
-        finally:  # A full disk has no room for the index's transaction until the files are gone.
-            shutil.rmtree(self._layout.get_directory(group))
+        self.deleted_count += self._index.count_blobs(group)
+        self._index.remove_group(group)
+        shutil.rmtree(self._layout.get_directory(group))
 
     def delete_migrated_files(self) -> None:
         """Delete the ungrouped files whose blobs are in a group by now."""

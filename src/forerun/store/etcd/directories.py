@@ -1,30 +1,53 @@
 """The data directories of a store's etcd member. They are only ever handled whole. Every method blocks."""
 
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
 from forerun.atomic import sync_path
 from forerun.blobs.files import DiskFullError
 
-# etcd preallocates two WAL segments of 64 MB.
+_MEMBER_BYTES = 128_000_000  # etcd preallocates two WAL segments.
 MIN_FREE_BYTES = 160 << 20
+_MEMORY_ROOT = Path("/dev/shm")
+# Frees the memory when its stdin closes, which it does even if the store is killed.
+_REMOVER_COMMAND = "/bin/sh", "-c", 'read -r _; exec rm -rf -- "$0" 2>/dev/null'
 
 
 class MemberDirectories:
     def __init__(self, data_dir: Path) -> None:
         self._root = data_dir / "etcd"
         self._retired_root = data_dir / "etcd-before-upgrade"
+        self._remover: subprocess.Popen[bytes] | None = None
 
     def allocate_directory(self) -> Path:
-        """Return a path for etcd to create. It replaces the previous member's directory, which nothing reads."""
+        """Return a path for etcd to create. It replaces the previous member's directory, which nothing reads.
+
+        It is in memory if the disk has no room, because `delete` needs etcd too.
+        """
         directory = self._root / "current"
-        self._root.mkdir(mode=0o700, exist_ok=True)
         if directory.exists():
             shutil.rmtree(directory)
-        if (free_bytes := shutil.disk_usage(self._root).free) < MIN_FREE_BYTES:
-            raise DiskFullError(f"disk full: {self._root} has {free_bytes} free bytes; etcd needs {MIN_FREE_BYTES}")
-        return directory
+        if self._remover:
+            self._remover.communicate()
+            self._remover = None
+        status = self._root.parent.stat()
+        prefix = f"forerun-etcd-{status.st_dev}-{status.st_ino}-"
+        for path in _MEMORY_ROOT.glob(f"{prefix}*"):  # A service manager may have killed the remover too.
+            shutil.rmtree(path, ignore_errors=True)
+        if shutil.disk_usage(self._root.parent).free >= MIN_FREE_BYTES:
+            self._root.mkdir(mode=0o700, exist_ok=True)
+            return directory
+        if shutil.disk_usage(_MEMORY_ROOT).free < MIN_FREE_BYTES:
+            raise DiskFullError(f"disk full: etcd needs {MIN_FREE_BYTES} free bytes in {self._root} or {_MEMORY_ROOT}")
+        parent = tempfile.mkdtemp(prefix=prefix, dir=_MEMORY_ROOT)
+        self._remover = subprocess.Popen([*_REMOVER_COMMAND, parent], stdin=subprocess.PIPE, start_new_session=True)
+        return Path(parent, "current")
+
+    def get_vacated_bytes(self) -> int:
+        """Return the disk space that the member has given up by moving to memory."""
+        return _MEMBER_BYTES if self._root.exists() and not (self._root / "current").exists() else 0
 
     def copy_directory(self, source: Path) -> Path:
         return shutil.copytree(source, self.allocate_directory())

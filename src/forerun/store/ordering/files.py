@@ -12,8 +12,8 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
 
-from forerun.atomic import open_atomically
 from forerun.formats import StoredFormat
+from forerun.spare_files import replace_file
 from forerun.store.ordering.position import Head, LegacyLog
 from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
 
@@ -96,9 +96,7 @@ class RecordFile:
         frame = _build_frame(marker, SNAPSHOT_FORMAT.encode(snapshot))
         snapshot.verify_records()
         compaction_length = _compute_compaction_length(len(frame))
-        with open_atomically(self.path, is_only_writer=True) as file:
-            os.posix_fallocate(file.fileno(), 0, compaction_length + _RESERVED_BYTES)
-            file.write(frame)
+        replace_file(self.path, frame, compaction_length + _RESERVED_BYTES)
         self._marker, self._inode, self._content_hash = marker, self.path.stat().st_ino, sha256(frame)
         self._length, self._compaction_length = len(frame), compaction_length
 
@@ -134,8 +132,7 @@ def read_promise(data_dir: Path) -> int:
 
 
 def write_promise(data_dir: Path, generation: int) -> None:
-    with open_atomically(data_dir / "generation", is_only_writer=True) as file:
-        file.write(_build_frame(os.urandom(_MARKER_BYTES), _PROMISE_FORMAT.encode(generation)))
+    replace_file(data_dir / "generation", _build_frame(os.urandom(_MARKER_BYTES), _PROMISE_FORMAT.encode(generation)))
 
 
 def _compute_compaction_length(snapshot_bytes: int) -> int:

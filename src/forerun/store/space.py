@@ -1,0 +1,138 @@
+"""Decides which blobs a store's disk has room for. docs/retention.md describes the rules."""
+
+import asyncio
+import logging
+import math
+import shutil
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Protocol
+
+from forerun.sink.blob_protocol import StoreFullError
+from forerun.sink.records import DiskUsage
+from forerun.store.etcd.directories import MemberDirectories
+from forerun.text import format_bytes
+
+logger = logging.getLogger(__name__)
+
+MAX_RESERVE_BYTES = 512 << 20
+RESERVE_FRACTION = 0.05
+_REFUSAL_LIFETIME_S = 5.0  # A writer that still waits for space repeats its request sooner.
+
+
+class Cache(Protocol):
+    """Files in the data directory that yield their space to blobs."""
+
+    @property
+    def size_bytes(self) -> int: ...
+
+    async def evict_bytes(self, byte_count: int) -> None:
+        """Return once at least byte_count bytes, or all, are deleted."""
+
+
+class DiskSpace:
+    """Blobs may use the free space except for a reserve, which the records, the index, etcd and logs grow into.
+
+    A write that fits the last measurement, less the writes since, costs no system call. A refusal follows a new one.
+    """
+
+    def __init__(self, data_dir: Path) -> None:
+        self.refused_at = -math.inf  # The time.monotonic() of the last refusal.
+        self._data_dir = data_dir
+        self._cache: Cache | None = None
+        self._total_bytes, self._free_bytes, self._reserve_bytes = _measure_space(data_dir)
+        self._transfer_bytes = 0  # Of the files that are being received.
+        self._blocked_at = -math.inf  # Like refused_at, without submissions, which do not wait for space.
+        self._blocked_bytes = 0
+
+    @property
+    def is_full(self) -> bool:
+        """Whether no blob fits, or one that does not fit is waiting."""
+        is_blocked = time.monotonic() - self._blocked_at < _REFUSAL_LIFETIME_S
+        return self._get_available_bytes() < max(self._blocked_bytes * is_blocked, 1)
+
+    def get_usage(self) -> DiskUsage:
+        return DiskUsage(self._total_bytes, max(self._get_available_bytes(), 0))
+
+    def describe_shortage(self) -> str:
+        return (
+            f"disk full: {self._data_dir} has {format_bytes(self.get_usage().available_bytes)} available "
+            f"beyond its reserve of {format_bytes(self._reserve_bytes)}"
+        )
+
+    def set_cache(self, cache: Cache) -> None:
+        self._cache = cache
+
+    def get_cache_allowance(self) -> int:
+        """Return how many more bytes the cache may hold. If that is negative, the cache should shrink."""
+        return shutil.disk_usage(self._data_dir).free - self._transfer_bytes - 2 * self._reserve_bytes
+
+    async def measure_disk(self) -> None:
+        measurement = await asyncio.to_thread(_measure_space, self._data_dir)
+        self._total_bytes, self._free_bytes, self._reserve_bytes = measurement
+
+    async def check_submission(self, byte_count: int) -> None:
+        """Raise StoreFullError unless byte_count more bytes fit."""
+        if not await self._evict_until_fit(byte_count, is_measured=True):
+            self.refused_at = time.monotonic()
+            raise StoreFullError(f"{self.describe_shortage()}, and the job needs {format_bytes(byte_count)}")
+
+    async def allocate_bytes(self, byte_count: int) -> None:
+        """Call this before a write. Raises StoreFullError."""
+        await self._require_bytes(byte_count, is_measured=False)
+        self._free_bytes -= byte_count
+
+    async def check_reserve(self) -> None:
+        """Call this before a temporary file becomes a blob. Raises StoreFullError."""
+        await self._require_bytes(0, is_measured=True)
+
+    @asynccontextmanager
+    async def reserve_transfer(self, byte_count: int) -> AsyncIterator[None]:
+        """Admit a file only if it fits beside those that are being received. Raises StoreFullError."""
+        self._transfer_bytes += byte_count
+        try:
+            await self._require_bytes(self._transfer_bytes, is_measured=False)
+            yield
+        finally:
+            self._transfer_bytes -= byte_count
+
+    async def record_failed_write(self, error: Exception) -> StoreFullError:
+        """Return the error to raise for ENOSPC or EDQUOT. A quota may not show in the free space."""
+        await self._evict_until_fit(0, is_measured=True)
+        self._record_blocked_write(self._get_available_bytes() + 1)
+        return StoreFullError(f"{self.describe_shortage()}: {error}")
+
+    async def _require_bytes(self, byte_count: int, is_measured: bool) -> None:
+        if not await self._evict_until_fit(byte_count, is_measured):
+            self._record_blocked_write(byte_count)
+            raise StoreFullError(f"{self.describe_shortage()}, and a write needs {format_bytes(byte_count)}")
+
+    async def _evict_until_fit(self, byte_count: int, is_measured: bool) -> bool:
+        """Return whether byte_count bytes fit. Evicts nothing if they would not fit without the cache either."""
+        if is_measured or self._get_shortage_bytes(byte_count):
+            await self.measure_disk()
+        if self._cache and 0 < self._get_shortage_bytes(byte_count) <= self._cache.size_bytes:
+            await self._cache.evict_bytes(self._get_shortage_bytes(byte_count) + self._reserve_bytes)
+            await self.measure_disk()
+        return not self._get_shortage_bytes(byte_count)
+
+    def _record_blocked_write(self, byte_count: int) -> None:
+        if time.monotonic() - self._blocked_at > _REFUSAL_LIFETIME_S:
+            logger.error("%s", self.describe_shortage())
+        self.refused_at = self._blocked_at = time.monotonic()
+        self._blocked_bytes = byte_count
+
+    def _get_shortage_bytes(self, byte_count: int) -> int:
+        return max(byte_count + self._reserve_bytes - self._free_bytes, 0)
+
+    def _get_available_bytes(self) -> int:
+        return self._free_bytes - self._reserve_bytes + (self._cache.size_bytes if self._cache else 0)
+
+
+def _measure_space(data_dir: Path) -> tuple[int, int, int]:
+    """Return the total, free and reserved bytes. Like df's percentage, they leave out the blocks kept for root."""
+    _, used_bytes, free_bytes = shutil.disk_usage(data_dir)
+    reserve_bytes = min(int(RESERVE_FRACTION * (used_bytes + free_bytes)), MAX_RESERVE_BYTES)
+    return used_bytes + free_bytes, free_bytes, reserve_bytes + MemberDirectories(data_dir).get_vacated_bytes()
