@@ -66,3 +66,6 @@ def test_backup_is_incremental_and_restores_finished_and_running_jobs(tmp_path, 
         assert "backup 4 with 3 jobs" in run_command("backup", target)
         client.submit(tmp_path / "deleted.jsonl", job_id="new")
         assert "needs an empty cluster" in run_command("restore", target, expected_status=2)
+        client.delete("files")
+        assert "restored 1 jobs from backup 4" in run_command("restore", target, "--job=files")
+        assert export_job(client, "files", tmp_path / "undeleted") == expected

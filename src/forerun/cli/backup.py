@@ -3,14 +3,17 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import typer
 
 from forerun.cli.options import ClusterOption
 from forerun.config import load_cluster_config
-from forerun.sink.backup import BackupSummary, back_up_sink, restore_sink
+from forerun.sink.backup import back_up_sink
 from forerun.sink.client import SinkClient
+from forerun.sink.restore import restore_sink
+
+T = TypeVar("T")
 
 DirectoryArgument = Annotated[Path, typer.Argument(metavar="DIR", help="The backup directory.")]
 
@@ -31,15 +34,20 @@ def restore_backup(
     directory: DirectoryArgument,
     cluster: ClusterOption,
     number: Annotated[int | None, typer.Option(help="The backup's number. Default: the last.")] = None,
+    job_ids: Annotated[
+        list[str] | None,
+        typer.Option("--job", metavar="JOB_ID", help="Only this job, from the last backup that has it. Repeatable."),
+    ] = None,
 ) -> None:
-    """Load a backup from DIR into a running, empty cluster. Jobs that were running continue.
+    """Load a backup from DIR into a running cluster. Jobs that were running continue.
 
-    If it is interrupted, run it again.
+    Without --job, the cluster may hold only jobs of DIR's backups. If it is interrupted, run it again.
     """
-    summary = asyncio.run(_run_with_sink(cluster, lambda sink: restore_sink(sink, directory, number)))
-    print(f"restored {summary.job_count:,} jobs from backup {summary.number}")
+    summary = asyncio.run(_run_with_sink(cluster, lambda sink: restore_sink(sink, directory, number, job_ids or ())))
+    unchanged = f"; {summary.unchanged_count:,} needed no change" if summary.unchanged_count else ""
+    print(f"restored {summary.job_count:,} jobs from backup {', '.join(map(str, summary.numbers))}{unchanged}")
 
 
-async def _run_with_sink(cluster: Path, operation: Callable[[SinkClient], Awaitable[BackupSummary]]) -> BackupSummary:
+async def _run_with_sink(cluster: Path, operation: Callable[[SinkClient], Awaitable[T]]) -> T:
     async with SinkClient(load_cluster_config(cluster)) as sink:
         return await operation(sink)

@@ -32,7 +32,7 @@ COMMANDS = {
     "cluster": ("forerun.cli.cluster:app", "Start, stop or configure a cluster."),
     "recover": ("forerun.cli.recover:recover_stores", "Resume without a lost store."),
     "backup": ("forerun.cli.backup:create_backup", "Copy every job to a directory."),
-    "restore": ("forerun.cli.backup:restore_backup", "Load a backup into an empty cluster."),
+    "restore": ("forerun.cli.backup:restore_backup", "Load a backup, or one of its jobs."),
     "store": ("forerun.cli.nodes:run_store", "Run a store."),
     "scheduler": ("forerun.cli.nodes:run_scheduler", "Run a scheduler."),
     "worker": ("forerun.cli.nodes:run_worker", "Run a worker."),

@@ -1,4 +1,4 @@
-"""Copies the sink of a running cluster to a directory, and back into another cluster."""
+"""Copies the sink of a running cluster to a directory."""
 
 import asyncio
 from collections.abc import Collection
@@ -13,6 +13,7 @@ from forerun.sink.backup_directory import (
     DamagedBackupError,
     Index,
     SavedJob,
+    identify_job,
     list_direct_digests,
 )
 from forerun.sink.client import SinkClient
@@ -38,18 +39,18 @@ async def back_up_sink(sink: SinkClient, root: Path) -> BackupSummary:
         previous: Index = []
         with suppress(DamagedBackupError):
             previous = directory.read_index(last_number) if last_number else []
-        known = set(map(_identify_job, jobs + await sink.list_jobs(deleted=True)))
-        if unknown := [job.id for job, _ in previous if _identify_job(job) not in known]:
+        known = set(map(identify_job, jobs + await sink.list_jobs(deleted=True)))
+        if unknown := [job.id for job, _ in previous if identify_job(job) not in known]:
             raise InvalidInputError(
                 f"{root} holds job {unknown[0]!r}, which this cluster neither has nor has deleted; "
                 "restore the backup first, or choose another directory"
             )
         writer = _BackupWriter(sink, directory, BackupSummary(last_number + 1))
-        previous_digests = {_identify_job(job): digest for job, digest in previous}
+        previous_digests = {identify_job(job): digest for job, digest in previous}
         index: Index = []
         errors = []
         for job in jobs:
-            previous_digest = previous_digests.get(_identify_job(job))
+            previous_digest = previous_digests.get(identify_job(job))
             try:
                 index.append((job, await writer.save_job(job, previous_digest)))
             except (InvalidInputError, BlobUnavailableError) as error:
@@ -61,33 +62,6 @@ async def back_up_sink(sink: SinkClient, root: Path) -> BackupSummary:
         raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")
     writer.summary.job_count = len(index)
     return writer.summary
-
-
-async def restore_sink(sink: SinkClient, root: Path, number: int | None = None) -> BackupSummary:
-    """Load backup number, by default the last, into a cluster that holds no other job. Safe to repeat."""
-    directory = BackupDirectory(root)
-    if not (numbers := directory.list_numbers()):
-        raise InvalidInputError(f"{root} holds no backup")
-    if (number := numbers[-1] if number is None else number) not in numbers:
-        raise InvalidInputError(f"{root} has no backup {number}; its last is {numbers[-1]}")
-    index = directory.read_index(number)
-    existing = set(map(_identify_job, await sink.list_jobs()))
-    if others := existing - {_identify_job(job) for job, _ in index}:
-        raise InvalidInputError(f"restore needs an empty cluster, but this one holds job {min(others)[0]!r}")
-    errors = []
-    for job, digest in index:
-        if _identify_job(job) in existing:
-            continue
-        try:
-            saved, blobs = await asyncio.to_thread(directory.load_job, digest)
-        except DamagedBackupError as error:
-            errors.append(f"job {job.id!r}: {error}")
-            continue
-        if _identify_job(await sink.restore_job(saved.image, saved.segments, blobs)) != _identify_job(job):
-            errors.append(f"job {job.id!r}: another job was submitted under its id")
-    if errors:
-        raise InvalidInputError("\n".join([f"restored {len(index) - len(errors)} of {len(index)} jobs", *errors]))
-    return BackupSummary(number, len(index))
 
 
 class _BackupWriter:
@@ -122,8 +96,3 @@ class _BackupWriter:
         parts = {start: log[start : start + SEGMENT_LENGTH] for start in range(0, len(log), SEGMENT_LENGTH)}
         write_blob = self._directory.write_blob
         return [Segment(start + len(part), write_blob(SEGMENT_FORMAT.encode(part))) for start, part in parts.items()]
-
-
-def _identify_job(job: JobRecord) -> tuple[str, float]:
-    """Return what identifies a job across clusters. Its key does not, because a restored job gets a new one."""
-    return job.id, job.submitted_at

@@ -99,12 +99,20 @@ class BackupDirectory:
                 digests.update(PUBLISHED_LIST_FORMAT.decode(self._read_blob(entry.published_list_digest)))
         return digests
 
+    def load_logs(self, digest: bytes) -> tuple[SavedJob, list[list[LogEntry]]]:
+        """Return a job and the log of each partition. Raises DamagedBackupError."""
+        saved = SAVED_JOB_FORMAT.decode(self._read_blob(digest))
+        return saved, [
+            [entry for segment in segments for entry in SEGMENT_FORMAT.decode(self._read_blob(segment.digest))]
+            for segments in saved.segments
+        ]
+
     def load_job(self, digest: bytes) -> tuple[SavedJob, dict[bytes, Path]]:
         """Return a job and every blob that it refers to, after hashing each. Raises DamagedBackupError."""
-        saved = SAVED_JOB_FORMAT.decode(self._read_blob(digest))
+        saved, logs = self.load_logs(digest)
         job = saved.image.assignment.job
         digests = {segment.digest for segments in saved.segments for segment in segments}
-        entries = [entry for each in digests for entry in SEGMENT_FORMAT.decode(self._read_blob(each))]
+        entries = [entry for log in logs for entry in log]
         digests |= list_direct_digests(job, entries) | self.list_indirect_digests(job, entries)
         return saved, {each: self.check_blob(each) for each in digests}
 
@@ -115,3 +123,8 @@ class BackupDirectory:
 def list_direct_digests(job: JobRecord, entries: list[LogEntry]) -> set[bytes]:
     digests = (digest for entry in entries for digest in astuple(entry))
     return {job.manifest_digest, *filter(None, digests)}
+
+
+def identify_job(job: JobRecord) -> tuple[str, float]:
+    """Return what identifies a job across clusters. Its key does not, because a restored job gets a new one."""
+    return job.id, job.submitted_at

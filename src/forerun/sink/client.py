@@ -88,11 +88,19 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         return job
 
     async def restore_job(
-        self, image: JobImage, segments: list[list[Segment]], blobs: Mapping[bytes, bytes | Path]
+        self,
+        image: JobImage,
+        segments: list[list[Segment]],
+        blobs: Mapping[bytes, bytes | Path],
+        replaced: protocol.JobVersion | None = None,
     ) -> JobRecord:
-        """Create a job with existing logs, unless its id is taken. blobs must hold every blob that it refers to."""
-        job = image.assignment.job
-        return await self._create_job(job.id, job.group_key, blobs, partial(protocol.RestoreJob, image, segments))
+        """Create a job with existing logs, unless a job other than replaced has its id. Return the job with that id.
+
+        blobs must hold every blob that it refers to.
+        """
+        job, build_request = image.assignment.job, partial(protocol.RestoreJob, image, segments, replaced=replaced)
+        replaced_key = replaced[0].key if replaced else 0
+        return await self._create_job(job.id, job.group_key, blobs, build_request, replaced_key=replaced_key)
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
@@ -308,15 +316,17 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         blobs: Mapping[bytes, bytes | Path],
         build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
         reused_digests: Sequence[bytes] = (),
+        replaced_key: int = 0,
     ) -> JobRecord:
         """Return the job that has job_id, which is the new one unless the id was taken."""
         check_job_id(job_id)
         staged: BlobSet | None = None
         job: JobRecord | None = None
+        preparation = protocol.PrepareSubmission(job_id, replaced_key)
         hold = asyncio.create_task(hold_uploads(self._pool, get_submission_group(job_id, group_key)))
         try:
             while job is None:
-                reply: JobRecord | int = await self._pool.call_any(protocol.PrepareSubmission(job_id), JobRecord | int)
+                reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):
                     return reply
                 staged = staged or await self.blobs.stage_submission(job_id, group_key, blobs, reused_digests)

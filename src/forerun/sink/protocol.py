@@ -11,6 +11,7 @@ from forerun.sink.records import Assignment, Assignments, Heartbeat, JobRecord, 
 
 Index = Annotated[int, Meta(ge=0)]
 JobProgress = tuple[JobRecord, list[PartitionSummary]]
+JobVersion = tuple[JobRecord, list[int]]  # With the lengths of its logs.
 AssignmentPage = tuple[Assignments, bool]  # With some of the jobs, and whether they are the last.
 
 MAX_POLL_S = 5.0
@@ -88,12 +89,14 @@ class RestoreJob(Struct, tag=True):
     segments: list[list[Segment]]  # Every entry of each partition's log.
     blobs: BlobSet
     deletion_revision: int
+    replaced: JobVersion | None = None  # Deleted in the same transaction, unless it has changed.
 
 
 class PrepareSubmission(Struct, tag=True):
     """Answered by the JobRecord if the id is taken, and otherwise by the deletion_revision for SubmitJob."""
 
     job_id: str
+    replaced_key: int = 0  # The job with this key does not count.
 
 
 class SubmitJob(Struct, tag=True):

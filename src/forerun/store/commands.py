@@ -12,7 +12,7 @@ from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from forerun.errors import FencedError, InvalidInputError
-from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, LogEntry, Segment
+from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Segment
 from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary
 from forerun.store import tables
 from forerun.store.file_pins import RecordVotes, attach_pin_sets, detach_pin_sets
@@ -30,15 +30,20 @@ class CreateJob(Struct, tag=True):
     segments: list[list[Segment]]
     deletion_revision: int
     acknowledgements: dict[str, int]
+    replaced: JobVersion | None = None  # An earlier state of the restored job.
 
     def execute(self, transaction: Transaction) -> JobRecord | None:
         """Return the job that has the id, or None if deletion_revision or an acknowledgement is outdated."""
         assignment = self.image.assignment
         if existing := tables.find_assignment(transaction, assignment.job.id):
-            return existing.job
+            log_lengths = [log.length for log in tables.list_log_states(transaction, existing.job)]
+            if (existing.job, log_lengths) != self.replaced:
+                return existing.job
         is_current = self.deletion_revision == tables.get_counter(transaction, tables.JOB_DELETION_REVISION)
         if not (is_current and _are_incarnations_current(transaction, self.acknowledgements)):
             return None
+        if existing:
+            DeleteJob(CancelJob(existing.job).execute(transaction) or existing.job).execute(transaction)
         job = replace(assignment.job, key=transaction.revision)
         sealed_lengths = [segments[-1].end_index if segments else 0 for segments in self.segments]
         counts = {job.partition_count, len(assignment.owners), len(self.image.summaries), len(sealed_lengths)}

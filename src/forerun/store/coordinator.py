@@ -32,9 +32,8 @@ class Coordinator:
         return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
 
     async def restore_job(self, request: RestoreJob) -> JobRecord | None:
-        image = request.image
-        acknowledgements = await self._blobs.replicate_submission(image.assignment.job, request.blobs)
-        return await self._metadata.restore_job(image, request.segments, request.deletion_revision, acknowledgements)
+        acknowledgements = await self._blobs.replicate_submission(request.image.assignment.job, request.blobs)
+        return await self._metadata.restore_job(request, acknowledgements)
 
     async def append_batch(self, request: AppendBatch) -> None:
         try:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forerun.errors import InvalidInputError
 from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.job_ids import check_job_id
-from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, Segment
+from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
@@ -107,10 +107,12 @@ class Metadata:
             for partition, (slices, tail) in parts.items()
         }, lengths
 
-    async def prepare_submission(self, job_id: str) -> JobRecord | int:
+    async def prepare_submission(self, job_id: str, replaced_key: int) -> JobRecord | int:
         records = await self._records.read_records()
         assignment = tables.find_assignment(records, job_id)
-        return assignment.job if assignment else tables.get_counter(records, tables.JOB_DELETION_REVISION)
+        if assignment and assignment.job.key != replaced_key:
+            return assignment.job
+        return tables.get_counter(records, tables.JOB_DELETION_REVISION)
 
     async def create_job(
         self, job: JobRecord, pin_sets: dict[str, PinSet], deletion_revision: int, acknowledgements: Acknowledgements
@@ -124,13 +126,13 @@ class Metadata:
         command = commands.CreateJob(image, [[]] * count, deletion_revision, dict(acknowledgements))
         return await self._records.run_command(command)
 
-    async def restore_job(
-        self, image: JobImage, segments: list[list[Segment]], deletion_revision: int, acknowledgements: Acknowledgements
-    ) -> JobRecord | None:
+    async def restore_job(self, request: RestoreJob, acknowledgements: Acknowledgements) -> JobRecord | None:
         """Like create_job, for a job that has logs."""
-        check_job_id(image.assignment.job.id)
-        image = replace(image, pin_sets=mark_lost_pin_sets(image.pin_sets))
-        command = commands.CreateJob(image, segments, deletion_revision, dict(acknowledgements))
+        check_job_id(request.image.assignment.job.id)
+        image = replace(request.image, pin_sets=mark_lost_pin_sets(request.image.pin_sets))
+        command = commands.CreateJob(
+            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced
+        )
         if len(msgpack.encode(command)) > MAX_VALUE_BYTES:
             command = replace(command, image=_remove_status_data(image))
         return await self._records.run_command(command)

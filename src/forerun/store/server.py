@@ -136,7 +136,7 @@ class _Store:
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
         register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), _CLIENTS)
         register(protocol.GetHistory, self.histories.get_history, _CLIENTS)
-        register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(request.job_id), _CLIENTS)
+        register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), _CLIENTS)
         register(protocol.SubmitJob, self._coordinator.submit_job, _CLIENTS)
         register(protocol.RestoreJob, self._coordinator.restore_job, _CLIENTS)
         register(protocol.CancelJob, lambda request: run_command(commands.CancelJob(request.job)), _CLIENTS)

@@ -1,0 +1,113 @@
+"""Loads jobs from a backup directory into a running cluster. It never removes a result that the cluster holds."""
+
+import asyncio
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from forerun.errors import InvalidInputError
+from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job
+from forerun.sink.client import SinkClient
+from forerun.sink.protocol import JobVersion, LogEntry
+from forerun.sink.records import JobRecord
+
+_JobWithLogs = tuple[JobRecord, list[list[LogEntry]]]
+
+
+@dataclass
+class RestoreSummary:
+    numbers: list[int]  # Of the backups that the jobs came from.
+    job_count: int = 0
+    unchanged_count: int = 0  # Of those jobs, the ones of which the cluster already had everything.
+
+
+async def restore_sink(
+    sink: SinkClient, root: Path, number: int | None = None, job_ids: Collection[str] = ()
+) -> RestoreSummary:
+    """Load backup number, by default the last, or only job_ids, each by default from the last backup that has it.
+
+    Safe to repeat.
+    """
+    directory = BackupDirectory(root)
+    if not (numbers := directory.list_numbers()):
+        raise InvalidInputError(f"{root} holds no backup")
+    if number not in (None, *numbers):
+        raise InvalidInputError(f"{root} has no backup {number}; its last is {numbers[-1]}")
+    candidates = numbers[::-1] if number is None else [number]
+    if job_ids:
+        indexes = _select_jobs(directory, candidates, set(job_ids))
+    else:
+        indexes = {candidates[0]: directory.read_index(candidates[0])}
+        _refuse_other_jobs(directory, await sink.list_jobs())
+    summary, errors = RestoreSummary(sorted(indexes)), []
+    for job, digest in (item for each in summary.numbers for item in indexes[each]):
+        try:
+            summary.unchanged_count += not await _restore_job(sink, directory, digest)
+            summary.job_count += 1
+        except InvalidInputError as error:
+            errors.append(f"job {job.id!r}: {error}")
+    if errors:
+        heading = f"restored {summary.job_count} of {summary.job_count + len(errors)} jobs"
+        raise InvalidInputError("\n".join([heading, *errors]))
+    return summary
+
+
+def _select_jobs(directory: BackupDirectory, numbers: list[int], missing_ids: set[str]) -> dict[int, Index]:
+    """Take each of missing_ids from the first of numbers that has it."""
+    indexes = {}
+    for number in numbers:
+        if index := [(job, digest) for job, digest in directory.read_index(number) if job.id in missing_ids]:
+            indexes[number] = index
+        if not (missing_ids := missing_ids - {job.id for job, _ in index}):
+            return indexes
+    scope = f"backup {numbers[0]}" if len(numbers) == 1 else "any backup"
+    raise InvalidInputError(f"job {min(missing_ids)!r} is not in {scope} of {directory.root}")
+
+
+def _refuse_other_jobs(directory: BackupDirectory, jobs: Iterable[JobRecord]) -> None:
+    others, indexes = set(map(identify_job, jobs)), _iterate_intact_indexes(directory)
+    while others:
+        if (index := next(indexes, None)) is None:
+            raise InvalidInputError(
+                f"restoring every job needs an empty cluster, but this one holds job {min(others)[0]!r}, "
+                f"which no backup in {directory.root} has; name the jobs to restore with --job"
+            )
+        others -= {identify_job(job) for job, _ in index}
+
+
+def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
+    for number in reversed(directory.list_numbers()):
+        with suppress(DamagedBackupError):
+            yield directory.read_index(number)
+
+
+async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes) -> bool:
+    """Make the cluster's job extend the saved one, and return whether that needed a write."""
+    saved, logs = await asyncio.to_thread(directory.load_logs, digest)
+    job, is_written = saved.image.assignment.job, False
+    while True:  # The write has no effect if the cluster's job changes meanwhile.
+        replaced: JobVersion | None = None
+        if existing := await sink.find_job(job.id):
+            if identify_job(existing) != identify_job(job):
+                raise InvalidInputError("another job was submitted under its id")
+            start_indices = dict.fromkeys(range(job.partition_count), 0)
+            existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
+            if _is_extension((existing, existing_logs), (job, logs)):
+                return is_written
+            if not _is_extension((job, logs), (existing, existing_logs)):
+                raise InvalidInputError(
+                    f"it has continued differently in this cluster, where its state is {existing.state!r}; "
+                    "to replace it with the backup's, delete it and restore again"
+                )
+            replaced = existing, list(map(len, existing_logs))
+        _, blobs = await asyncio.to_thread(directory.load_job, digest)
+        await sink.restore_job(saved.image, saved.segments, blobs, replaced)
+        is_written = True
+
+
+def _is_extension(later: _JobWithLogs, earlier: _JobWithLogs) -> bool:
+    """Return whether later has every commit, cancellation and retry of earlier."""
+    later_stage, earlier_stage = ((job.run, job.state != "running") for job, _ in (later, earlier))
+    log_pairs = zip(later[1], earlier[1], strict=True)
+    return later_stage >= earlier_stage and all(log[: len(prefix)] == prefix for log, prefix in log_pairs)

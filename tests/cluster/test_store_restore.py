@@ -1,0 +1,106 @@
+"""Restoring into stores that already hold jobs."""
+
+import pytest
+
+from forerun.errors import FencedError, InvalidInputError
+from forerun.sink.backup import back_up_sink
+from forerun.sink.restore import restore_sink
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stores import LogWriter, run_stores
+
+
+async def read_job(cluster, job_id="job"):
+    job, _ = await cluster.client.get_job(job_id)
+    digests = await LogWriter(cluster.client, job, 0, None).read_digests()
+    return job.state, job.run, await cluster.client.read_batches(digests)
+
+
+async def continue_job(cluster):
+    image = await cluster.client.get_job_image("job")
+    writer = await cluster.claim_partition(image.assignment.job, epoch=image.assignment.owners[0].epoch)
+    _, _, writer.batches = await read_job(cluster)
+    return writer
+
+
+@run_async
+async def test_later_backup_extends_a_restored_job_and_an_earlier_one_removes_nothing(tmp_path):
+    backup = tmp_path / "backup"
+    async with run_stores(tmp_path / "source") as source, run_stores(tmp_path / "target") as target:
+        for job_id in ("job", "deleted"):
+            await (await source.claim_partition(await source.submit_job(job_id))).append_batches(3)
+            await source.client.cancel_job(job_id)
+        await back_up_sink(source.client, backup)
+        await source.client.delete_job("deleted")
+        await source.client.retry_job("job")
+        writer = await continue_job(source)
+        await writer.append_batches(6)
+        await writer.append_batch(settled=True)
+        await back_up_sink(source.client, backup)
+
+        await restore_sink(target.client, backup, 1)
+        assert await read_job(target) == ("cancelled", 1, writer.batches[:3])
+        assert (await restore_sink(target.client, backup, 2)).unchanged_count == 0
+        assert (await restore_sink(target.client, backup, 1)).unchanged_count == 2
+        await target.restart_stores(*target.stores)  # Each has then collected the replaced job.
+        assert await read_job(target) == ("succeeded", 2, writer.batches)
+        assert len((await read_job(target, "deleted"))[2]) == 3
+
+
+@pytest.mark.parametrize("commit_time", ["before", "during", "after"])
+@run_async
+async def test_restore_over_a_running_job_never_retracts_a_commit(tmp_path, commit_time):
+    backup = tmp_path / "backup"
+    async with run_stores(tmp_path) as cluster:
+        original = await cluster.claim_partition(await cluster.submit_job("job"))
+        for is_last in (False, True):
+            await original.append_batch(settled=is_last)
+            await back_up_sink(cluster.client, backup)
+        await cluster.client.delete_job("job")
+        await restore_sink(cluster.client, backup, 1)
+        writer, restore_job = await continue_job(cluster), cluster.client.restore_job
+
+        async def commit_and_restore(*arguments):
+            await writer.append_batch()
+            return await restore_job(*arguments)
+
+        if commit_time == "after":
+            await restore_sink(cluster.client, backup)
+            with pytest.raises(FencedError):
+                await writer.append_batch()
+            assert await read_job(cluster) == ("succeeded", 1, original.batches)
+            return
+        if commit_time == "before":
+            await writer.append_batch()
+        else:
+            cluster.client.restore_job = commit_and_restore
+        with pytest.raises(InvalidInputError, match="continued differently"):
+            await restore_sink(cluster.client, backup)
+        assert await read_job(cluster) == ("running", 1, writer.batches)
+
+
+@run_async
+async def test_deleted_job_returns_to_a_cluster_in_use(tmp_path):
+    backup = tmp_path / "backup"
+    async with run_stores(tmp_path) as cluster:
+        for job_id in ("job", "obsolete", "reused id"):
+            await (await cluster.claim_partition(await cluster.submit_job(job_id))).append_batch(settled=True)
+        expected = await read_job(cluster)
+        await back_up_sink(cluster.client, backup)
+        for job in await cluster.client.list_jobs():
+            await cluster.client.delete_job(job.id)
+        await wait_until(lambda: not any(map(cluster.list_blobs, cluster.stores)))
+        await back_up_sink(cluster.client, backup)
+        writer = await cluster.claim_partition(await cluster.submit_job("reused id"))
+
+        for number, job_id, message in [(2, "job", "not in backup 2"), (None, "typo", "not in any backup")]:
+            with pytest.raises(InvalidInputError, match=message):
+                await restore_sink(cluster.client, backup, number, [job_id, "obsolete"])
+        with pytest.raises(InvalidInputError, match="another job was submitted under its id"):
+            await restore_sink(cluster.client, backup, job_ids=["reused id"])
+        for _ in range(2):  # The second restore overlaps the collection.
+            assert (await restore_sink(cluster.client, backup, job_ids=["job"])).numbers == [1]
+            assert await read_job(cluster) == expected
+            assert [job.id for job in await cluster.client.list_jobs()] == ["reused id", "job"]
+            await cluster.client.delete_job("job")
+        await writer.append_batch()
+        await writer.check_log()
