@@ -71,6 +71,12 @@ def stop_schedulers(cluster: FaultCluster, outage_s: float) -> None:
     cluster.start_nodes(*cluster.schedulers)
 
 
+def restart_without_workers(cluster: FaultCluster, outage_s: float) -> None:
+    with cluster.keep_paused(*cluster.workers[2:]):
+        kill_schedulers(cluster, 0)
+        time.sleep(outage_s)
+
+
 FAULTS = {
     "none": None,
     "cut-workers": cut_workers,
@@ -79,6 +85,7 @@ FAULTS = {
     "kill-owner": kill_owner,
     "kill-schedulers": kill_schedulers,
     "stop-schedulers": stop_schedulers,
+    "restart-without-workers": restart_without_workers,
 }
 
 

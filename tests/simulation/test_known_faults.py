@@ -67,7 +67,7 @@ def test_forgotten_worker_returns_and_is_used_again():
     cluster.isolate_nodes(["worker-0"], duration_s=15)
     cluster.run_for(14)
     assert [worker.name for worker in cluster.nodes["scheduler-0"].get_status().workers] == ["worker-1"]
-    assert not job.logs[0]
+    assert not any(batch.tasks or batch.failures or batch.superseded for batch in job.logs[0])
 
     finish_job(cluster, job)  # Every attempt needs both workers.
 

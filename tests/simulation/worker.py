@@ -29,6 +29,7 @@ from tests.simulation import internals
 from tests.simulation.events import Process
 from tests.simulation.executor import Executor
 from tests.simulation.violations import require
+from tests.simulation.waste_checks import check_aborted_execution
 
 JOB_QUERY_INTERVAL_S = 5.0
 DRAIN_POLL_INTERVAL_S = 0.05
@@ -59,6 +60,7 @@ class WorkerProcess(Process):
         rng = Random(self.loop.rng.getrandbits(64))
         self.slots = WorkerSlots(self, rng, options.slots, options.memory_mb, options.corrupt_rate, options.slowdown)
         self.is_draining = False
+        self._cluster = cluster
         self._network = cluster.network
         self._endpoints = {}
         self._drained_by = set()
@@ -178,6 +180,8 @@ class WorkerProcess(Process):
         self._routines[execution] = self.start_routine(self._execute_request(execution))
 
     def abort_execution(self, execution):
+        partition, age_s = execution.partition, self.get_time() - (execution.started_at or inf)
+        check_aborted_execution(self._cluster, execution.id, partition.key.job_key, partition.definition.run, age_s)
         if routine := self._routines.pop(execution, None):
             routine.close()
         self._release_inputs(execution)

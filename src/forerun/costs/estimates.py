@@ -81,6 +81,7 @@ class CostEstimates:
             self._compute_estimates()
 
     def take_unlogged_samples(self) -> bytes:
+        self.refresh_estimates()
         previous, self._logged_samples = self._logged_samples, self.encoded_samples
         return b"" if previous is self.encoded_samples else self.encoded_samples
 

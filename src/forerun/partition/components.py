@@ -74,7 +74,7 @@ class Components:
         self.rollbacks = rollbacks = Rollbacks(
             tasks, attempts, outputs, holds, exports, commits, statistics, instructions
         )
-        self.adoption = Adoption(batches, tasks, attempts, outputs, rollbacks)
+        self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.failures = failures = FailureHandler(

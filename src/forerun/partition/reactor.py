@@ -79,6 +79,7 @@ class PartitionReactor:
         vertices = parts.queue.launch_tasks(count, now, size)
         attempts = parts.attempts.open_attempts(vertices, now)
         parts.statistics.add_counts(attempt_count=len(attempts))
+        parts.commits.launches.add_launches(vertices, now)
         for vertex in parts.attempts.histories.keys() & vertices:
             if parts.failures.defer_if_stalled(retry := parts.attempts.live[vertex], PRIMARY):
                 attempts.remove(retry)
@@ -96,6 +97,7 @@ class PartitionReactor:
         for vertex in vertices.values():
             parts.queue.launch_source(vertex)
         parts.statistics.add_counts(attempt_count=len(vertices))
+        parts.commits.launches.add_launches(list(vertices.values()), now)
         return dict(zip(vertices, parts.attempts.open_attempts(vertices.values(), now), strict=True))
 
     def get_definition(self) -> DefinePartition:
@@ -238,18 +240,24 @@ class PartitionReactor:
 
     # Inventories
 
-    def adopt_attempts(self, inventories: list[Inventory], now: float) -> list[Attempt]:
+    def adopt_attempts(self, inventories: list[Inventory], now: float) -> None:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
         adopted = parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
+        parts.commits.launches.add_launches(vertices := [attempt.vertex for attempt in adopted], now)
         result_count = sum(
             not entry.cpus and bool(self.find_awaiting_attempt(entry)) for each in inventories for entry in each.entries
         )
         result_count -= sum(inventory.started_count for inventory in inventories)  # The caller adds these.
         parts.statistics.count_adoption(len(adopted), result_count, parts.commits.committed_count)
-        parts.adoption.check_inputs([attempt.vertex for attempt in adopted])
-        return adopted
+        parts.adoption.check_inputs(vertices)
+
+    def check_late_inventory(self, inventory: Inventory, now: float) -> None:
+        """Check the inputs of the executions of adopted attempts, before they are applied."""
+        for entry in inventory.entries:
+            if entry.role <= AUDIT and (attempt := self.find_awaiting_attempt(entry)) and self.is_adopted(attempt):
+                self.parts.adoption.check_late_execution(attempt, entry, now)
 
     def find_awaiting_attempt(self, entry: InventoryEntry) -> Attempt | None:
         """Return the attempt that still needs the result of a worker's execution."""
@@ -330,6 +338,7 @@ class PartitionReactor:
         parts.imports.send_consumed()
         if aliases := parts.tasks.hub_table.take_unannounced_aliases():
             self._instructions.announce_aliases(aliases)
+        parts.adoption.request_executions()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
         parts.publisher.retry_stalled()

@@ -125,6 +125,8 @@ class ExecutionTable:
             entry.execution, attempt, entry.role, site, entry.cpus, entry.memory_mb, changed_at, latest.get(attempt)
         )
         self._loads.add_load(load, entry.cpus, entry.memory_mb, now)
+        if latest[attempt].original:
+            self._cancel_younger_duplicates(latest[attempt], entry.age_s, now)
 
     # Reports
 
@@ -239,14 +241,15 @@ class ExecutionTable:
                 self._trust_execution(execution, absent_since - execution.changed_at, now)
 
     def _trust_execution(self, execution: Execution, progress_s: float, now: float) -> None:
-        """Cancel the duplicates that have run for less than progress_s. The others may still finish first."""
         if execution.is_suspect:
             execution.is_suspect = False
-            duplicates = iterate_duplicates(self.find_latest(execution.attempt, execution.role))
-            running = [each for each in duplicates if each is not execution and each.cpus]
-            self._cancel_executions(
-                [each for each in running if now - each.changed_at < progress_s or not execution.cpus]
-            )
+            self._cancel_younger_duplicates(execution, progress_s, now)
+
+    def _cancel_younger_duplicates(self, execution: Execution, progress_s: float, now: float) -> None:
+        """Cancel the duplicates that have run for less than progress_s. The others may still finish first."""
+        duplicates = iterate_duplicates(self.find_latest(execution.attempt, execution.role))
+        running = [each for each in duplicates if each is not execution and each.cpus]
+        self._cancel_executions([each for each in running if now - each.changed_at < progress_s or not execution.cpus])
 
     def compact_tables(self) -> None:
         """Free the tables of the workers that have left the share. A dict does not shrink when keys are deleted."""

@@ -175,6 +175,7 @@ class Scheduler:
         if claim is None or claim.ownership.epoch != inventory.epoch:
             return
         if key in self._active:
+            self._active[key].reactor.check_late_inventory(inventory, now)
             self.stale_result_count += apply_inventory(self.tables, self._active[key], worker, inventory, now)
         elif key in self.partitions.takeovers:
             self.partitions.takeovers[key].add_message(worker.name, inventory)
@@ -265,7 +266,8 @@ class Scheduler:
         for assignment in self.partitions.assignments.jobs:
             if assignment.job.key == job_key and assignment.owners[index].scheduler == scheduler:
                 is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
-                if is_settled and self._handover.accept_offer(self.effects.get_time()):
+                has_workers = self._ownership.has_enough_workers(self.tables.registry.responsive_count)
+                if is_settled and has_workers and self._handover.accept_offer(self.effects.get_time()):
                     self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
 
     # The sink

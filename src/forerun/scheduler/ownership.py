@@ -8,11 +8,12 @@ from forerun.sink.records import Assignments, Heartbeat, Ownership
 
 HEARTBEAT_INTERVAL_S = 0.25
 MIN_WORKER_COUNT = 2
+MIN_WORKER_SHARE = 0.5  # A scheduler yields unless it reaches this share of the workers that the best one does.
 
 # Timeouts count this scheduler's own successful heartbeats, so an outage of the stores expires no peer.
 DISCONNECTED_TIMEOUT_BEATS = 3  # Its connection is closed too: the process is probably dead.
 SILENT_TIMEOUT_BEATS = 7  # Its connection is open but silent: it is paused, cut off or overloaded.
-GOSSIPING_TIMEOUT_BEATS = 20  # It is alive but reaches no stores or no workers.
+GOSSIPING_TIMEOUT_BEATS = 20  # It is alive but reaches no stores or too few workers.
 UNREACHABLE_TIMEOUT_BEATS = 20  # It reaches the stores and workers, but not this scheduler.
 MAX_BACKOFF = 16.0
 BACKOFF_DECAY = 0.995
@@ -83,7 +84,7 @@ class OwnershipTracker:
 
     def record_heartbeats(self, heartbeats: dict[str, Heartbeat]) -> list[str]:
         """Apply the reply to this scheduler's latest heartbeat. Returns the schedulers that count as lost."""
-        has_workers = self._heartbeat.worker_count >= MIN_WORKER_COUNT
+        min_worker_count = self._compute_min_worker_count()
         for name, peer in self._peers.items():
             previous, current = peer.heartbeat, heartbeats.get(name)
             peer.heartbeat = current
@@ -92,7 +93,7 @@ class OwnershipTracker:
                 current is None
                 or current == previous
                 or current.incarnation == peer.departed_incarnation
-                or (has_workers and current.worker_count < MIN_WORKER_COUNT)
+                or current.worker_count < min_worker_count
             ):
                 peer.missed_beats += 1
                 peer.expired = peer.expired or peer.missed_beats >= peer.get_timeout_beats()
@@ -106,6 +107,15 @@ class OwnershipTracker:
             if peer.beats_since_takeover >= ADOPTION_WINDOW_BEATS:
                 peer.adoption_beats = 0
         return [name for name, peer in self._peers.items() if peer.expired]
+
+    def has_enough_workers(self, worker_count: int) -> bool:
+        """Return whether the peers would leave a partition with a scheduler that reaches worker_count workers."""
+        return worker_count >= self._compute_min_worker_count()
+
+    def _compute_min_worker_count(self) -> float:
+        heartbeats = [self._heartbeat, *(peer.heartbeat for peer in self._peers.values() if not peer.expired)]
+        best_count = max(each.worker_count for each in heartbeats if each)
+        return max(MIN_WORKER_SHARE * best_count, MIN_WORKER_COUNT) if best_count >= MIN_WORKER_COUNT else 0
 
     def find_claimable(self, assignments: Assignments) -> Iterator[Claim]:
         """Yield the present ownership of each partition that this scheduler should take."""

@@ -1,7 +1,7 @@
 """Applies what a worker says about a partition to the execution table and to the partition."""
 
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
-from forerun.messages.worker import AUDIT, PRIMARY, Cancel, ErrorKind, Failure, Inventory, Report, Result
+from forerun.messages.worker import Cancel, ErrorKind, Failure, Inventory, Report, Result
 from forerun.partition.failures.retries import ATTEMPT_LIMITS
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Worker
@@ -84,7 +84,7 @@ def apply_inventory(
 def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> int:
     """Adopt what the inventories show. Returns the number of results that were refused as superseded."""
     partition, stale_count = takeover.partition, 0
-    adopted = partition.reactor.adopt_attempts(list(takeover.inventories.values()), now)
+    partition.reactor.adopt_attempts(list(takeover.inventories.values()), now)
     partition.replicas.expect_late_inventories()
     # Attempts with two different results are not adopted, so the others would lower the baseline mismatch rate.
     with tables.registry.ignore_verdicts():
@@ -92,6 +92,5 @@ def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> i
             worker = tables.registry.workers[name]
             stale_count += apply_inventory(tables, partition, worker, inventory, now)
             stale_count += sum(apply_report(tables, partition, worker, each, now) for each in takeover.reports[name])
-    for role in PRIMARY, AUDIT:
-        tables.executions.request_executions(adopted, role)
+    partition.reactor.parts.adoption.request_executions()
     return stale_count

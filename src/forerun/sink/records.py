@@ -76,6 +76,13 @@ class TaskFailure(Struct, frozen=True):
     command: CommandRecord | None = None  # Of the last execution.
 
 
+class Launches(Struct, array_like=True):
+    """The attempts that were launched or adopted since the previous entry of a log, and are not committed yet."""
+
+    attempt_ids: dict[bytes, list[int]]  # By the hubs in their tags.
+    remote_ids: list[int]  # The attempts of their inputs from other partitions.
+
+
 class CommitBatch(Struct):
     """One entry of a partition's log, stored as a blob. The columns are parallel; inputs precede consumers."""
 
@@ -102,6 +109,7 @@ class CommitBatch(Struct):
     omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
     step_costs: bytes = b""  # The partition's samples (costs/samples.py), unless they are those of an earlier entry.
     job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
+    launches: Launches | None = None
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

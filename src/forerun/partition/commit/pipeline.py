@@ -18,6 +18,7 @@ from forerun.partition.interfaces import Append, Claim, Instructions, PublishedB
 from forerun.partition.state.attempts import Attempt
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
+from forerun.partition.takeover.launches import UnloggedLaunches
 from forerun.partition.takeover.replay import ReplayedLog
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 
@@ -52,6 +53,7 @@ class CommitPipeline:
         self.uncommitted_count = 0  # Verified tasks, queued or in flight.
         self.in_flight: CommitBatch | None = None
         self.appended_at = -MAX_LINGER_S
+        self.launches = UnloggedLaunches(tasks)
         self._claim = claim
         self._tasks = tasks
         self._outputs = outputs
@@ -136,7 +138,7 @@ class CommitPipeline:
     def is_entry_due(self, now: float, turnaround_s: float, has_ready_tasks: bool) -> bool:
         if self.in_flight is not None or self._is_settlement_recorded:
             return False
-        if self._is_urgent or self._omissions.unlogged:
+        if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
             return True
         if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
             return False
@@ -245,6 +247,7 @@ class CommitPipeline:
             omissions=omissions.take_unlogged(),
             job_step_costs=self._costs.encode_job_samples() if self._is_settlement_recorded else b"",
             step_costs=self._costs.take_unlogged_samples(),
+            launches=self.launches.take_launches(vertices),
         )
 
     def _select_logged_values(

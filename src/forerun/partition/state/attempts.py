@@ -79,6 +79,9 @@ class Attempt(Struct, gc=False, eq=False):
         assert self.audit_files is not None
         self.file_count, self.audit_files, self.audit_digest = len(self.audit_files.files), None, self.digest
 
+    def record_start(self, started_at: float) -> None:
+        self.launched_at = min(self.launched_at, started_at)
+
     def awaits_result(self, role: int) -> bool:
         return bool(self.phase & PHASE_BITS[role])
 

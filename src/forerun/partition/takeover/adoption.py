@@ -4,6 +4,9 @@ An execution does not name its local input attempts, because the log implies the
 any of its tasks runs again. An attempt that the log does not supersede therefore read the only attempts of its inputs
 that the log does not supersede either. Remote input attempts are named. They are assumed live until their owner's
 snapshot says otherwise, exactly as after that owner's own failover.
+
+A *pending* attempt is one that only the log shows. It is adopted like the others and gets new executions, which
+duplicate those of its absent workers.
 """
 
 from collections.abc import Iterable
@@ -11,39 +14,49 @@ from itertools import chain
 
 from forerun.lineage.tags import TASK_BITS, TASK_MASK, get_attempt_epoch, make_attempt_id
 from forerun.lineage.tasks import COMMITTED, RUNNING, WAITING, TaskTable
-from forerun.messages.worker import AUDIT, Inventory, InventoryEntry
+from forerun.messages.worker import AUDIT, PRIMARY, Inventory, InventoryEntry
 from forerun.outputs import combine_input_digests, compute_output_digest
 from forerun.partition.failures.rollbacks import Rollbacks
+from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
+from forerun.partition.takeover.launches import LoggedLaunches
 from forerun.sink.records import CommitBatch
 
 
 class Adoption:
     def __init__(
         self,
+        run: int,
         batches: list[CommitBatch],
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
         rollbacks: Rollbacks,
+        instructions: Instructions,
     ) -> None:
-        # By vertex: an adopted attempt, and the input digest of its executions until the inputs are known.
+        # By vertex: an adopted attempt, and the input digest of its executions (if any) until the inputs are known.
         self.unchecked: dict[int, tuple[Attempt, bytes]] = {}
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
         self._rollbacks = rollbacks
+        self._instructions = instructions
+        self._checked: list[Attempt] = []  # Until the executions that they lack are requested.
         start = max((index for index, batch in enumerate(batches) if batch.adoption_epoch), default=0)
         self._adoption_epoch = batches[start].adoption_epoch if batches else 0
         self._adopted_ids = set(batches[start].adopted if batches else ())
         self._superseded_ids = set(chain.from_iterable(batch.superseded for batch in batches[start:]))
+        self._launches = LoggedLaunches(
+            tasks, [batch.launches for batch in batches[start:] if batch.launches and batch.run == run]
+        )
 
     def adopt_attempts(self, inventories: list[Inventory], levels: list[int], now: float) -> list[Attempt]:
         """Open the adoptable attempts, without results. Call once, before anything is launched."""
         tasks, adopted = self._tasks, []
         candidates = self._collect_candidates(inventories)
-        self._adopted_ids, self._superseded_ids = set(), set()
+        self._add_pending(candidates)
+        self._adopted_ids, self._superseded_ids, self._launches = set(), set(), LoggedLaunches(tasks, [])
         remote_numbers: dict[int, int] = {}  # The latest attempt of each remote input that a candidate read.
         for vertex, entries in candidates.items():
             for remote_vertex, number in self._list_remote_attempts(vertex, entries[0]):
@@ -81,6 +94,16 @@ class Adoption:
                     known.append(entry)
         return candidates
 
+    def _add_pending(self, candidates: dict[int, list[InventoryEntry]]) -> None:
+        """Add a placeholder execution for each logged attempt that no inventory shows."""
+        tasks, remote_numbers = self._tasks, self._launches.remote_numbers
+        for attempt_id, hubs in self._launches.iterate_attempts():
+            vertex = (attempt_id & TASK_MASK) - tasks.first_task
+            if vertex not in candidates and tasks.states[vertex] == WAITING and not self._is_superseded(attempt_id):
+                remote_inputs = [each for each in tasks.get_inputs(vertex) if each >= tasks.task_count]
+                numbers = [remote_numbers[tasks.get_task(each)] for each in remote_inputs]
+                candidates[vertex] = [InventoryEntry(0, attempt_id, hubs, PRIMARY, numbers, input_digest=b"", age_s=0)]
+
     def _is_superseded(self, attempt_id: int) -> bool:
         if get_attempt_epoch(attempt_id) < self._adoption_epoch and attempt_id not in self._adopted_ids:
             return True
@@ -90,6 +113,22 @@ class Adoption:
         """Return (vertex, attempt number) for each remote input. A number that entry lacks is 0: never live."""
         remote_inputs = [each for each in self._tasks.get_inputs(vertex) if each >= self._tasks.task_count]
         return list(zip(remote_inputs, [*(entry.remote_attempts or ()), *[0] * len(remote_inputs)], strict=False))
+
+    def request_executions(self) -> None:
+        """Request what the adopted attempts lack, as far as their inputs exist."""
+        if self._checked:
+            attempts, self._checked = self._checked, []
+            for role in PRIMARY, AUDIT:
+                self._instructions.request_executions(attempts, role)
+
+    def check_late_execution(self, attempt: Attempt, entry: InventoryEntry, now: float) -> None:
+        attempt.record_start(now - entry.age_s)
+        unchecked, input_digest = self.unchecked.get(attempt.vertex, (None, b""))
+        if unchecked is attempt and input_digest not in (b"", entry.input_digest):
+            self._rollbacks.supersede_attempt(attempt)
+        else:
+            self.unchecked[attempt.vertex] = attempt, entry.input_digest
+            self.check_inputs([attempt.vertex])
 
     def check_consumers(self, produced_vertices: list[int]) -> None:
         self.check_inputs(chain.from_iterable(map(self._tasks.get_consumers, produced_vertices)))
@@ -105,7 +144,8 @@ class Adoption:
             if vertex not in self.unchecked or tasks.missing_counts[vertex]:
                 continue
             attempt, input_digest = self.unchecked.pop(vertex)
-            if attempt.phase == CLOSED:
+            self._checked.append(attempt)
+            if attempt.phase == CLOSED or not input_digest:
                 continue
             for each in tasks.get_inputs(vertex):
                 if each not in digests:
