@@ -13,6 +13,7 @@ class Launch(NamedTuple):
 
     priority: int  # Edges on the task's longest remaining path.
     requests: tuple[bytes, bytes]  # Primary, audit.
+    size: tuple[int, int] = (1, 0)  # cpus, memory_mb.
 
 
 class Backend(ABC):

@@ -2,6 +2,7 @@
 
 python -m benchmarks.peers.compare night       # CPU-bound tasks with slow audits, on 24 slots
 python -m benchmarks.peers.compare lab         # the same night with commands and files
+python -m benchmarks.peers.compare mixed       # unequal steps on 26 unequal workers
 python -m benchmarks.peers.compare overhead    # empty tasks: verified tasks per second
 python -m benchmarks.peers.compare saturated   # few slots for the work, so speculation gains little
 """
@@ -28,6 +29,7 @@ from forerun.workloads.check_ledger import (
     read_json_lines,
 )
 from forerun.workloads.generate import Workload
+from forerun.workloads.mixed import FLEET
 
 FORERUN_SYSTEMS = {"forerun": "on", "forerun-off": "off"}  # The value of --speculation.
 # Settings for tasks that take time, and for empty ones. journal/peers.md gives the evidence.
@@ -47,18 +49,20 @@ COMMAND_TUNING = {
     "ray-tasks": PeerConfig("ray_driver", "TaskBackend", coordinator_count=1, depth=2),
     "ray-actors": PeerConfig("ray_driver", "ActorBackend", coordinator_count=1, depth=1),
 }
+FLEET_TUNING = {"ray-actors": PeerConfig("ray_driver", "FleetBackend", coordinator_count=1, depth=100_000)}
 
 
 @dataclass(frozen=True)
 class Case:
     workload: Workload
-    worker_count: int  # One-slot worker processes.
+    worker_count: int  # Worker processes. Each has one slot, except in mixed.
     tuning: dict[str, PeerConfig]
 
 
 CASES = {
     "night": Case(Workload("nightly", 1600), 24, WORK_TUNING),
     "lab": Case(Workload("lab", 160), 24, COMMAND_TUNING),
+    "mixed": Case(Workload("mixed", 1600), len(FLEET), FLEET_TUNING),
     "overhead": Case(Workload("nightly", 2000, time_scale=0), 16, OVERHEAD_TUNING),
     "saturated": Case(Workload("nightly", 1700, time_scale=0.004), 8, WORK_TUNING),
 }
@@ -67,6 +71,12 @@ CASES = {
 def build_command(system: str, case: Case, directory: Path, arguments: argparse.Namespace) -> list[str]:
     options = [str(directory / "job.jsonl"), "--workers", str(case.worker_count)]
     options += ["--report", str(directory / "report.json"), "--ledger", str(directory / "ledger.jsonl")]
+    if system in FORERUN_SYSTEMS and case.workload.name == "mixed":  # `forerun run` starts only equal workers.
+        command = [sys.executable, str(Path(__file__).parent.with_name("run.py")), "mixed"]
+        values = {"samples": case.workload.samples, "seed": case.workload.seed, "schedulers": arguments.schedulers}
+        values |= {"json": directory / "report.json", "ledger": directory / "ledger.jsonl"}
+        values |= {"work": arguments.work, "speculation": FORERUN_SYSTEMS[system]}
+        return command + [f"--{name}={value}" for name, value in values.items() if value is not None]
     if system in FORERUN_SYSTEMS:
         options += ["--slots", "1", "--speculation", FORERUN_SYSTEMS[system]]
         if arguments.schedulers:
@@ -87,7 +97,7 @@ def run_system(command: list[str], directory: Path, expected: Expectation, timeo
         print(f"ledger violation: {violation}")
         return None
     report = json.decode((directory / "report.json").read_bytes())
-    return report | {"total_s": report["submit_s"] + report["makespan_s"]}
+    return report.get("report", report) | {"total_s": report["submit_s"] + report["makespan_s"]}
 
 
 def print_table(reports: dict[str, list[Any]]) -> None:
@@ -136,7 +146,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--systems for {arguments.case} must be among {available}; found {arguments.systems}")
     if (arguments.case, arguments.work) == ("lab", "cpu"):
         parser.error("the commands of lab sleep, so --work cpu does not apply")
-    arguments.work = arguments.work or ("sleep" if arguments.case == "lab" else "cpu")
+    arguments.work = arguments.work or ("sleep" if arguments.case in ("lab", "mixed") else "cpu")
     return arguments
 
 
@@ -149,7 +159,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory() as directory_name:
         directory = Path(directory_name)
         for seed in range(arguments.seed, arguments.seed + arguments.repeats):
-            replace(workload, seed=seed).write_job_file(directory / "job.jsonl")
+            case = replace(case, workload=replace(workload, seed=seed))
+            case.workload.write_job_file(directory / "job.jsonl")
             tasks = load_job(directory / "job.jsonl")
             expected = Expectation.compute(tasks)
             for system, runs in reports.items():
@@ -157,9 +168,10 @@ def main() -> int:
                 report = run_system(command, directory, expected, arguments.timeout)
                 runs.append(report)
                 print(f"seed {seed} {system}:", f"{report['total_s']:.2f} s" if report else "failed", flush=True)
+    slot_count = sum(size.slots for size in FLEET) if arguments.case == "mixed" else case.worker_count
     print(
-        f"\n{arguments.case}: {len(tasks):,} tasks, {case.worker_count} one-slot workers, "
-        f"{len(os.sched_getaffinity(0))} cores, floor {compute_floor_s(tasks, case.worker_count):.1f} s"
+        f"\n{arguments.case}: {len(tasks):,} tasks, {slot_count} slots, "
+        f"{len(os.sched_getaffinity(0))} cores, floor {compute_floor_s(tasks, slot_count):.1f} s"
     )
     print_table(reports)
     return int(any(None in runs for runs in reports.values()))

@@ -85,7 +85,8 @@ class Coordinator:
             input_nodes = get_row(self.graph.input_offsets, self.graph.inputs, node)
             work = (self.settings, self._get_spec(node), b"".join([self.outputs[each] for each in input_nodes]))
             primary, audit = (msgpack.encode((node, number, is_audit, *work)) for is_audit in (False, True))
-            yield Launch(self.heights[node], (primary, audit))
+            size = int(self.graph.cpus[node]), int(self.graph.memory_mb[node])
+            yield Launch(self.heights[node], (primary, audit), size)
 
     def _handle_event(self, event: Event) -> None:
         if isinstance(event, bytes):
