@@ -1,6 +1,7 @@
 """Reads from the sink what the owner of a partition needs."""
 
 import asyncio
+import dataclasses
 from concurrent.futures import Executor
 from contextlib import suppress
 
@@ -8,6 +9,7 @@ import numpy.ma  # noqa: F401  np.unique imports it on first use, which would de
 from msgspec.structs import replace
 
 from forerun.errors import ForerunError
+from forerun.job.compile.steps import derive_stored_steps
 from forerun.job.format.codec import decode_graph, decode_manifest
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
@@ -55,6 +57,11 @@ async def _read_submission(
         return REUSE_PLAN_FORMAT.decode(await sink.read_blob(digests[claim.partition])) if digests else None
 
     graph, plan = await asyncio.gather(read_graph(), read_plan())
+    if not manifest.step_names:
+        names_blobs = await asyncio.gather(*map(sink.read_blob, manifest.names_digests))
+        steps = await loop.run_in_executor(executor, derive_stored_steps, names_blobs)
+        manifest = replace(manifest, step_names=steps.names)
+        graph = dataclasses.replace(graph, step_indices=steps.indices[graph.first_task :][: graph.task_count].copy())
     return manifest, graph, plan
 
 

@@ -65,6 +65,7 @@ class TaskGroup:
         image: str | os.PathLike[str] | None = None,
         mounts: Sequence[str | os.PathLike[str]] | None = None,
         environment: Mapping[str, str] | None = None,
+        step: str | None = None,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -74,7 +75,7 @@ class TaskGroup:
         the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
         {"path": "cnv.txt", "optional": True}. image, mounts and environment are like those of Job, for this task,
-        unless command has a placeholder of that name.
+        and step is the job file's field, unless command has a placeholder of that name.
         """
         task_id = self._prefix + id
         input_ids = dict.fromkeys(_list_ids(inputs)) if inputs else {}
@@ -84,6 +85,8 @@ class TaskGroup:
             template = parse_template(command)
             if image is not None or mounts is not None or environment is not None:
                 tools = _separate_tools(values, template, image=image, mounts=mounts, environment=environment)
+            if step is not None and "step" in template.names:
+                values["step"], step = step, None
             if "cpus" in template.names:
                 values["cpus"] = cpus
             script = None if max_failed_inputs else render_plain_command(template, values, input_ids)
@@ -109,6 +112,7 @@ class TaskGroup:
             corrupt_attempts,
             max_failed_inputs,
         )
+        line.step = step
         if tools:
             _set_tools(line, **tools)
         self._add_line(line)
@@ -129,6 +133,7 @@ class TaskGroup:
         audit_delay_ms: float = 0,
         corrupt_attempts: int = 0,
         max_failed_inputs: int = 0,
+        step: str | None = None,
     ) -> Task:
         """Add a task whose output is a hash of its id and its inputs."""
         line = TaskLine(
@@ -142,6 +147,7 @@ class TaskGroup:
             audit_delay_ms=audit_delay_ms,
             corrupt_attempts=corrupt_attempts,
             max_failed_inputs=max_failed_inputs,
+            step=step,
         )
         self._add_line(line)
         return Task(line.id, (SYNTHETIC_FILE_NAME,))

@@ -186,6 +186,7 @@ def _compile_table(
             settings=settings,
             level_count=int(levels.max()) + 1,
             group_count=groups.result().group_count,
+            step_names=table.steps.names,
         )
     finally:
         executor.shutdown(cancel_futures=True)
@@ -242,6 +243,8 @@ def _compute_content_digest(
     columns += [table.group_names.values, table.publish, table.cpus, table.memory_mb]
     if table.max_failed_inputs.any():  # A job without the field keeps the digest that it is stored under.
         columns.append(table.max_failed_inputs)
+    if table.steps.has_declared:
+        columns += [table.steps.indices, np.frombuffer(msgpack.encode(table.steps.names), np.uint8)]
     digest = sha256(msgpack.encode((name, settings, [sum(map(len, iterate_specs())), *map(len, columns)])))
     for part in iterate_specs():
         digest.update(part)

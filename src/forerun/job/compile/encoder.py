@@ -99,6 +99,7 @@ class PartitionEncoder:
             mount_sets=self._list_mount_sets(start, end),
             group_numbers=pack_column(groups.by_task[start:end]),
             group_partition_counts=pack_column(groups.partition_counts),
+            step_indices=pack_column(table.steps.indices[rows]),
         )
         return GRAPH_FORMAT.encode(stored)
 

@@ -5,7 +5,7 @@ This module does not import numpy, so that a parser process starts quickly.
 
 import re
 from array import array
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Sequence
 from functools import lru_cache
 from itertools import chain, compress, count
@@ -13,6 +13,7 @@ from zlib import crc32
 
 from msgspec import Struct, json, msgpack
 
+from forerun.job.compile.step_names import derive_step_names
 from forerun.job.format import limits
 from forerun.job.format.paths import (
     INPUTS_DIRECTORY,
@@ -34,6 +35,7 @@ from forerun.job.format.schema import (
 from forerun.job.format.spec import CommandSpec, OutputRule, SyntheticSpec, encode_command, list_output_rules
 
 PUBLISH_UNSET = 2
+DECLARED_STEP_PREFIX = "/"  # No id, and so no derived name, starts with it.
 LINES_PER_BATCH = 256  # The objects of a batch stay in the L2 cache while each column makes its pass over them.
 
 FileItems = tuple[tuple[str, FileSource], ...]  # The items of a task's "files" field.
@@ -60,6 +62,25 @@ class PackedStrings(Struct):
     hashes: bytes  # uint32.
 
 
+class StepColumn(Struct):
+    """A task's key is DECLARED_STEP_PREFIX and its `step` field, or else its result of derive_step_names."""
+
+    keys: bytes  # Distinct, in UTF-8; a NUL byte follows each.
+    indices: bytes  # int32 index into keys, by task.
+
+
+class StepColumnBuilder:
+    def __init__(self) -> None:
+        self._key_indices: defaultdict[str, int] = defaultdict(count().__next__)
+        self._indices = array("i")
+
+    def add_keys(self, keys: list[str]) -> None:
+        self._indices.fromlist(list(map(self._key_indices.__getitem__, keys)))
+
+    def pack_column(self) -> StepColumn:
+        return StepColumn("\0".join([*self._key_indices, ""]).encode(), self._indices.tobytes())
+
+
 class ParsedChunk(Struct):
     """The tasks of a chunk. Each bytes field is an array in native byte order, by default with one item per task."""
 
@@ -69,6 +90,7 @@ class ParsedChunk(Struct):
     directories: PackedStrings  # The distinct proper prefixes of ids.
     group_names: PackedStrings
     groups: bytes  # int32 index into group_names, or -1.
+    steps: StepColumn
     input_counts: bytes  # int32.
     inputs: bytes  # int32 per edge: an index into ids followed by external_ids.
     publish: bytes  # uint8: 0, 1 or PUBLISH_UNSET.
@@ -104,6 +126,7 @@ class _Columns:
         self._id_indices: dict[str, int] = {}
         self._group_indices: dict[str | None, int] = {None: -1}
         self._groups = array("i")
+        self._steps = StepColumnBuilder()
         self._input_counts = array("i")
         self._inputs = array("i")
         self._publish = bytearray()
@@ -130,7 +153,9 @@ class _Columns:
         self._add_declarations(tasks, first_index=len(self._ids))
         self._id_indices.update(zip(ids, count(len(self._ids))))
         self._ids += ids
-        self._add_groups([task.group for task in tasks], line_numbers)
+        groups = [task.group for task in tasks]
+        self._add_groups(groups, line_numbers)
+        self._add_steps([task.step for task in tasks], derive_step_names(ids, groups), line_numbers)
         self._add_inputs([task.inputs for task in tasks], line_numbers)
 
     def pack_chunk(self) -> ParsedChunk:
@@ -141,6 +166,7 @@ class _Columns:
             directories=pack_strings(_list_directories(self._ids)),
             group_names=pack_strings([group for group in self._group_indices if group is not None]),
             groups=self._groups.tobytes(),
+            steps=self._steps.pack_column(),
             input_counts=self._input_counts.tobytes(),
             inputs=self._inputs.tobytes(),
             publish=bytes(self._publish),
@@ -178,6 +204,14 @@ class _Columns:
                 raise LineError(line_number, f"group {quote_value(group)} contains a NUL character")
             indices.setdefault(group, len(indices) - 1)
         self._groups.fromlist([indices[group] for group in groups])
+
+    def _add_steps(self, declared_steps: list[str | None], keys: list[str], line_numbers: list[int]) -> None:
+        for index, step in enumerate(declared_steps if any(declared_steps) else ()):
+            if step and "\0" in step:
+                raise LineError(line_numbers[index], f"step {quote_value(step)} contains a NUL character")
+            if step:
+                keys[index] = DECLARED_STEP_PREFIX + step
+        self._steps.add_keys(keys)
 
     def _add_inputs(self, input_lists: list[tuple[str, ...]], line_numbers: list[int]) -> None:
         indices = self._id_indices

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from forerun.errors import InvalidInputError
 from forerun.job.arrays import Array, RaggedArray, join_buffers, rank_representatives
 from forerun.job.compile.parser import FileDeclaration, PackedStrings, ParsedChunk, ToolDeclaration, pack_strings
+from forerun.job.compile.steps import JobSteps, assign_steps
 from forerun.job.compile.strings import StringColumn, count_strings, unpack_strings
 from forerun.job.format import limits
 from forerun.job.format.paths import iterate_ancestors
@@ -31,6 +32,7 @@ class TaskTable(Struct):
     inputs: RaggedArray  # Rows.
     groups: NDArray[np.int32]  # Index into group_names in order of first use, or -1.
     group_names: RaggedArray
+    steps: JobSteps
     publish: NDArray[np.uint8]
     is_command: NDArray[np.bool_]
     cpus: NDArray[np.uint16]
@@ -76,6 +78,7 @@ def build_table(parsed_chunks: Iterable[ParsedChunk], executor: Executor) -> Tas
         line_numbers=join_buffers([chunk.line_numbers for chunk in chunks], np.int64),
         groups=groups,
         group_names=group_names,
+        steps=assign_steps([chunk.steps for chunk in chunks], len(group_names)),
         publish=join_buffers([chunk.publish for chunk in chunks], np.uint8),
         is_command=join_buffers([chunk.is_command for chunk in chunks], np.bool_),
         cpus=join_buffers([chunk.cpus for chunk in chunks], np.uint16),

@@ -50,6 +50,7 @@ class StoredGraph(Struct):
     group_numbers: Column = _EMPTY_COLUMN
     group_partition_counts: Column = _EMPTY_COLUMN
     remote_levels: Column | None = None
+    step_indices: Column = _EMPTY_COLUMN
 
 
 class StoredNames(Struct):
@@ -60,7 +61,7 @@ class StoredNames(Struct):
 
 # Version 2 has no compressed column and no group numbers.
 # Its specs have no OutputRule, no empty directory and no ExternalDirectory.
-# Version 3 has no remote_levels, and its commands have at most 14 fields.
+# Version 3 has no remote_levels and no step_indices, and its commands have at most 14 fields.
 GRAPH_FORMAT = StoredFormat("partition-graph", 4, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
@@ -132,6 +133,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         mount_set_indices=mount_set_indices,
         group_numbers=unpack_column(stored.group_numbers),
         group_partition_counts=unpack_column(stored.group_partition_counts, np.uint16),
+        step_indices=unpack_column(stored.step_indices, np.uint16),
     )
 
 

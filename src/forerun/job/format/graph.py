@@ -43,6 +43,8 @@ class PartitionGraph:
     mount_set_indices: NDArray[np.int32]  # Into mount_sets, by own task. Empty if no task has mounts of its own.
     group_numbers: NDArray[np.int32]  # This and the next field are described by GroupNumbers.
     group_partition_counts: NDArray[np.uint16]
+    # Into JobManifest.step_names, by own task. Readers of an older format fill both from derive_stored_steps.
+    step_indices: NDArray[np.uint16]
 
 
 class PartitionNames(Struct):

@@ -18,6 +18,7 @@ class JobManifest(Struct, frozen=True):
     level_count: int
     reuse_digests: list[bytes] = []  # One encoded ReusePlan per partition, if the job reuses results.
     group_count: int | None = None  # See GroupNumbers.
+    step_names: list[str] = []  # Sorted. Not stored before version 3.
 
     @property
     def task_count(self) -> int:
@@ -31,4 +32,4 @@ class JobManifest(Struct, frozen=True):
         return list(dict.fromkeys(self.graph_digests + self.names_digests + self.file_digests + self.reuse_digests))
 
 
-MANIFEST_FORMAT = StoredFormat("job-manifest", 2, JobManifest, oldest_version=1)
+MANIFEST_FORMAT = StoredFormat("job-manifest", 3, JobManifest, oldest_version=1)

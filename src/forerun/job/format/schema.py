@@ -81,6 +81,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     image: str | None = None
     mounts: list[str] | None = None
     environment: dict[str, str] | None = None
+    step: Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_LENGTH)] | None = None
 
 
 class LineError(InvalidInputError):
