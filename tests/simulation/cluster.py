@@ -5,6 +5,7 @@ from random import Random
 
 from forerun.scheduler.core import TICK_INTERVAL_S
 from tests.simulation import internals
+from tests.simulation.checkpoints import CheckpointStore
 from tests.simulation.events import EventLoop
 from tests.simulation.jobs import Job
 from tests.simulation.network import Network
@@ -26,6 +27,7 @@ class ClusterOptions:
     sink_delay_s: float = 0.002
     tick_interval_s: float = TICK_INTERVAL_S
     step_delay_s: float = 0.0  # A step follows all the events of this interval.
+    checkpoint_capacities: tuple[int, ...] = (1 << 50,) * 3  # The bytes that each store has for checkpoints.
 
 
 class Cluster:
@@ -37,6 +39,7 @@ class Cluster:
         self.network = Network(self.loop, options.network_delay_s)
         self.sink = Sink(self.loop, options.sink_delay_s, self.can_fetch_blob)
         self.counts = self.sink.counts
+        self.checkpoint_stores = [CheckpointStore(self, size) for size in options.checkpoint_capacities]
         self.nodes = self.network.processes
         self.scheduler_names = [f"scheduler-{index}" for index in range(options.scheduler_count)]
         self.worker_options = {f"worker-{index}": each for index, each in enumerate(options.workers)}
@@ -62,6 +65,9 @@ class Cluster:
     def can_fetch_blob(self, reader, digest, sources):
         servers = [self._blob_servers[each] for each in sources if self.can_reach_blobs(reader, each)]
         return any(digest in each.executor.blobs or (each.name, digest) in self.cached_blobs for each in servers)
+
+    def can_fetch_checkpoint(self, digest):
+        return any(store.is_available and digest in store.keys_by_digest for store in self.checkpoint_stores)
 
     def submit_job(self, lines, **options):
         job = Job(lines, **options)

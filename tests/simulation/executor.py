@@ -110,6 +110,9 @@ class Executor:
                     self._worker_name, digest, value.sources
                 ):
                     self._write_blobs([digest])
+                elif self._cluster.can_fetch_checkpoint(digest):
+                    self._write_blobs([digest])
+                    self._cluster.counts["checkpoint reads"] += 1
                 else:
                     unavailable[index] = None
         if unavailable:

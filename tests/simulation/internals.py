@@ -157,9 +157,12 @@ def find_partition_leaks(partition):
     """Return what a partition still holds, which must be nothing once its whole job is committed."""
     parts = partition.reactor.parts
     outputs = parts.outputs
+    # No partition learns when the others can no longer recompute the consumers of an exported output.
+    kept = {each for each in parts.checkpoints.table.store_numbers.nonzero()[0] if parts.exports.is_exported[each]}
+    kept.update(filter(outputs.is_published, range(len(outputs.values))))
     return _select_nonempty(
         reference_counts=outputs.reference_counts.nonzero()[0].tolist(),
-        values=[vertex for vertex, value in enumerate(outputs.values) if value and not outputs.is_published(vertex)],
+        values=[vertex for vertex, value in enumerate(outputs.values) if value and vertex not in kept],
         replicas=partition.replicas.list_tasks(),
         attempts=parts.attempts.live | parts.attempts.auxiliary,
         live_count=parts.tasks.live_count,

@@ -269,7 +269,7 @@ class LineageChecker:
             require(is_intact, "rollback missed", "{} survives the rollback of an input", attempt)
 
     def _is_lost(self, attempt):
-        """Return whether a fetch of the audited attempt's output has failed, or both its workers have been absent."""
+        """Return whether a fetch of the attempt's output has failed, or all of its reporters have been absent."""
         if attempt.origin:
             self._counts["reused results that were gone"] += self._has_current_inputs(attempt)
             return attempt.is_unavailable or not (
@@ -277,9 +277,11 @@ class LineageChecker:
             )
         progress = self.get_progress(attempt)
         workers = [execution.worker.name for execution in progress.executions.values()]
-        return progress.is_audited and (
-            attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
-        )
+        is_lost = attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
+        # Without a verdict, the audit supplies the output unless one of its own inputs is gone.
+        has_blob_inputs = any(list_blobs(parent.expected_output) for parent in attempt.parents)
+        is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
+        return is_lost and (progress.is_audited or is_audit_blocked)
 
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1

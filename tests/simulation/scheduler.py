@@ -15,6 +15,7 @@ from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status
 from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from tests.simulation import internals
+from tests.simulation.checkpoints import check_checkpoints
 from tests.simulation.events import Process
 from tests.simulation.scheduler_checks import SchedulerChecker
 from tests.simulation.sink import SINK_NAME
@@ -214,6 +215,14 @@ class SchedulerProcess(Process):
             attempt.is_unavailable |= not set(unavailable).isdisjoint(attempt.expected_output.list_blob_digests())
         self._deliver_event(self.core.end_publication, claim, batch_id, unavailable)
 
+    def _sync_checkpoints(self, claim, store_index, request):
+        store = self._cluster.checkpoint_stores[store_index]
+        replies = yield from self._try_request(
+            store.sync_checkpoints, request, extra_delay_s=store.reserve_time(request)
+        )
+        self.loop.trace_event(self.name, "sent store", store_index, request, "and learns", replies)
+        self._deliver_event(self.core.end_checkpoint_request, claim, store_index, replies[0] if replies else None)
+
     # SchedulerEffects
 
     def get_wall_time(self):
@@ -253,6 +262,13 @@ class SchedulerProcess(Process):
 
     def publish_blobs(self, claim, batch_id, blobs):
         self.checker.defer_check(self._start_publication, claim, batch_id, blobs)
+
+    def sync_checkpoints(self, claim, store_index, request):
+        check_checkpoints(self._sink.jobs[claim.job.key], request)
+        self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
+
+    def count_stores(self):
+        return len(self._cluster.checkpoint_stores)
 
     def pin_mounts(self, claim, fingerprints):
         self.start_routine(self._repeat_request(self._sink.pin_mounts, claim.job, fingerprints))

@@ -10,8 +10,8 @@ from msgspec import msgpack
 
 from forerun.messages.worker import (
     COMPARE,
-    Drained,
     Draining,
+    DrainProgress,
     EndedJobs,
     ErrorKind,
     GetMounts,
@@ -23,6 +23,7 @@ from forerun.messages.worker import (
     RetainedJobs,
     ToWorker,
 )
+from forerun.worker.drain import Handover
 from forerun.worker.request import ExecutionError
 from forerun.worker.slots.machine import WorkerSlots
 from tests.simulation import internals
@@ -33,7 +34,6 @@ from tests.simulation.waste_checks import check_aborted_execution
 
 JOB_QUERY_INTERVAL_S = 5.0
 DRAIN_POLL_INTERVAL_S = 0.05
-HANDOVER_TIMEOUT_S = 60.0
 TIMER_DELAY_S = 1e-6
 
 _decode_frame = msgpack.Decoder(list[ToWorker]).decode
@@ -63,7 +63,7 @@ class WorkerProcess(Process):
         self._cluster = cluster
         self._network = cluster.network
         self._endpoints = {}
-        self._drained_by = set()
+        self._handover = Handover()
         self._routines = {}  # By execution.
         self._requests = {}  # By execution, while it holds its inputs.
         self._step_at = inf
@@ -119,8 +119,12 @@ class WorkerProcess(Process):
             endpoint.send_frame([Draining()])
         while not self.slots.is_idle:
             yield DRAIN_POLL_INTERVAL_S
-        deadline = self.loop.now + HANDOVER_TIMEOUT_S
-        while self.executor.pins and self.slots.list_owners() - self._drained_by and self.loop.now < deadline:
+        self._handover.extend_deadline(self.loop.now)
+        while (
+            self.executor.pins
+            and self._endpoints
+            and not self._handover.has_ended(self.slots.list_owners(), self.loop.now)
+        ):
             yield DRAIN_POLL_INTERVAL_S
         on_drained()
 
@@ -205,8 +209,8 @@ class WorkerProcess(Process):
                 self.executor.release_pins([(*key, *replica) for replica in replicas])
             case EndedJobs(job_keys):
                 self.executor.release_pins([key for key in self.executor.pins if key[0] in job_keys])
-            case Drained():
-                self._drained_by.add(scheduler)
+            case DrainProgress():
+                self._handover.record_progress(scheduler, message, self.loop.now)
             case GetMounts(job_key, paths):
                 self.slots.send_message(
                     scheduler, Mounts(job_key, dict.fromkeys(paths, self.executor.mount_fingerprint))

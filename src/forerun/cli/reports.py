@@ -50,6 +50,11 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield f"  reused: {report.reused_count:,} results of earlier jobs"
     if report.transferred_bytes:
         yield f"  transferred: {report.transferred_bytes:,} bytes to workers"
+    if report.departure_count or report.recomputed_count or report.checkpointed_bytes:
+        yield (
+            f"  turnover: {report.departure_count:,} workers left, {report.recomputed_count:,} committed outputs "
+            f"recomputed, {report.checkpointed_bytes:,} bytes checkpointed"
+        )
     if report.largest_rollback.invalidated_count:
         yield f"  largest rollback: {format_rollback(report.largest_rollback)}"
     if report.input_mismatch_count:

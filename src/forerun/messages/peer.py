@@ -18,6 +18,7 @@ class RemoteOutput(Struct, array_like=True, gc=False):
     committed_digest: bytes  # Empty while the attempt is uncommitted.
     holders: list[str] = []  # Some of the workers that hold the output's blobs.
     is_published: bool = False  # The stores hold them too.
+    is_checkpointed: bool = False  # One store does, for now.
 
 
 class Subscribe(Message):
@@ -37,6 +38,7 @@ class Missing(Message):
 
     attempt_id: int  # Attempt number 0 stands for the committed attempt.
     failed_holders: list[str]
+    has_checkpoint_failed: bool = False
 
 
 class NotLoaded(Message):

@@ -167,8 +167,10 @@ class EndedJobs(Message):
     resumable_keys: list[int] = []  # Failed or cancelled: their outputs stay while the disk has room.
 
 
-class Drained(Message):
-    """The draining worker holds no output that it could still hand over."""
+class DrainProgress(Message):
+    """Repeated while the worker drains."""
+
+    is_complete: bool  # It holds no output that it could still hand over.
 
 
 class Ping(Message):
@@ -319,7 +321,7 @@ class RetainedJobs(Message):
 
 
 class Draining(Message):
-    """The worker takes no more executions. It exits when it has reported its present ones and is Drained."""
+    """The worker takes no more executions. It exits once they are reported and each DrainProgress is complete."""
 
 
 class Pong(Message):
@@ -329,7 +331,7 @@ class Pong(Message):
     disk_usage: float = 0  # As in Report.
 
 
-CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | Drained
+CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | DrainProgress
 ToWorker = (
     DefinePartition
     | ForgetPartition

@@ -2,17 +2,23 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.reuse import ReusePlan
 from forerun.lineage.tasks import TaskTable, narrow_integers
 from forerun.messages.worker import DefinePartition
+from forerun.partition.checkpoints.policy import CheckpointPolicy
+from forerun.partition.checkpoints.redo import RedoCosts
+from forerun.partition.checkpoints.table import CheckpointTable
 from forerun.partition.commit.frontier import Frontier
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.publication import Publisher
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
+from forerun.partition.failures.absence import AbsentOutputs
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.omissions import Omissions
 from forerun.partition.failures.recovery import Recovery
@@ -42,6 +48,7 @@ class StoredPartition(NamedTuple):
     omitted_tasks: frozenset[int] = frozenset()  # Those without which a task of any partition has committed.
     reuse_plan: ReusePlan | None = None
     cost_seed: bytes = b""  # CommitBatch.job_step_costs of the previous job with the same name.
+    previous_turnover: float = 0  # Counters.turnover of that job.
 
 
 class Components:
@@ -62,6 +69,12 @@ class Components:
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
         self.outputs = outputs = OutputTable(graph, tasks, log, replicas)
+        self.redo_costs = redo_costs = RedoCosts(log, claim.job.submitted_at, tasks, attempts, outputs, costs)
+        table = CheckpointTable(claim.job.key, log, tasks, outputs, statistics, instructions)
+        is_exported = np.diff(graph.export_offsets) > 0
+        self.checkpoints = CheckpointPolicy(
+            is_exported, stored.previous_turnover, tasks, outputs, table, redo_costs, statistics, replicas
+        )
         self.exposures = exposures = ExposureEstimator(tasks)
         self.queue = queue = ReadyQueue(graph, tasks, exposures, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
@@ -75,10 +88,11 @@ class Components:
             tasks, attempts, outputs, holds, exports, commits, statistics, instructions
         )
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
-        self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, replicas, instructions)
+        absent = AbsentOutputs(claim.job.partition_count, tasks, outputs, table, redo_costs, replicas, instructions)
+        self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.failures = failures = FailureHandler(
-            specs, steps, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, replicas, instructions
+            specs, steps, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, instructions
         )
         self.frontier = Frontier(
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics

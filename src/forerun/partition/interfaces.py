@@ -1,10 +1,11 @@
 """What a partition is, and everything that it asks of the rest of the scheduler."""
 
 from collections.abc import Iterable
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
+from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage
 from forerun.messages.worker import Cause, Message, PartitionKey
 from forerun.partition.failures.attribution import CapableWorker
@@ -35,6 +36,14 @@ class Append(Struct):
     batch: CommitBatch
     summary: PartitionSummary
     published: PublishedBlobs
+
+
+class Fleet(NamedTuple):
+    """The workers, as a partition's owner has seen them."""
+
+    worker_count: int = 0  # This and slot_count count the responsive workers.
+    slot_count: int = 0
+    departure_count: int = 0  # Like Counters.departure_count, for this epoch.
 
 
 class Instructions(Protocol):
@@ -81,9 +90,18 @@ class Instructions(Protocol):
     def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
         """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication."""
 
+    def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
+        """Send request once; then CheckpointTable.end_request."""
+
+    def count_stores(self) -> int: ...
+
+    def count_idle_slots(self) -> int: ...
+
 
 class Replicas(Protocol):
     """The workers' copies of the partition's outputs and inputs. placement.replicas.ReplicaIndex documents it."""
+
+    has_seen_drain: bool
 
     def add_pin(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None: ...
 
@@ -93,7 +111,11 @@ class Replicas(Protocol):
 
     def list_sources(self, task: int, digest: bytes) -> list[str]: ...
 
-    def may_return(self, task: int, digest: bytes) -> bool: ...
+    def get_absent_since(self, task: int, digest: bytes) -> float: ...
+
+    def has_left_in_drain(self, task: int, digest: bytes) -> bool: ...
+
+    def measure_fleet(self) -> Fleet: ...
 
     def record_failed_fetch(self, task: int, digest: bytes, address: str, reader: str | None) -> None: ...
 

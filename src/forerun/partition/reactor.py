@@ -113,7 +113,7 @@ class PartitionReactor:
         """Return the output of an own task if it is needed and only workers hold it."""
         outputs, vertex = self.parts.outputs, self.parts.tasks.get_vertex(task)
         blob = outputs.find_blob(vertex)
-        if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_published(vertex):
+        if blob is None or vertex >= self.parts.tasks.task_count or outputs.is_stored(vertex):
             return None
         return blob
 
@@ -215,6 +215,7 @@ class PartitionReactor:
             attempt.vertex, output
         ):
             parts.statistics.add_counts(recomputed_count=1)
+            parts.checkpoints.record_recomputation(attempt.vertex)
             if parts.outputs.values[attempt.vertex] is None:
                 parts.outputs.store_output(attempt.vertex, self._name_output(attempt, output))
             parts.recovery.resume_if_available(attempt.vertex)
@@ -321,15 +322,15 @@ class PartitionReactor:
         self.parts.commits.append_entry(now)
 
     def confirm_entry(self) -> None:
-        self.parts.commits.confirm_entry()
+        self.parts.redo_costs.record_commits(self.parts.commits.confirm_entry())
 
     def start_publications(self) -> None:
         self.parts.publisher.start_batches()
 
     def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
-        stored, lost = self.parts.publisher.end_batch(batch_id, unavailable_digests)
+        stored = self.parts.publisher.end_batch(batch_id, unavailable_digests)
         if self._reuse:
-            self._reuse.end_copies(stored, lost)
+            self._reuse.end_copies(stored)
         self.parts.frontier.release_attempts([attempt.vertex for attempt in stored if attempt.phase != CLOSED])
 
     def run_tick(self, now: float, reachable_schedulers: Container[str | None]) -> None:
@@ -341,7 +342,8 @@ class PartitionReactor:
         parts.adoption.request_executions()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
-        parts.publisher.retry_stalled()
+        parts.checkpoints.run_tick(now)
+        parts.frontier.release_attempts(parts.publisher.retry_stalled())
         parts.failures.request_due_retries(now)
         if self._reuse:
             self._reuse.run_tick(now)

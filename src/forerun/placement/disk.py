@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator, Mapping
 
+import numpy as np
+
 from forerun.lineage.tasks import COMMITTED
 from forerun.messages.worker import PartitionKey
 from forerun.partition.state.outputs import BlobOutput
@@ -34,10 +36,9 @@ class DiskPressure:
             for partition in self._partitions.values() if load.disk_usage > SURPLUS_USAGE else ():
                 unused = list(self._list_unused_outputs(partition, load))
                 min_holder_count = 2 if load.is_disk_full else 3
-                list_holders = partition.replicas.list_holders
-                evicted = [blob for blob in unused if len(list_holders(blob.task, blob.digest)) >= min_holder_count]
+                evicted = [blob for blob in unused if _count_copies(partition, blob) >= min_holder_count]
                 if not evicted and is_stalled and load.is_disk_full:
-                    evicted = _select_needed_last(partition, unused)
+                    evicted = _spill_outputs(partition, _select_needed_last(partition, unused))
                 partition.replicas.release_worker_pins(load.worker.name, evicted)
 
     def is_quiescent(self) -> bool:
@@ -58,8 +59,26 @@ class DiskPressure:
                 yield blob
 
 
+def _count_copies(partition: Partition, blob: BlobOutput) -> int:
+    parts = partition.reactor.parts
+    is_stored = parts.outputs.is_stored(parts.tasks.get_vertex(blob.task))
+    return len(partition.replicas.list_holders(blob.task, blob.digest)) + is_stored
+
+
+def _spill_outputs(partition: Partition, blobs: list[BlobOutput]) -> list[BlobOutput]:
+    """Copy blobs to the stores. If those take none, return the ones to delete anyway, and to recompute later.
+
+    This scheduler cannot tell whether another partition's tasks are about to read an output, so it keeps those.
+    """
+    parts = partition.reactor.parts
+    vertices = [parts.tasks.get_vertex(blob.task) for blob in blobs]
+    if parts.checkpoints.rescue_outputs(np.array(vertices, np.int32)):
+        return []
+    return [blob for blob, vertex in zip(blobs, vertices, strict=True) if not parts.exports.is_exported[vertex]]
+
+
 def _select_needed_last(partition: Partition, blobs: list[BlobOutput]) -> list[BlobOutput]:
-    """Return the committed outputs whose consumers launch last. They are recomputed when they are needed."""
+    """Return the committed outputs whose consumers launch last."""
     parts = partition.reactor.parts
     tasks = parts.tasks
 

@@ -102,6 +102,9 @@ class LoadTable:
         self.shared_slot_count = sum(shares.values())
         self.share_version += previous != self._shared
 
+    def count_idle_slots(self) -> int:
+        return sum([min(load.share - load.cpus, load.free_slots) for load in self.idle])
+
     def set_peers_idle(self, are_idle: bool) -> None:
         self.are_peers_idle = are_idle
 

@@ -75,6 +75,8 @@ class WorkerRegistry:
         self.mounts: dict[int, JobMounts] = {}  # By job key, for the jobs that have mounts.
         self.version = 0  # Grows whenever is_eligible or the quarantines may have changed.
         self.responsive_count = 0
+        self.created_at = get_time()
+        self.outage_ended_at = -inf  # When the first worker connected, or returned after all had been absent.
         self.last_error_domains: set[str] = set()  # Their latest outcome was an error.
         self._outbox = outbox
         self._get_time = get_time
@@ -166,6 +168,8 @@ class WorkerRegistry:
         now = self._get_time()
         if not self.responsive_count:
             self.reconnecting_until = now + RECONNECTION_S
+            if worker.absent_since < inf or not self._has_had_outage:
+                self.outage_ended_at = now
         worker.returned_at = now if worker.absent_since < inf else -inf
         worker.is_responsive, worker.absent_since, worker.silent_checks = True, inf, 0
         self.responsive_count += 1

@@ -5,13 +5,14 @@ from collections.abc import Callable, Collection, Iterable
 from math import inf
 
 from forerun.messages.worker import PartitionKey, Release
+from forerun.partition.interfaces import Fleet
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
-from forerun.placement.registry import Worker, WorkerRegistry
+from forerun.placement.registry import RECONNECTION_S, Worker, WorkerRegistry
 from forerun.placement.replica_rows import ReplicaRows
 
 MAX_LISTED_SOURCES = 4
-RETURN_TIMEOUT_S = 10.0  # How long an absent holder, which may be restarting, delays the recomputation of an output.
+RETRANSMISSION_S = 10.0  # After a network outage, each connection resumes at its own time within this interval.
 STALE_REPORT_S = 15.0  # A failed fetch that is reported this soon after its source's absence may stem from it.
 UNREACHABLE_READER_COUNT = 2
 
@@ -28,6 +29,7 @@ class ReplicaIndex:
     def __init__(
         self, key: PartitionKey, registry: WorkerRegistry, outbox: WorkerOutbox, get_time: Callable[[], float]
     ) -> None:
+        self.has_seen_drain = False
         self._key = key
         self._registry = registry
         self._outbox = outbox
@@ -39,11 +41,26 @@ class ReplicaIndex:
         self._task_list_limits: dict[str, int] = {}
         self._failed_readers: dict[int, dict[str, set[str]]] = {}  # Task -> holder -> who could not reach it.
         self._failed_holders: dict[int, list[str]] = {}  # By task.
-        self._incomplete_until = -inf
+        self._taken_over_at = -inf
+        self._created_at = get_time()
+        self._fleet = Fleet()
+        self._fleet_version = -1
+        self._absent_workers: set[str] = set()  # Also those that the registry has expired.
+        self._emptied_count = 0  # Workers that have returned without their outputs.
 
     def expect_late_inventories(self) -> None:
         """After a takeover, workers that this scheduler has not heard of yet may hold any output."""
-        self._incomplete_until = self._get_time() + RETURN_TIMEOUT_S
+        self._taken_over_at = self._get_time()
+
+    def measure_fleet(self) -> Fleet:
+        if self._fleet_version != self._registry.version:
+            self._fleet_version, workers = self._registry.version, self._registry.workers.values()
+            responsive = [worker for worker in workers if worker.is_responsive]
+            self._absent_workers.update(each.name for each in workers if each.absent_since >= self._created_at)
+            self._absent_workers.difference_update(worker.name for worker in responsive)
+            self.has_seen_drain |= any(worker.is_draining for worker in workers)
+            self._fleet = Fleet(len(responsive), sum(worker.size.slots for worker in responsive))
+        return self._fleet._replace(departure_count=len(self._absent_workers) + self._emptied_count)
 
     def add_pin(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
         row = self._rows.get_row(task, digest)
@@ -70,6 +87,10 @@ class ReplicaIndex:
 
     def list_tasks(self) -> list[int]:
         return self._rows.list_tasks()
+
+    def list_pinned_tasks(self, worker: str) -> "array[int]":
+        """Return the tasks of list_pins, and perhaps some whose pin on this worker has been released."""
+        return self._compact_task_list(worker)
 
     def list_pins(self, worker: str) -> list[tuple[int, bytes]]:
         return [
@@ -103,15 +124,23 @@ class ReplicaIndex:
         """Return the workers that hold the output or have been sent an execution that fetches it."""
         return self._find_states(task, digest).keys()
 
-    def may_return(self, task: int, digest: bytes) -> bool:
-        """Return whether an output without a responsive holder is still worth waiting for."""
-        now, workers = self._get_time(), self._registry.workers
-        holders = (workers.get(name) for name, state in self._find_states(task, digest).items() if state & _COMPLETE)
-        return now < self._incomplete_until or any(
-            now < max(holder.absent_since, self._registry.reconnecting_until) + RETURN_TIMEOUT_S
-            or self._registry.is_reconnecting()
-            for holder in filter(None, holders)
-        )
+    def get_absent_since(self, task: int, digest: bytes) -> float:
+        """Return since when the last holder of an output could have reconnected, or -inf if it has no holder."""
+        registry, states = self._registry, self._find_states(task, digest)
+        holders = [registry.workers.get(name) for name, state in states.items() if state & _COMPLETE]
+        times = [holder.absent_since if holder else registry.created_at for holder in holders]
+        if (absent_since := max([self._taken_over_at, *times])) == -inf:
+            return -inf
+        if registry.is_reconnecting():
+            return self._get_time()
+        if min(times, default=-inf) <= registry.outage_ended_at:
+            return max(absent_since + RECONNECTION_S, registry.outage_ended_at + RETRANSMISSION_S)
+        return absent_since + RECONNECTION_S
+
+    def has_left_in_drain(self, task: int, digest: bytes) -> bool:
+        """Return whether the output has no responsive holder, and had one that was drained."""
+        holders = filter(None, map(self._registry.workers.get, self._find_states(task, digest)))
+        return not self._select_holders(task, digest, 1) and any(holder.is_draining for holder in holders)
 
     def record_failed_fetch(self, task: int, digest: bytes, address: str, reader: str | None) -> None:
         """The worker at address lacks the output or, if reader is set, did not answer that reader.
@@ -138,9 +167,11 @@ class ReplicaIndex:
             if state := self._find_states(task, digest).get(worker):
                 self._rows.set_state(self._rows.get_row(task, digest), worker, state & ~_COMPLETE)
 
-    def forget_content(self, worker: str) -> None:
+    def forget_content(self, worker: str, is_empty: bool) -> None:
         """Keep the worker's pins, but offer none of them until an inventory or a result shows it."""
-        for task, digest in self.list_pins(worker):
+        pins = self.list_pins(worker)
+        self._emptied_count += is_empty and any(self._find_states(*pin)[worker] & _COMPLETE for pin in pins)
+        for task, digest in pins:
             self.remove_holders(task, digest, [worker])
 
     def take_failed_holders(self, task: int) -> list[str]:

@@ -5,12 +5,13 @@ from collections.abc import Mapping
 from itertools import count
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
-from forerun.messages.worker import Drained, PartitionKey, Replicate, Replicated
+from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet, compute_output_digest
-from forerun.placement.registry import Worker
-from forerun.placement.replicas import MAX_LISTED_SOURCES, RETURN_TIMEOUT_S
+from forerun.placement.registry import RECONNECTION_S, Worker
+from forerun.placement.replicas import MAX_LISTED_SOURCES
 from forerun.placement.selection import TRANSFER_BYTES_PER_S
 from forerun.placement.tables import Partition, PlacementTables
 
@@ -27,7 +28,10 @@ class _Request(NamedTuple):
 
 
 class Replicator:
-    """A draining worker hands over what only it holds. A lost worker's outputs get a second copy again."""
+    """A draining worker hands over what only it holds: to a worker that stays, or else to a store.
+
+    An absent worker's outputs get a second copy again if that is cheaper than their expected loss.
+    """
 
     def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
         self._tables = tables
@@ -35,7 +39,7 @@ class Replicator:
         self._partitions = partitions
         self._requests: dict[str, _Request] = {}  # In flight, by target.
         self._failure_counts: Counter[str] = Counter()  # By departing worker.
-        self._finished: set[str] = set()
+        self._finished: set[str] = set()  # The departing workers for which the latest check found nothing to copy.
         self._rotation = count()
 
     def reset_worker(self, name: str) -> None:
@@ -55,30 +59,43 @@ class Replicator:
             for task, digest in reply.replicas or requested:
                 partition.reactor.add_replica(task, digest, target, is_complete=bool(reply.replicas))
 
-    def copy_outputs(self, now: float) -> None:
+    def copy_outputs(self, now: float, is_taking_over: bool) -> None:
         self._requests = {name: each for name, each in self._requests.items() if each.partition_key in self._partitions}
-        for worker in self._registry.workers.values():
-            is_draining = worker.is_draining and worker.is_responsive
-            if (is_draining or now >= worker.absent_since + RETURN_TIMEOUT_S) and worker.name not in self._finished:
-                is_incomplete = self._failure_counts[worker.name] < MAX_FAILED_REQUESTS and self._send_requests(worker)
-                if not (is_incomplete or (is_draining and self._tables.executions.is_busy(worker.name))):
-                    self._finished.add(worker.name)
-                    if is_draining:
-                        self._tables.outbox.queue_message(worker.name, Drained())
+        departing = [
+            worker
+            for worker in self._registry.workers.values()
+            if (worker.is_draining and worker.is_responsive)
+            or (now >= worker.absent_since + RECONNECTION_S and worker.name not in self._finished)
+        ]
+        targets_by_job = {key.job_key: self._list_targets(key.job_key) for key in self._partitions if departing}
+        for worker in departing:
+            name, is_incomplete = worker.name, self._send_requests(worker, targets_by_job)
+            if worker.is_responsive:
+                is_incomplete |= self._tables.executions.is_busy(name) or is_taking_over
+                # One more check lets the other owners see what the last commits here have verified.
+                self._tables.outbox.queue_message(name, DrainProgress(name in self._finished and not is_incomplete))
+            (self._finished.discard if is_incomplete else self._finished.add)(name)
 
-    def _send_requests(self, departing: Worker) -> bool:
-        """Returns whether any of the worker's outputs still needs a copy that some worker could take."""
+    def _list_targets(self, job_key: int) -> list[str]:
+        names = (worker.name for worker in self._registry.list_healthy(job_key))
+        return [name for name in names if not self._tables.loads.by_name[name].is_disk_full]
+
+    def _send_requests(self, departing: Worker, targets_by_job: dict[int, list[str]]) -> bool:
+        """Returns whether any of the worker's outputs still needs a copy that a worker or store could take."""
         is_incomplete = False
         for key, partition in self._partitions.items():
+            targets = targets_by_job[key.job_key] if self._failure_counts[departing.name] < MAX_FAILED_REQUESTS else []
+            if not targets:
+                is_incomplete |= departing.is_responsive and _copy_to_stores(partition, departing.name)
+                continue
             if not (pins := partition.replicas.list_pins(departing.name)):
                 continue
-            targets = [worker.name for worker in self._registry.list_healthy(key.job_key)]
             free = [name for name in targets if name not in self._requests]
             in_flight = filter(None, map(self._requests.get, targets))
             requested_tasks = {task for each in in_flight if each.partition_key == key for task in each.tasks}
             requests: dict[str, Replicate] = {}
             request_bytes: Counter[str] = Counter()
-            for task, digest in pins if targets else ():
+            for task, digest in pins:
                 found = self._find_underreplicated(partition, task, digest, departing)
                 if found is None or set(found[1]).issuperset(targets):
                     continue
@@ -117,7 +134,17 @@ class Replicator:
         if departing.is_responsive:
             needs_copy = departing.name in holders and not remaining_count
         else:
-            duration_s = self._tables.loads.by_name[departing.name].mean_duration_s
-            needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < duration_s
+            parts = partition.reactor.parts
+            work_s = parts.redo_costs.estimate_recomputation(parts.tasks.get_vertex(task)).work_s
+            needs_copy = remaining_count == 1 and blob.size / TRANSFER_BYTES_PER_S < parts.checkpoints.turnover * work_s
         sources = [self._registry.workers[name].hello.blob_address for name in holders[:MAX_LISTED_SOURCES]]
         return (replace(blob.decode_files(), sources=sources), holders) if needs_copy else None
+
+
+def _copy_to_stores(partition: Partition, worker: str) -> bool:
+    """Returns whether an output of the worker awaits its checkpoint, or may do so after the next commit."""
+    parts = partition.reactor.parts
+    vertices = np.array(partition.replicas.list_pinned_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
+    vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
+    has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying
+    return parts.checkpoints.rescue_outputs(vertices) or bool(len(vertices) and has_commits)

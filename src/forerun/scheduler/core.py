@@ -10,6 +10,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from forerun.messages.checkpoints import HeldCheckpoints
 from forerun.messages.early_start import StartSources
 from forerun.messages.peer import (
     Demand,
@@ -151,7 +152,6 @@ class Scheduler:
                     self._early_starter.record_offers(name, offers)
                 case Draining():
                     registry.start_drain(worker)
-                    self._replicator.copy_outputs(now)
 
     def _accept_report(self, worker: Worker, report: Report, now: float) -> None:
         if partition := self._active.get(report.partition_key):
@@ -325,6 +325,10 @@ class Scheduler:
         if reactor := self.partitions.find_reactor(claim):
             reactor.end_publication(batch_id, unavailable_digests)
 
+    def end_checkpoint_request(self, claim: Claim, store_index: int, reply: HeldCheckpoints | None) -> None:
+        if reactor := self.partitions.find_reactor(claim):
+            reactor.parts.checkpoints.table.end_request(store_index, reply, self.effects.get_time())
+
     def abandon_partition(self, claim: Claim) -> None:
         """Stop a partition that cannot commit. It restarts in a new epoch, unless another scheduler has taken it."""
         self.partitions.abandon_partition(claim)
@@ -394,7 +398,7 @@ class Scheduler:
             self._replicator.reset_worker(worker.name)
         for takeover in self.partitions.takeovers.values():
             takeover.count_check()
-        self._replicator.copy_outputs(now)
+        self._replicator.copy_outputs(now, is_taking_over=bool(self.partitions.takeovers))
         for name in self._preemptor.queue_starved_executions(now):
             self._preemptor.preempt_execution(name)
             self._peers.broadcast_message(Preempt(name))

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
+from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import PeerMessage
 from forerun.messages.worker import ToWorker
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
@@ -42,6 +43,11 @@ class SchedulerEffects(Protocol):
 
     def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         """Copy verified blobs to a majority of stores; then Scheduler.end_publication."""
+
+    def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
+        """Send request to one store; then Scheduler.end_checkpoint_request."""
+
+    def count_stores(self) -> int: ...
 
     def pin_mounts(self, claim: Claim, fingerprints: dict[str, bytes]) -> None:
         """Propose the job's mount fingerprints. The winning proposal shows in Scheduler.apply_assignments."""

@@ -25,21 +25,23 @@ SEED_TIMEOUT_S = 1.0  # The partition starts without a seed if the stores that h
 
 
 async def read_partition(sink: SinkClient, claim: Claim, executor: Executor) -> StoredPartition:
-    (manifest, graph, plan), (batches, counters, omitted_tasks), cost_seed = await asyncio.gather(
-        _read_submission(sink, claim, executor), _read_logs(sink, claim), _read_cost_seed(sink, claim.job)
+    (manifest, graph, plan), (batches, counters, omitted_tasks), seeds = await asyncio.gather(
+        _read_submission(sink, claim, executor), _read_logs(sink, claim), _read_seeds(sink, claim.job)
     )
-    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, cost_seed)
+    return StoredPartition(manifest, graph, batches, counters, omitted_tasks, plan, *seeds)
 
 
-async def _read_cost_seed(sink: SinkClient, job: JobRecord) -> bytes:
+async def _read_seeds(sink: SinkClient, job: JobRecord) -> tuple[bytes, float]:
+    """Return the step costs and the turnover of the previous job with the same name."""
     with suppress(ForerunError, TimeoutError):  # The previous job may be deleted meanwhile.
         async with asyncio.timeout(SEED_TIMEOUT_S):
             if progress := await sink.find_previous_job(job):
                 previous, summaries = progress
                 partition = max(range(len(summaries)), key=lambda index: summaries[index].committed_at)
                 digests = (await sink.read_logs(previous, {partition: 0}))[partition]
-                return b"".join(batch.job_step_costs for batch in await sink.read_batches(digests[-1:]))
-    return b""
+                costs = b"".join(batch.job_step_costs for batch in await sink.read_batches(digests[-1:]))
+                return costs, summaries[partition].counters.turnover
+    return b"", 0
 
 
 async def _read_submission(

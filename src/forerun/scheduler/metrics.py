@@ -35,6 +35,8 @@ def collect_samples(scheduler: Scheduler) -> Iterator[Sample]:
             ("audit_failures_total", "Failed audits.", counters.audit_failure_count),
             ("invalidated_attempts_total", "Descendant attempts undone.", counters.invalidated_count),
             ("recomputed_outputs_total", "Lost outputs recomputed.", counters.recomputed_count),
+            ("checkpointed_bytes_total", "Intermediate outputs copied to stores.", counters.checkpointed_bytes),
+            ("departed_workers", "Workers that left during the job.", counters.departure_count),
             ("input_mismatches_total", "Alarms of the pre-commit input check.", counters.input_mismatch_count),
         ):
             yield Sample(name, description, count, labels)

@@ -48,6 +48,8 @@ def _record_worker_fault(tables: PlacementTables, worker: Worker, attempt: Attem
         tables.registry.back_off(
             worker, "an execution failed through a full disk, corruption or other fault of its own"
         )
+    elif failure.failed_sources and not failure.unreachable_sources:
+        return  # Every holder and store has answered, so the input is lost.
     elif failure.kind is ErrorKind.INPUT_UNAVAILABLE and not any(failure.failed_sources.values()):
         tables.registry.back_off(worker, "it cannot read from the stores")
 
@@ -74,7 +76,7 @@ def apply_inventory(
     if cancelled:
         tables.outbox.queue_message(name, Cancel(cancelled))
     tables.outbox.discard_executions(name, discarded)
-    partition.replicas.forget_content(name)
+    partition.replicas.forget_content(name, is_empty=not inventory.replicas)
     for task, digest, is_complete in inventory.replicas:
         reactor.add_replica(task, digest, name, is_complete)
     reactor.count_executions(inventory.started_count, stale_count)

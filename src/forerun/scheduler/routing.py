@@ -1,6 +1,7 @@
 """Carries a partition's instructions to placement, to the other schedulers and to the sink."""
 
 from forerun.lineage.tags import create_hub_matcher
+from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage
 from forerun.messages.worker import Cancel, Cause, Message, Recheck, Revoke
 from forerun.partition.failures.attribution import CapableWorker
@@ -127,6 +128,15 @@ class PartitionRouter:
 
     def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
         self._effects.publish_blobs(self._claim, batch_id, blobs)
+
+    def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
+        self._effects.sync_checkpoints(self._claim, store_index, request)
+
+    def count_stores(self) -> int:
+        return self._effects.count_stores()
+
+    def count_idle_slots(self) -> int:
+        return self._tables.loads.count_idle_slots()
 
 
 def _convert_to_worker_clock(cause: Cause, worker: Worker) -> Cause:

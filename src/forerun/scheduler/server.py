@@ -17,6 +17,7 @@ from msgspec import msgpack
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.machine import fix_mmap_threshold
+from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.early_start import StartSources
 from forerun.messages.fingerprints import GetFingerprints
 from forerun.messages.peer import PeerHello, PeerMessage, split_frames
@@ -225,6 +226,12 @@ class SchedulerServer:
     def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs))
 
+    def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
+        self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
+
+    def count_stores(self) -> int:
+        return len(self._config.stores)
+
     def pin_mounts(self, claim: Claim, fingerprints: dict[str, bytes]) -> None:
         self._tasks.create_task(_log_failure(self._sink.pin_mounts(claim.job, fingerprints), "pin a job's mounts"))
 
@@ -287,6 +294,12 @@ class SchedulerServer:
     async def _publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs)
         self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests)
+
+    async def _sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
+        reply = None
+        with suppress(ForerunError):
+            reply = await self._sink.blobs.sync_checkpoints(self._config.stores[store_index].name, request)
+        self._deliver_event(self._core.end_checkpoint_request, claim, store_index, reply)
 
 
 async def _log_failure(write: Coroutine[None, None, None], action: str) -> None:

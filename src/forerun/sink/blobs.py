@@ -14,6 +14,7 @@ from forerun.blobs.files import DigestMismatchError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
+from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import (
     UPLOAD_LIST_FORMAT,
@@ -124,6 +125,10 @@ class SinkBlobs:
                     sources = {digest: sources[digest] for digest in sources.keys() - error.digests}
                     await asyncio.sleep(0 if error.digests else RETRY_INTERVAL_S)
         return unavailable
+
+    async def sync_checkpoints(self, store: str, request: SyncCheckpoints) -> HeldCheckpoints:
+        reply: HeldCheckpoints = await self._pool.links[store].call(request, HeldCheckpoints)
+        return reply
 
     async def _read_batch(self, digests: list[bytes], first_link: StoreLink) -> dict[bytes, bytes]:
         """The read may turn to any store, so another starts beside it when the set of suspected stores changes."""

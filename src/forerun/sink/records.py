@@ -37,6 +37,13 @@ class Counters(Struct):
     transferred_bytes: int = 0
     command_count: int = 0  # Committed commands that have a CommandRecord.
     reused_count: int = 0  # Committed results that another job executed.
+    checkpointed_bytes: int = 0
+    departure_count: int = 0  # Workers that have left, and have not returned with their outputs.
+    peak_worker_count: int = 0
+
+    @property
+    def turnover(self) -> float:
+        return self.departure_count / max(self.peak_worker_count, 1)
 
 
 class CommandRecord(Struct, array_like=True, frozen=True, gc=False):

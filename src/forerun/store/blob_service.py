@@ -3,12 +3,14 @@
 import asyncio
 from typing import NoReturn
 
+from forerun.blobs.client import BlobClient
 from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.concurrency import run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import InvalidInputError
+from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -28,6 +30,7 @@ from forerun.sink.blob_protocol import (
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import Acknowledgements, Catalog
+from forerun.store.checkpoints.service import CheckpointService
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.maintenance import Maintenance
 from forerun.store.receivers.table import ReceiverTable
@@ -39,11 +42,19 @@ class BlobService:
         self, config: ClusterConfig, node: NodeConfig, pool: StorePool, catalog: Catalog, excluded_stores: set[str]
     ) -> None:
         self._pool = pool
+        self._catalog = catalog
         self._storage = BlobStorage(node.data_dir / "blobs")
         self.space = self._storage.space
         self._replica = Replica(node.name, self._storage, config.credentials, pool)
         self.receivers = ReceiverTable(config, self._storage.temporary_directory, self._replica.open_group)
         self._maintenance = Maintenance(self._replica, self._storage, catalog, pool, excluded_stores)
+        self._checkpoints = CheckpointService(
+            node.data_dir / "checkpoints",
+            self._storage,
+            BlobClient(config.credentials, Role.WORKER),
+            self.space.get_cache_allowance,
+        )
+        self.space.set_cache(self._checkpoints.cache)
         self._checks = asyncio.create_task(self._storage.run_checks())  # Blobs are served in every state.
 
     @property
@@ -71,6 +82,7 @@ class BlobService:
     def close(self) -> None:
         self._checks.cancel()
         self.receivers.close()
+        self._checkpoints.close()
         self._replica.close()
         self._storage.close()
 
@@ -79,7 +91,11 @@ class BlobService:
             await self._pool.open_connections()
             await asyncio.shield(self._checks)
 
-        await run_until_first(self._maintenance.run_maintenance(), connect_and_wait_for_checks())
+        await run_until_first(
+            self._maintenance.run_maintenance(),
+            connect_and_wait_for_checks(),
+            self._checkpoints.collect_continuously(self._catalog),
+        )
 
     def request_collection(self) -> None:
         self._maintenance.request_collection()
@@ -101,8 +117,8 @@ class BlobService:
     def register_handlers(self, server: RpcServer) -> None:
         storage, replica, writers = self._storage, self._replica, {Role.CLIENT, Role.SCHEDULER}
         register = server.register
-        register_blob_handlers(server, storage, set(Role))
-        PieceServer(storage).register_handlers(server)
+        register_blob_handlers(server, self._checkpoints, set(Role))
+        PieceServer(self._checkpoints).register_handlers(server)
         register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
         self.receivers.register_handlers(server)
         register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
@@ -110,6 +126,7 @@ class BlobService:
         register(HoldUploads, lambda request: self._maintenance.collector.hold_group(request.group), {Role.CLIENT})
         register(CopyBlobs, lambda each: replica.pull_blobs(each.group, dict.fromkeys(each.digests, ())), writers)
         register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})
+        register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: replica.store_blobs(request.group, request.blobs), {Role.STORE})
         register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
 

@@ -18,8 +18,8 @@ from forerun.machine import retain_transfer_buffers
 from forerun.messages.worker import (
     COMPARE,
     CacheMessage,
-    Drained,
     Draining,
+    DrainProgress,
     ErrorKind,
     FromWorker,
     Hello,
@@ -32,6 +32,7 @@ from forerun.net.dialer import maintain_connection
 from forerun.net.framing import MAX_FRAME_BYTES
 from forerun.net.tls import Role
 from forerun.outputs import FileSet
+from forerun.worker.drain import Handover
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, Slot
 from forerun.worker.slots.execution import AcceptedExecution
@@ -44,7 +45,6 @@ logger = logging.getLogger(__name__)
 
 JOB_QUERY_INTERVAL_S = 5.0
 DRAIN_POLL_INTERVAL_S = 0.05
-HANDOVER_TIMEOUT_S = 60.0  # After its last execution, for the schedulers to copy what only this worker holds.
 
 _DECODER = msgpack.Decoder(list[ToWorker])
 
@@ -78,7 +78,7 @@ class WorkerServer:
             Hello(node.name, node.host, node.slots, node.memory_mb, blob_address, node.kernel_id)
         ]
         self._file_requests = FileRequests(executor, self._send_reply)
-        self._drained_by: set[str] = set()
+        self._handover = Handover()
         self._slots = WorkerSlots(self, Random(), node.slots, node.memory_mb, node.corrupt_rate, node.slowdown)
         self._loop = asyncio.get_running_loop()
         self._timer = PreciseTimer(self._run_step)
@@ -169,8 +169,8 @@ class WorkerServer:
         return self._executor.take_transferred_bytes(key)
 
     def handle_cache_message(self, scheduler: str, message: CacheMessage) -> None:
-        if isinstance(message, Drained):
-            self._drained_by.add(scheduler)
+        if isinstance(message, DrainProgress):
+            self._handover.record_progress(scheduler, message, time.monotonic())
         else:
             self._file_requests.handle_message(scheduler, message)
 
@@ -212,11 +212,11 @@ class WorkerServer:
             connection.send([Draining()])
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
-        deadline = time.monotonic() + HANDOVER_TIMEOUT_S
+        self._handover.extend_deadline(time.monotonic())
         while (
             self._executor.list_job_keys()
-            and self._slots.list_owners() - self._drained_by
-            and time.monotonic() < deadline
+            and self._connections
+            and not self._handover.has_ended(self._slots.list_owners(), time.monotonic())
         ):
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 

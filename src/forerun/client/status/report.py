@@ -93,6 +93,8 @@ class Report(Struct, kw_only=True):
     invalidated_count: int
     stale_result_count: int
     recomputed_count: int
+    checkpointed_bytes: int = 0
+    departure_count: int = 0
     adopted_count: int
     reused_count: int
     transferred_bytes: int
@@ -145,6 +147,8 @@ def build_report(
         invalidated_count=point.invalidated_count,
         stale_result_count=sum(part.stale_result_count for part in counters),
         recomputed_count=sum(part.recomputed_count for part in counters),
+        checkpointed_bytes=sum(part.checkpointed_bytes for part in counters),
+        departure_count=max((part.departure_count for part in counters), default=0),
         adopted_count=sum(part.adopted_count for part in counters),
         reused_count=sum(summary.counters.reused_count for summary in summaries),
         transferred_bytes=sum(part.transferred_bytes for part in counters),

@@ -83,7 +83,10 @@ class Frontier:
         return released
 
     def _ensure_published(self, attempt: Attempt) -> bool:
-        """Returns whether the stores have every blob that attempt publishes."""
+        """Returns whether the stores have every blob that attempt publishes, and no drain has lost its output."""
         vertex = attempt.vertex
-        has_published_blobs = self._tasks.flags[vertex] & PUBLISH_FLAG and self._outputs.find_blob(vertex)
-        return bool(not has_published_blobs or attempt.reused_from or self._publisher.ensure_stored(attempt))
+        if attempt.reused_from or not self._outputs.find_blob(vertex):
+            return True
+        if self._tasks.flags[vertex] & PUBLISH_FLAG:
+            return self._publisher.ensure_stored(attempt)
+        return self._publisher.ensure_held(attempt)

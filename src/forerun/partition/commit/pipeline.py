@@ -136,8 +136,10 @@ class CommitPipeline:
         return self._tasks.task_count - self.committed_count - self.failed_count - self._omissions.blocked_count
 
     def is_entry_due(self, now: float, turnaround_s: float, has_ready_tasks: bool) -> bool:
-        if self.in_flight is not None or self._is_settlement_recorded:
+        if self.in_flight is not None:
             return False
+        if self._is_settlement_recorded:  # Other partitions may still need its outputs.
+            return self._statistics.has_unlogged_recovery
         if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
             return True
         if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
@@ -176,7 +178,7 @@ class CommitPipeline:
             blocked_count=self._omissions.blocked_count,
             settled=self._is_settlement_recorded,
             committed_at=self._committed_at,
-            counters=self._statistics.copy_counters(),
+            counters=self._statistics.take_logged_counters(),
             omitting_entries=self._omitting_entries,
             released_group_count=self._groups.released_count,
             shared_groups=self._groups.shared_groups,
@@ -268,8 +270,8 @@ class CommitPipeline:
                 values[row] = None
         return values, published
 
-    def confirm_entry(self) -> None:
-        """Apply the entry in flight, which the sink now holds."""
+    def confirm_entry(self) -> NDArray[np.int32]:
+        """Apply the entry in flight, which the sink now holds. Returns the vertices that it commits."""
         assert self.in_flight is not None
         batch, self.in_flight = self.in_flight, None
         attempts, self._logged_attempts = self._logged_attempts, []
@@ -291,6 +293,7 @@ class CommitPipeline:
         self._outputs.release_unreferenced(self._unreferenced_vertices)
         self._tasks.confirm_omissions([task - self._tasks.first_task for task, _ in batch.omissions])
         self._record_failures(batch.failures)
+        return committed
 
     def _record_failures(self, failures: list[TaskFailure]) -> None:
         """Only logged failures block, so that no failover can unblock a task."""

@@ -132,6 +132,7 @@ class Exports:
             committed_digest=outputs.get_digest(vertex) if tasks.states[vertex] == COMMITTED else b"",
             holders=self._replicas.list_holders(blob.task, blob.digest) if blob else [],
             is_published=outputs.is_published(vertex),
+            is_checkpointed=outputs.is_checkpointed(vertex),
         )
 
     def _send(self, partition: int, body: EdgeMessage) -> Message:

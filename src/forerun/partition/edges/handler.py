@@ -116,6 +116,8 @@ def _store_outputs(parts: Components, received: dict[int, RemoteOutput]) -> None
         if remote.output is not None:
             if remote.is_published:
                 outputs.mark_published(vertex)
+            if remote.is_checkpointed:
+                outputs.mark_checkpointed(vertex, is_readable=True)
             if outputs.has_blobs and (blob := outputs.find_blob(vertex)):
                 parts.replicas.add_holders(blob.task, blob.digest, remote.holders)
             if vertex in missing:

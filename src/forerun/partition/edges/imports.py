@@ -89,10 +89,12 @@ class Imports:
         for partition, tasks in tasks_by_partition.items():
             self._send_if_synchronized(partition, Consumed(tasks))
 
-    def send_missing(self, vertex: int, failed_holders: list[str]) -> None:
+    def send_missing(self, vertex: int, failed_holders: list[str], has_checkpoint_failed: bool = False) -> None:
         task = self._tasks.get_task(vertex)
         attempt_id = self._tasks.get_attempt_id(vertex) if self._tasks.is_live(vertex) else task
-        self._send_if_synchronized(self._find_partition(task), Missing(attempt_id, failed_holders))
+        self._send_if_synchronized(
+            self._find_partition(task), Missing(attempt_id, failed_holders, has_checkpoint_failed)
+        )
 
     def _find_partition(self, task: int) -> int:
         return bisect_right(self._partition_starts, task) - 1

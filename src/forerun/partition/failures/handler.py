@@ -26,7 +26,7 @@ from forerun.partition.failures.retries import (
     Site,
 )
 from forerun.partition.failures.rollbacks import Rollbacks
-from forerun.partition.interfaces import Instructions, Replicas
+from forerun.partition.interfaces import Instructions
 from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.state.attempts import AWAITS_BOTH, CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
@@ -60,7 +60,6 @@ class FailureHandler:
         commits: CommitPipeline,
         rollbacks: Rollbacks,
         recovery: Recovery,
-        replicas: Replicas,
         instructions: Instructions,
     ) -> None:
         self._specs = specs
@@ -72,7 +71,6 @@ class FailureHandler:
         self._commits = commits
         self._rollbacks = rollbacks
         self._recovery = recovery
-        self._replicas = replicas
         self._instructions = instructions
         self._comparisons: dict[int, _Comparison] = {}  # By vertex.
         self._deferred: list[tuple[float, int, Attempt, int]] = []  # Heap of (due time, sequence, attempt, role).
@@ -181,10 +179,8 @@ class FailureHandler:
         is_speculative = attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0
         if is_speculative and kind in _INPUT_DEPENDENT and attempt.phase == AWAITS_BOTH:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")
-        self._record_failed_fetches(vertex, site, failure)
-        if kind is ErrorKind.MOUNT_CHANGED or (
-            any(failure.failed_sources.values()) and not failure.unreachable_sources
-        ):
+        had_sources = self._recovery.record_failed_fetches(vertex, site, failure)
+        if kind is ErrorKind.MOUNT_CHANGED or (had_sources and not failure.unreachable_sources):
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
@@ -203,13 +199,6 @@ class FailureHandler:
             cause = failure.message.partition("\n")[0][:MAX_REASON_LENGTH] if is_quotable else "on unverified inputs"
             history.record_stall(f"it keeps failing on {site.worker} ({cause}), and needs another failure domain")
         self._reissue_execution(attempt, role)
-
-    def _record_failed_fetches(self, vertex: int, site: Site, failure: Failure) -> None:
-        for index, input_vertex in enumerate(self._tasks.get_inputs(vertex) if failure.failed_sources else ()):
-            if blob := self._outputs.find_blob(input_vertex):
-                for address in failure.failed_sources.get(index, ()):
-                    reader = site.domain if address in failure.unreachable_sources else None
-                    self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)
 
     def _end_failed_attempt(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
         history = self._attempts.histories[attempt.vertex]

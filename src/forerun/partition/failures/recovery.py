@@ -5,10 +5,12 @@ from collections.abc import Callable
 from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
 from forerun.messages.peer import Missing
-from forerun.messages.worker import RECOMPUTE
+from forerun.messages.worker import AUDIT, RECOMPUTE, Failure
 from forerun.outputs import Output
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
+from forerun.partition.failures.absence import AbsentOutputs
+from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.state.attempts import Attempt, AttemptTable
@@ -19,7 +21,7 @@ MIN_CHECK_INTERVAL_PER_OUTPUT_S = 0.0002  # Keeps checks to a few percent of a c
 
 
 class Recovery:
-    """An output first waits for its audit's copy, and briefly for a holder that may return.
+    """An output first waits for its audit's copy, and for absent holders as long as AbsentOutputs says.
 
     After that a verified output is recomputed, and an unverified one supersedes its attempt.
     """
@@ -32,10 +34,12 @@ class Recovery:
         exports: Exports,
         imports: Imports,
         rollbacks: Rollbacks,
+        absent: AbsentOutputs,
         replicas: Replicas,
         instructions: Instructions,
     ) -> None:
         self.missing: dict[int, list[tuple[Attempt, int]]] = {}  # Vertex -> the (attempt, role) that wait for it.
+        self.absent = absent
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
@@ -45,12 +49,21 @@ class Recovery:
         self._replicas = replicas
         self._instructions = instructions
         self._unchecked: list[int] = []
+        self._suspended_audits: set[Attempt] = set()
+        self._uncopied: dict[int, Attempt] = {}  # By vertex: reused attempts whose present holders lack the output.
         self._next_check_at = 0.0
         self._find_inline_output: Callable[[int, bytes], Output | None] = lambda *_: None
+        self._discard_reused: Callable[[Attempt], None] = rollbacks.supersede_attempt
 
-    def set_inline_source(self, find_inline_output: Callable[[int, bytes], Output | None]) -> None:
-        """Look up the discarded value of a verified task, by vertex and digest, before recomputing it."""
-        self._find_inline_output = find_inline_output
+    def set_reuse_hooks(
+        self, find_inline_output: Callable[[int, bytes], Output | None], discard_reused: Callable[[Attempt], None]
+    ) -> None:
+        """The first looks up a discarded value by vertex and digest. The second supersedes a lost reused attempt."""
+        self._find_inline_output, self._discard_reused = find_inline_output, discard_reused
+
+    def request_reused_output(self, attempt: Attempt) -> None:
+        self._uncopied[attempt.vertex] = attempt
+        self.request_output(attempt.vertex)
 
     def request_output(self, vertex: int) -> None:
         if vertex not in self.missing:
@@ -62,6 +75,30 @@ class Recovery:
         for vertex in unavailable_vertices:
             self.request_output(vertex)
         self.missing[unavailable_vertices[-1]].append((attempt, role))
+        if role == AUDIT:
+            self._suspended_audits.add(attempt)
+
+    def record_failed_fetches(self, vertex: int, site: Site, failure: Failure) -> bool:
+        """Returns whether one of the inputs that the task could not fetch had a holder or a checkpoint."""
+        had_sources = any(failure.failed_sources.values())
+        for index, input_vertex in enumerate(self._tasks.get_inputs(vertex) if failure.failed_sources else ()):
+            if index in failure.failed_sources and (blob := self._outputs.find_blob(input_vertex)):
+                for address in failure.failed_sources[index]:
+                    reader = site.domain if address in failure.unreachable_sources else None
+                    self._replicas.record_failed_fetch(blob.task, blob.digest, address, reader)
+                had_sources |= self._record_failed_checkpoint(input_vertex)
+        return had_sources
+
+    def _record_failed_checkpoint(self, vertex: int) -> bool:
+        """Returns whether the output has one."""
+        if not self._outputs.is_checkpointed(vertex):
+            return False
+        if vertex < self._tasks.task_count:
+            self.absent.record_failed_checkpoint(vertex)
+        else:
+            self._outputs.mark_checkpointed(vertex, is_readable=False)
+            self._imports.send_missing(vertex, [], has_checkpoint_failed=True)
+        return True
 
     def answer_request(self, partition: int, missing: Missing) -> None:
         task = missing.attempt_id & TASK_MASK
@@ -71,6 +108,8 @@ class Recovery:
             self._exports.set_needed(partition, [task], True)
             if blob := self._outputs.find_blob(vertex):
                 self._replicas.remove_holders(task, blob.digest, missing.failed_holders)
+            if missing.has_checkpoint_failed:
+                self._record_failed_checkpoint(vertex)
             self.request_output(vertex)
 
     def check_missing(self, now: float) -> None:
@@ -78,8 +117,18 @@ class Recovery:
         if now >= self._next_check_at:
             vertices = list(self.missing)
             self._next_check_at = now + max(CHECK_INTERVAL_S, len(vertices) * MIN_CHECK_INTERVAL_PER_OUTPUT_S)
+        tasks, absent = self._tasks, []
         for vertex in vertices:
-            if vertex in self.missing and not self.resume_if_available(vertex):
+            if vertex not in self.missing or self.resume_if_available(vertex) or not tasks.has_output(vertex):
+                continue
+            if vertex >= tasks.task_count:
+                self._imports.send_missing(vertex, self._replicas.take_failed_holders(tasks.get_task(vertex)))
+            elif self._is_copy_expected(vertex):
+                self.absent.end_wait(vertex, has_returned=False)
+            else:
+                absent.append(vertex)
+        for vertex in self.absent.select_lost(absent, now) if absent else ():
+            if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
 
     def resume_if_available(self, vertex: int) -> bool:
@@ -88,7 +137,7 @@ class Recovery:
         is_needed = self._outputs.reference_counts[vertex] and (tasks.is_live(vertex) or tasks.has_output(vertex))
         if is_needed and not self._outputs.is_available(vertex):
             return False
-        for attempt, role in self.missing.pop(vertex, ()):
+        for attempt, role in self._end_wait(vertex, has_returned=bool(is_needed)):
             self._instructions.request_executions([attempt], role)
         if is_needed and vertex < tasks.task_count:
             self._exports.announce_outputs([vertex])
@@ -99,32 +148,45 @@ class Recovery:
     def _is_recomputing(self, vertex: int) -> bool:
         return vertex in self._attempts.auxiliary and self._attempts.auxiliary[vertex].role == RECOMPUTE
 
+    def _end_wait(self, vertex: int, has_returned: bool) -> list[tuple[Attempt, int]]:
+        """Returns the (attempt, role) that waited."""
+        waiting = self.missing.pop(vertex, [])
+        self._suspended_audits.difference_update([attempt for attempt, role in waiting if role == AUDIT])
+        self._uncopied.pop(vertex, None)
+        self.absent.end_wait(vertex, has_returned)
+        return waiting
+
+    def _is_copy_expected(self, vertex: int) -> bool:
+        """Return whether a recomputation, an audit or the copying of a reused result will supply the output."""
+        if (attempt := self._attempts.live.get(vertex)) is None:
+            return self._is_recomputing(vertex)
+        if attempt.reused_from:
+            return self._uncopied.get(vertex) is not attempt
+        # Audits that wait for each other's outputs would take one audit delay each.
+        return self._tasks.states[vertex] < AUDITED and attempt not in self._suspended_audits
+
     def _restore_output(self, vertex: int) -> None:
-        tasks, blob = self._tasks, self._outputs.find_blob(vertex)
-        if vertex >= tasks.task_count:
-            if tasks.has_output(vertex):
-                self._imports.send_missing(vertex, self._replicas.take_failed_holders(tasks.get_task(vertex)))
-        elif tasks.states[vertex] < AUDITED or (blob and self._replicas.may_return(blob.task, blob.digest)):
-            return
-        elif tasks.states[vertex] == AUDITED:
-            if not self._attempts.live[vertex].reused_from:  # That is being copied to the stores.
-                self._supersede_lost_attempt(self._attempts.live[vertex])
+        if attempt := self._attempts.live.get(vertex):
+            (self._discard_reused if attempt.reused_from else self._supersede_lost_attempt)(attempt)
         elif (output := self._find_inline_output(vertex, self._outputs.get_digest(vertex))) is not None:
             self._outputs.store_output(vertex, output)
             self.resume_if_available(vertex)
-        elif not self._is_recomputing(vertex):
-            self._outputs.change_references(tasks.get_inputs(vertex).tolist(), 1)
+        else:
+            self._outputs.change_references(self._tasks.get_inputs(vertex).tolist(), 1)
             self._instructions.request_executions([self._attempts.open_auxiliary(vertex, RECOMPUTE)], RECOMPUTE)
 
     def _supersede_lost_attempt(self, attempt: Attempt) -> None:
-        assert attempt.worker and attempt.auditor
+        sites, blob = (
+            [site for site in (attempt.worker, attempt.auditor) if site],
+            self._outputs.find_blob(attempt.vertex),
+        )
         history = self._attempts.get_history(attempt.vertex)
-        if history.notes:
+        if history.notes and blob and self._replicas.take_failed_holders(blob.task):
             history.record_stall(
-                f"its output could not be fetched from {attempt.worker.worker} or {attempt.auditor.worker}. "
+                f"its output could not be fetched from {' or '.join(site.worker for site in sites)}. "
                 "Check that the stores and the other workers reach their blob ports"
             )
-        history.add_note(attempt.id, [attempt.worker, attempt.auditor], "lost its output")
+        history.add_note(attempt.id, sites, "lost its output")
         self._rollbacks.supersede_attempt(attempt)
 
     def abandon_output(self, vertex: int, reason: str) -> list[Attempt]:
@@ -135,7 +197,7 @@ class Recovery:
             if self._is_recomputing(current):
                 self._exports.announce_unrecoverable(current, reason)
                 self._end_recomputation(current)
-            for attempt, role in self.missing.pop(current, ()):
+            for attempt, role in self._end_wait(current, has_returned=False):
                 if role == RECOMPUTE and attempt.awaits_result(role):
                     abandoned.append(attempt.vertex)
                 elif attempt.awaits_result(role):

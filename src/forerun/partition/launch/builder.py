@@ -121,7 +121,7 @@ class DispatchBuilder:
             if type(value) is BlobOutput:
                 task, digest, _ = value.unpack_fields()
                 sources = self._replicas.list_sources(task, digest)
-                if not (sources or self._outputs.is_published(input_vertices[index])):
+                if not (sources or self._outputs.is_stored(input_vertices[index])):
                     unavailable.append(input_vertices[index])
                 inputs[index] = replace(value.decode_files(), sources=sources)
                 pins.append((task, digest))

@@ -45,7 +45,7 @@ class ResultReuse:
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._needed: list[int] = []  # Held results that are to be copied.
         self._next_review_at = 0.0
-        parts.recovery.set_inline_source(candidates.find_inline_output)
+        parts.recovery.set_reuse_hooks(candidates.find_inline_output, self._discard_candidates)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
 
     def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
@@ -236,16 +236,13 @@ class ResultReuse:
             has_consumers = parts.tasks.count_consumers(vertex) or parts.exports.is_exported[vertex]
             parts.publisher.store_reused(attempt, is_urgent=bool(has_consumers))
 
-    def end_copies(self, stored: list[Attempt], lost: list[Attempt]) -> None:
+    def end_copies(self, stored: list[Attempt]) -> None:
         parts = self._parts
         vertices = [attempt.vertex for attempt in stored if attempt.reused_from]
         parts.holds.remove_holds(vertices)
         for vertex in vertices:
             parts.outputs.mark_published(vertex)
             parts.recovery.resume_if_available(vertex)
-        for attempt in lost:
-            if attempt.phase == REPORTED:
-                self._discard_candidates(attempt)
 
     def _discard_candidates(self, attempt: Attempt) -> None:
         """Run the task of a reused attempt whose bytes are gone."""

@@ -9,7 +9,7 @@ from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
 from forerun.job.format.graph import PartitionGraph
-from forerun.lineage.tasks import TaskTable
+from forerun.lineage.tasks import COMMITTED, TaskTable
 from forerun.outputs import DIGEST_BYTES, MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.partition.interfaces import PublishedBlobs, Replicas
 from forerun.partition.takeover.replay import INLINE_SIZE_MASK, ReplayedLog, compute_layout, find_published_inputs
@@ -62,13 +62,15 @@ class OutputTable:
     """Holds each output, unchanged and without its location, until its reference count is 0.
 
     A vertex is referenced by its own pending commit, by each uncommitted consumer, by each other partition that needs
-    it, and by each recomputation that reads it. A published output outlives its references, but not its replicas.
+    it, and by each recomputation that reads it. An output that the stores hold outlives its references, but its
+    replicas do not.
     """
 
     def __init__(self, graph: PartitionGraph, tasks: TaskTable, log: ReplayedLog, replicas: Replicas) -> None:
         self.values: list[Output | BlobOutput | None] = [None] * len(log.committed)
         self.digests = log.digests  # Of verified and committed vertices.
         self.has_blobs = False  # Whether any value has been a BlobOutput.
+        self.unpublished_bytes = np.zeros(len(log.committed), np.float32)  # Of each vertex's latest BlobOutput.
         self.shared: dict[int, bytes] = {}  # Widely used values. Replaced, never changed.
         self.reference_counts = log.consumer_counts
         self.reference_counts[: graph.task_count] += np.diff(graph.export_offsets) + ~log.committed[: graph.task_count]
@@ -77,11 +79,13 @@ class OutputTable:
         self._layouts = log.layouts.data  # They outlive the values.
         self._is_published_input = find_published_inputs(graph)
         self._published: set[int] = set(log.stored_vertices)  # Consumers can read these from the sink.
+        self._checkpoints: dict[int, bool] = {}  # By vertex: whether workers can read its checkpoint now.
         self._released_remote_vertices: list[int] = []
         for vertex, output in log.outputs.items():
             if output is not None:
                 self.store_output(vertex, output)
         self.mark_committed(np.fromiter(log.outputs, np.int32))
+        self.unpublished_bytes[log.stored_vertices] = 0
 
     def get_digest(self, vertex: int) -> bytes:
         return self.digests[vertex * DIGEST_BYTES : (vertex + 1) * DIGEST_BYTES]
@@ -119,7 +123,7 @@ class OutputTable:
                 self._store_file_set(vertex, output)
                 continue
             if layouts[vertex]:  # From a superseded attempt. An unconditional write would allocate every page.
-                layouts[vertex] = 0
+                layouts[vertex] = self.unpublished_bytes[vertex] = 0
             if (
                 len(output) >= MIN_SHARED_BYTES
                 and self._tasks.count_consumers(vertex) >= MIN_SHARED_CONSUMERS
@@ -140,12 +144,16 @@ class OutputTable:
         if sizes := [file.size for file in output.files if file.data is None]:
             self.values[vertex] = BlobOutput.pack_output(self._tasks.get_task(vertex), sum(sizes), output)
             self.has_blobs = True
+        self.unpublished_bytes[vertex] = sum(sizes)
 
     def mark_committed(self, vertices: NDArray[np.int32]) -> None:
-        self._published.update(vertices[self._is_published_input[vertices]].tolist())
+        published = vertices[self._is_published_input[vertices]]
+        self._published.update(published.tolist())
+        self.unpublished_bytes[published] = 0
 
     def mark_published(self, vertex: int) -> None:
         self._published.add(vertex)
+        self.unpublished_bytes[vertex] = 0
 
     def unmark_published(self, superseded: list[int]) -> None:
         """A reused result is stored before it is verified. The task's next output is not."""
@@ -155,10 +163,30 @@ class OutputTable:
     def is_published(self, vertex: int) -> bool:
         return vertex in self._published
 
+    def mark_checkpointed(self, vertex: int, is_readable: bool) -> None:
+        self._checkpoints[vertex] = is_readable
+
+    def unmark_checkpointed(self, vertices: list[int]) -> None:
+        for vertex in vertices:
+            del self._checkpoints[vertex]
+            # The entry that commits the last consumer may be in flight, and then releases the replicas.
+            if not (self.reference_counts[vertex] or vertex in self._published):
+                self.values[vertex] = None
+
+    def is_checkpointed(self, vertex: int) -> bool:
+        return self._checkpoints.get(vertex, False)
+
+    def is_stored(self, vertex: int) -> bool:
+        """Return whether a worker could read the vertex's output from the stores."""
+        return vertex in self._published or self._checkpoints.get(vertex, False)
+
+    def is_committed_blob(self, vertex: int) -> bool:
+        return self._tasks.states[vertex] == COMMITTED and type(self.values[vertex]) is BlobOutput
+
     def is_available(self, vertex: int) -> bool:
         """Return whether a worker could read the vertex's output now."""
         blob = self.find_blob(vertex)
-        if blob is None or vertex in self._published:
+        if blob is None or self.is_stored(vertex):
             return self.values[vertex] is not None
         return bool(self._replicas.list_holders(blob.task, blob.digest))
 
@@ -200,6 +228,10 @@ class OutputTable:
         """Forget the outputs of vertices, and release their replicas, apart from those of kept_replicas."""
         values, kept = self.values, set(kept_replicas)
         forgotten = [vertex for vertex in vertices if vertex not in self._published] if self._published else vertices
+        if checkpoints := self._checkpoints:
+            for vertex in [vertex for vertex in forgotten if vertex >= self._tasks.task_count]:
+                checkpoints.pop(vertex, None)
+            forgotten = [vertex for vertex in forgotten if vertex not in checkpoints]
         for vertex in forgotten:
             values[vertex] = None
         if any(values[vertex] is None for vertex in self.shared):

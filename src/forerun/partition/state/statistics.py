@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from forerun.lineage.tags import BASE_TAG_BYTES, MAX_TAG_BYTES
 from forerun.messages.worker import Cancel, Cause, Contained, Message
+from forerun.partition.interfaces import Fleet
 from forerun.partition.state.attempts import Attempt
 from forerun.sink.records import Counters, RollbackStats
 
@@ -14,6 +15,8 @@ RETAINED_ROLLBACK_COUNT = 8
 class Statistics:
     def __init__(self, counters: Counters) -> None:
         self._counters = counters
+        self._earlier_departure_count = counters.departure_count
+        self._logged_counts = counters.recomputed_count, counters.checkpointed_bytes
         self._tag_size_counts = [counters.tag_size_counts.get(size, 0) for size in range(MAX_TAG_BYTES + 1)]
         self._causes: dict[int, Cause] = {}  # By root, for the retained rollbacks of this epoch.
 
@@ -21,6 +24,21 @@ class Statistics:
         """Add to the named fields of Counters."""
         for name, count in counts.items():
             setattr(self._counters, name, getattr(self._counters, name) + count)
+
+    @property
+    def has_unlogged_recovery(self) -> bool:
+        """Whether a counter has grown that does so even after the partition's last commit."""
+        return self._logged_counts != (self._counters.recomputed_count, self._counters.checkpointed_bytes)
+
+    def take_logged_counters(self) -> Counters:
+        self._logged_counts = self._counters.recomputed_count, self._counters.checkpointed_bytes
+        return self.copy_counters()
+
+    def record_turnover(self, fleet: Fleet) -> float:
+        """Returns Counters.turnover."""
+        self._counters.departure_count = self._earlier_departure_count + fleet.departure_count
+        self._counters.peak_worker_count = max(self._counters.peak_worker_count, fleet.worker_count)
+        return self._counters.turnover
 
     def count_adoption(self, adopted_count: int, result_count: int, committed_count: int) -> None:
         """Also restore what the previous owner had counted since its last entry, as far as the adopted work shows."""

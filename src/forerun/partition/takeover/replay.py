@@ -29,6 +29,7 @@ class ReplayedLog:
     digests: mmap  # DIGEST_BYTES per vertex. Slices faster than a bytearray, and takes memory only once written.
     consumer_counts: NDArray[np.int32]  # By vertex: its uncommitted consumers in this partition.
     outputs: dict[int, Output | None]  # Of the committed tasks that a consumer or a recomputation may still read.
+    file_sets: dict[int, FileSet]  # Of the committed tasks that have one, by vertex.
     layouts: NDArray[np.int64]  # By vertex: compute_layout of a committed FileSet, or else 0.
     failures: list[TaskFailure]  # Of this run.
     latest_failures: dict[int, TaskFailure]  # By task index, of any run.
@@ -60,9 +61,10 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
 
     logged_outputs = list(chain.from_iterable(batch.outputs for batch in batches))
     layouts = np.zeros(vertex_count, np.int64)
+    file_sets = {}
     for vertex, output in zip(vertices.tolist(), logged_outputs, strict=True):
         if type(output) is FileSet:
-            layouts[vertex] = compute_layout(output)
+            layouts[vertex], file_sets[vertex] = compute_layout(output), output
     is_needed = (consumer_counts[:task_count] + np.diff(graph.export_offsets) > 0) | find_published_inputs(graph)
     stored_vertices = [task - graph.first_task for batch in batches for task in batch.stored]
     is_needed[stored_vertices] = True
@@ -81,6 +83,7 @@ def replay_log(claim: Claim, graph: PartitionGraph, batches: list[CommitBatch]) 
         failures=[failure for batch in batches if batch.run == claim.job.run for failure in batch.failures],
         latest_failures={failure.task: failure for batch in batches for failure in batch.failures},
         stored_vertices=stored_vertices,
+        file_sets=file_sets,
         layouts=layouts,
         committed_at=max((batch.committed_at for batch in batches), default=0),
     )

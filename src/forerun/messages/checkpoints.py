@@ -1,0 +1,24 @@
+"""The one request with which a partition's owner adds, drops and lists its checkpoints on a store."""
+
+from msgspec import Struct
+
+
+class Checkpoint(Struct, array_like=True, gc=False):
+    """The blobs of one committed output."""
+
+    task: int  # Task index.
+    sizes: dict[bytes, int]  # By blob digest.
+    sources: list[str]  # Blob addresses of workers.
+
+
+class SyncCheckpoints(Struct, tag=True):
+    """Answered by HeldCheckpoints, once each of added is copied or has failed."""
+
+    job_key: int
+    added: list[Checkpoint]
+    dropped: list[int]  # Task indices.
+
+
+class HeldCheckpoints(Struct):
+    tasks: bytes  # An int32 for each of the job's tasks that has a checkpoint on the store.
+    free_bytes: int  # For further checkpoints.

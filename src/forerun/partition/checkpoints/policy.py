@@ -1,0 +1,137 @@
+"""Decides which committed outputs get a checkpoint, and when one is dropped."""
+
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forerun.lineage.tasks import COMMITTED, TaskTable
+from forerun.partition.checkpoints.redo import RedoCosts
+from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.interfaces import Fleet, Replicas
+from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.statistics import Statistics
+
+Vertices = Sequence[int] | NDArray[np.integer]
+
+STORE_BYTES_PER_S = 100e6  # What one store pulls from workers while it also serves results.
+BLOB_OVERHEAD_BYTES = 32 << 10  # Creating, listing and deleting a file takes a store as long as this many bytes do.
+MAX_AWAITED_FAILURES = 3  # After that many failed copies of an output, no drain or eviction waits for it.
+MAX_BACKOFF_EXPONENT = 6
+REVIEW_INTERVAL_S = 0.25
+MIN_INTERVAL_PER_VISIT_S = 0.00005  # Keeps the search for unneeded checkpoints to a few percent of a core.
+
+
+class CheckpointPolicy:
+    """An output that is still needed is copied if that is required, or cheaper than its expected loss."""
+
+    def __init__(
+        self,
+        is_exported: NDArray[np.bool_],
+        previous_turnover: float,
+        tasks: TaskTable,
+        outputs: OutputTable,
+        table: CheckpointTable,
+        redo_costs: RedoCosts,
+        statistics: Statistics,
+        replicas: Replicas,
+    ) -> None:
+        self.table = table
+        self.turnover = min(previous_turnover, 1)  # The chance that a worker leaves during the job.
+        self._is_exported = is_exported
+        self._previous_turnover = previous_turnover
+        self._tasks = tasks
+        self._outputs = outputs
+        self._redo_costs = redo_costs
+        self._statistics = statistics
+        self._replicas = replicas
+        # By own task. 1 once the output has been lost, and infinite if its copy is required.
+        self._min_loss_chances = np.zeros(tasks.task_count, np.float16)
+        self._has_marks = False
+        self._review_count = 0
+        self._next_review_at = 0.0
+        self._next_drop_at = 0.0
+
+    def require_copies(self, vertices: Vertices) -> None:
+        """Copy the output of each of these own tasks once it is committed, if it is still needed."""
+        self._min_loss_chances[vertices] = np.inf
+        self._has_marks |= len(vertices) > 0
+
+    def rescue_outputs(self, vertices: NDArray[np.integer]) -> bool:
+        """Like require_copies, for outputs that are about to lose a holder. Returns whether a copy is still due."""
+        self.require_copies(vertices)
+        vertices = self._select_unprotected(vertices)
+        awaited = vertices[self.table.failure_counts[vertices] < MAX_AWAITED_FAILURES]
+        return any(map(self._outputs.is_available, awaited.tolist()))
+
+    def record_recomputation(self, vertex: int) -> None:
+        self._redo_costs.record_recomputation(vertex)
+        self._min_loss_chances[vertex] = max(self._min_loss_chances[vertex], 1)
+        self._has_marks = True
+        self.table.reset_failures(vertex)
+
+    def run_tick(self, now: float) -> None:
+        is_active = self._outputs.has_blobs and (self.turnover or self._has_marks)
+        if is_active:
+            self._redo_costs.update_costs()
+        if now >= self._next_review_at:
+            self._next_review_at = now + REVIEW_INTERVAL_S
+            fleet = self._replicas.measure_fleet()
+            self.turnover = min(max(self._statistics.record_turnover(fleet), self._previous_turnover), 1)
+            self.table.set_queue(self._select_copies(fleet) if is_active else [])
+        if self.table.has_checkpoints and now >= self._next_drop_at:
+            self._next_drop_at = now + max(REVIEW_INTERVAL_S, self._drop_unneeded() * MIN_INTERVAL_PER_VISIT_S)
+        self.table.send_requests(now)
+
+    def _select_unprotected(self, vertices: NDArray[np.integer]) -> NDArray[np.integer]:
+        """Return the committed tasks whose output is needed, is only on workers, and fits a store."""
+        outputs, sizes = self._outputs, self._outputs.unpublished_bytes[vertices]
+        is_selected = (
+            (np.frombuffer(self._tasks.states, np.uint8)[vertices] == COMMITTED)
+            & (outputs.reference_counts[vertices] > 0)
+            & (self.table.store_numbers[vertices] == 0)
+            & (sizes > 0)
+            & (sizes <= self.table.max_free_bytes)
+        )
+        return vertices.compress(is_selected)
+
+    def _select_copies(self, fleet: Fleet) -> list[int]:
+        """Return the outputs to copy, those that protect the most work for their size first.
+
+        All slots share the stores, so a second of all stores costs a second of all slots. Copies at that price take
+        less of the stores' time than the work that they protect takes of the slots' time, and so cannot fall behind.
+        """
+        self._review_count += 1
+        vertices = self._select_unprotected(np.flatnonzero(self._redo_costs.work_s))
+        sizes = self._outputs.unpublished_bytes[vertices] + BLOB_OVERHEAD_BYTES
+        copy_costs_s = sizes / STORE_BYTES_PER_S * max(fleet.slot_count / self.table.store_count, 1)
+        benefits = self._redo_costs.work_s[vertices] / copy_costs_s
+        loss_chances = self._min_loss_chances[vertices].astype(np.float32).clip(self.turnover**2)  # Of two holders.
+        retry_periods = 1 << self.table.failure_counts[vertices].clip(0, MAX_BACKOFF_EXPONENT).astype(np.int64)
+        is_selected = (loss_chances > 1 / benefits) & (self._review_count % retry_periods == 0)
+        selected: list[int] = vertices[is_selected][(-benefits[is_selected]).argsort(kind="stable")].tolist()
+        return selected
+
+    def _drop_unneeded(self) -> int:
+        """Drop the checkpoints that no task would need if every worker vanished. Returns the number of visited tasks.
+
+        An exported output keeps its checkpoint, because another partition may have to recompute its consumers.
+        """
+        tasks, outputs, store_numbers = self._tasks, self._outputs, self.table.store_numbers
+        vertices = np.flatnonzero(store_numbers)
+        candidates = vertices[(outputs.reference_counts[vertices] == 0) & ~self._is_exported[vertices]].tolist()
+        # Find the descendants that would be recomputed from the candidates, and go back from the referenced ones.
+        queue, descendants, needed = candidates.copy(), set(), list[int]()
+        for vertex in queue:
+            for consumer in tasks.get_consumers(vertex):
+                if consumer not in descendants and not outputs.is_stored(consumer):
+                    descendants.add(consumer)
+                    is_needed = outputs.reference_counts[consumer] or tasks.states[consumer] != COMMITTED
+                    (needed if is_needed else queue).append(consumer)
+        unneeded = set(queue)
+        for vertex in needed:
+            inputs = unneeded.intersection(tasks.get_inputs(vertex))
+            unneeded -= inputs
+            needed += inputs & descendants
+        self.table.drop_checkpoints([vertex for vertex in candidates if vertex in unneeded])
+        return len(queue) + len(needed)

@@ -1,0 +1,163 @@
+"""Which store holds the checkpoint of each task, and the requests that change that."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from math import ceil, inf
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forerun.lineage.tasks import TaskTable
+from forerun.messages.checkpoints import Checkpoint, HeldCheckpoints, SyncCheckpoints
+from forerun.partition.interfaces import Instructions
+from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.statistics import Statistics
+from forerun.partition.takeover.replay import ReplayedLog
+
+MAX_CHECKPOINT_BLOBS = 1024  # A request ends with the output that takes it above this or the next limit.
+MAX_CHECKPOINT_BYTES = 64 << 20
+POLL_INTERVAL_S = 1.0  # Of every store that has had a request.
+
+
+@dataclass(eq=False)
+class _Store:
+    number: int  # Its index plus 1.
+    due_at: float  # Of the next request, even if that adds nothing.
+    is_listed: bool  # False from a takeover until its first answer.
+    absent_since: float | None = None
+    free_bytes: float = inf
+    in_flight: dict[int, int] | None = None  # The size of each vertex that the present request adds.
+    dropped: list[int] = field(default_factory=list)  # This and the next have vertices.
+    unconfirmed: set[int] = field(default_factory=set)  # Not offered to workers until the store lists them again.
+
+
+class CheckpointTable:
+    """Each store has one request in flight at most, and each reply lists all that the store holds.
+
+    So the stores alone record the checkpoints, and a failover, an eviction or a lost reply needs no case of its own.
+    """
+
+    def __init__(
+        self,
+        job_key: int,
+        log: ReplayedLog,
+        tasks: TaskTable,
+        outputs: OutputTable,
+        statistics: Statistics,
+        instructions: Instructions,
+    ) -> None:
+        self.store_numbers = np.zeros(tasks.task_count, np.uint8)  # By own task. 0 stands for none.
+        self.failure_counts = np.zeros(tasks.task_count, np.uint8)  # Of copies, since the last one that succeeded.
+        self.has_checkpoints = False  # Whether it has ever had one.
+        self.store_count = instructions.count_stores()
+        self._job_key = job_key
+        self._tasks = tasks
+        self._outputs = outputs
+        self._statistics = statistics
+        self._instructions = instructions
+        self._logged_files = log.file_sets  # Until every store is listed. Any of them may have a checkpoint.
+        self._stores = [
+            _Store(index + 1, -inf if log.file_sets else inf, not log.file_sets) for index in range(self.store_count)
+        ]
+        self._queue: deque[int] = deque()
+
+    @property
+    def max_free_bytes(self) -> float:
+        return max([store.free_bytes for store in self._stores if store.absent_since is None], default=inf)
+
+    def set_queue(self, vertices: list[int]) -> None:
+        """Replace the committed tasks whose outputs wait to be copied."""
+        in_flight = {vertex for store in self._stores for vertex in store.in_flight or ()}
+        self._queue = deque([vertex for vertex in vertices if vertex not in in_flight])
+
+    def drop_checkpoints(self, vertices: list[int]) -> None:
+        for vertex in vertices:
+            self._stores[self.store_numbers.item(vertex) - 1].dropped.append(vertex)
+        self._forget_checkpoints(vertices)
+
+    def suspect_checkpoint(self, vertex: int) -> None:
+        store = self._stores[self.store_numbers.item(vertex) - 1]
+        store.unconfirmed.add(vertex)
+        store.due_at = -inf
+        self._outputs.mark_checkpointed(vertex, is_readable=False)
+
+    def reset_failures(self, vertex: int) -> None:
+        self.failure_counts[vertex] = 0
+
+    def get_absent_since(self, vertex: int, now: float) -> float:
+        """Return since when a store that may hold the unreadable output has not answered, or -inf if none may."""
+        number = self.store_numbers.item(vertex)
+        stores = [each for each in self._stores if each.number == number or not each.is_listed]
+        return max([now if each.absent_since is None else each.absent_since for each in stores], default=-inf)
+
+    def send_requests(self, now: float) -> None:
+        idle = [store for store in self._stores if store.in_flight is None]
+        max_count = ceil(len(self._queue) / self.store_count)
+        for store in sorted(idle, key=lambda each: -each.free_bytes):
+            added = self._take_batch(max_count, store.free_bytes) if store.absent_since is None else {}
+            if added or now >= store.due_at:
+                dropped = list(map(self._tasks.get_task, store.dropped))
+                store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
+                store.dropped, store.due_at = [], now + POLL_INTERVAL_S
+                request = SyncCheckpoints(self._job_key, list(added.values()), dropped)
+                self._instructions.sync_checkpoints(store.number - 1, request)
+
+    def end_request(self, store_index: int, reply: HeldCheckpoints | None, now: float) -> None:
+        """reply is None if the store did not answer."""
+        store = self._stores[store_index]
+        added, store.in_flight = store.in_flight or {}, None
+        if reply is None:
+            for vertex in np.flatnonzero(self.store_numbers == store.number) if store.absent_since is None else ():
+                self.suspect_checkpoint(int(vertex))
+            store.absent_since = now if store.absent_since is None else store.absent_since
+            store.due_at = now + POLL_INTERVAL_S
+        else:
+            vertices = np.frombuffer(reply.tasks, np.int32) - np.int32(self._tasks.first_task)
+            self._apply_listing(store, vertices[(vertices >= 0) & (vertices < self._tasks.task_count)])
+            self._count_outcomes(added)
+            store.absent_since, store.free_bytes, store.is_listed = None, reply.free_bytes, True
+        if all(each.is_listed or each.absent_since is not None for each in self._stores):
+            self._logged_files = {}
+
+    def _take_batch(self, max_count: int, free_bytes: float) -> dict[int, Checkpoint]:
+        batch: dict[int, Checkpoint] = {}
+        blob_count = byte_count = 0
+        while self._queue and blob_count < min(max_count, MAX_CHECKPOINT_BLOBS) and byte_count < MAX_CHECKPOINT_BYTES:
+            blob = self._outputs.find_blob(vertex := self._queue[0])
+            if blob and byte_count + blob.size > free_bytes:
+                break
+            self._queue.popleft()
+            blobs = {} if self.store_numbers[vertex] else self._outputs.locate_blobs(vertex)
+            if blob and blobs and (sources := next(iter(blobs.values()))[1]):
+                batch[vertex] = Checkpoint(blob.task, {key: size for key, (size, _) in blobs.items()}, sources)
+                blob_count += len(blobs)
+                byte_count += blob.size
+        return batch
+
+    def _apply_listing(self, store: _Store, vertices: NDArray[np.int32]) -> None:
+        is_gone = self.store_numbers == store.number
+        new_vertices = set(vertices[~is_gone[vertices]].tolist()).difference(store.dropped)
+        is_gone[vertices] = False
+        self._forget_checkpoints(np.flatnonzero(is_gone).tolist())
+        for vertex in sorted(new_vertices):
+            if self._outputs.values[vertex] is None and vertex in self._logged_files:
+                self._outputs.store_output(vertex, self._logged_files[vertex])
+            if self.store_numbers[vertex] or not self._outputs.is_committed_blob(vertex):
+                store.dropped.append(vertex)
+            else:
+                self.store_numbers[vertex], self.has_checkpoints = store.number, True
+                store.unconfirmed.add(vertex)
+        for vertex in store.unconfirmed:
+            if self.store_numbers[vertex] == store.number:
+                self._outputs.mark_checkpointed(vertex, is_readable=True)
+        store.unconfirmed = set()
+
+    def _count_outcomes(self, sizes: dict[int, int]) -> None:
+        vertices = np.fromiter(sizes, np.int32)
+        is_stored = self.store_numbers[vertices] > 0
+        self.failure_counts[vertices] = np.where(is_stored, 0, self.failure_counts[vertices].clip(0, 254) + 1)
+        self._statistics.add_counts(checkpointed_bytes=int(np.fromiter(sizes.values(), np.int64)[is_stored].sum()))
+
+    def _forget_checkpoints(self, vertices: list[int]) -> None:
+        self.store_numbers[vertices] = 0
+        self._outputs.unmark_checkpointed(vertices)

@@ -1,0 +1,86 @@
+"""Decides how long to wait for the absent holders of needed outputs (journal/absent-holders.md)."""
+
+from math import inf
+
+from forerun.costs.waiting import compute_max_wait_s
+from forerun.lineage.tasks import TaskTable
+from forerun.partition.checkpoints.redo import RedoCost, RedoCosts
+from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.interfaces import Instructions, Replicas
+from forerun.partition.state.outputs import OutputTable
+
+
+class AbsentOutputs:
+    """The awaited outputs leave the same slots idle, so their total cost is compared with the cost of waiting."""
+
+    def __init__(
+        self,
+        partition_count: int,
+        tasks: TaskTable,
+        outputs: OutputTable,
+        checkpoints: CheckpointTable,
+        redo_costs: RedoCosts,
+        replicas: Replicas,
+        instructions: Instructions,
+    ) -> None:
+        self.awaited: dict[int, RedoCost] = {}  # By vertex.
+        self._partition_count = partition_count
+        self._tasks = tasks
+        self._outputs = outputs
+        self._checkpoints = checkpoints
+        self._redo_costs = redo_costs
+        self._replicas = replicas
+        self._instructions = instructions
+        self._total_work_s = 0.0
+        self._returned_at = -inf  # When an awaited output last came back. Others are then likely to follow.
+        self._lost_until = -inf  # Holders that have been absent since this time have already cost one full wait.
+        self._failure_times: dict[int, float] = {}  # By vertex: when a worker first failed to read its checkpoint.
+
+    def select_lost(self, vertices: list[int], now: float) -> list[int]:
+        """Return those of the unavailable outputs of own tasks that are not worth waiting for."""
+        absence_times = {vertex: self._get_absent_since(vertex, now) for vertex in vertices}
+        self._add_costs(
+            [each for each, since in absence_times.items() if since > -inf and each not in self.awaited], now
+        )
+        idle_slot_count = self._instructions.count_idle_slots() // self._partition_count
+        lost = []
+        for vertex, since in absence_times.items():
+            if since > -inf:
+                work_s = self._total_work_s if since > self._lost_until else 0
+                max_wait_s = compute_max_wait_s(work_s, self.awaited[vertex].path_s, idle_slot_count)
+                if now <= max(since, self._returned_at) + max_wait_s:
+                    continue
+                self._lost_until = max(self._lost_until, since)
+            lost.append(vertex)
+        for vertex in lost:
+            self.end_wait(vertex, has_returned=False)
+        return lost
+
+    def end_wait(self, vertex: int, has_returned: bool) -> None:
+        if cost := self.awaited.pop(vertex, None):
+            self._total_work_s -= cost.work_s
+            if has_returned:
+                self._returned_at = self._instructions.get_time()
+
+    def record_failed_checkpoint(self, vertex: int) -> None:
+        """A checkpoint that its store lists, but that workers cannot read, is given up like an absent one."""
+        now = self._instructions.get_time()
+        if now - self._failure_times.setdefault(vertex, now) > self._redo_costs.estimate_recomputation(vertex).path_s:
+            del self._failure_times[vertex]
+            self._checkpoints.drop_checkpoints([vertex])
+        else:
+            self._checkpoints.suspect_checkpoint(vertex)
+
+    def _get_absent_since(self, vertex: int, now: float) -> float:
+        if (blob := self._outputs.find_blob(vertex)) is None:
+            return self._checkpoints.get_absent_since(vertex, now)
+        return max(
+            self._replicas.get_absent_since(blob.task, blob.digest), self._checkpoints.get_absent_since(vertex, now)
+        )
+
+    def _add_costs(self, vertices: list[int], now: float) -> None:
+        self._redo_costs.update_costs()
+        rollbacks = self._redo_costs.estimate_rollbacks(filter(self._tasks.is_live, vertices), now)
+        for vertex in vertices:
+            self.awaited[vertex] = rollbacks.get(vertex) or self._redo_costs.estimate_recomputation(vertex)
+            self._total_work_s += self.awaited[vertex].work_s

@@ -1,0 +1,144 @@
+"""The checkpoints on a store's disk. Nothing is flushed: whatever a crash damages can be recomputed."""
+
+import asyncio
+import os
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from forerun.blobs.directory import BlobDirectory
+from forerun.blobs.files import run_disk_io
+from forerun.errors import ForerunError
+from forerun.formats import StoredFormat
+from forerun.messages.checkpoints import Checkpoint
+
+MANIFEST_FORMAT = StoredFormat("checkpoint-manifest", 1, tuple[int, list[Checkpoint]])  # The int is the job's key.
+
+# Writes blobs from the given workers to the directory, and returns the digests that none of them supplied.
+BlobFetcher = Callable[[dict[bytes, list[str]], BlobDirectory], Awaitable[set[bytes]]]
+
+
+class _Entry(NamedTuple):
+    digests: tuple[bytes, ...]
+    manifest: Path
+
+
+class CheckpointCache:
+    """Equal blobs share a file. A *manifest* lists the checkpoints that arrived together, until the last is dropped."""
+
+    def __init__(self, root: Path) -> None:
+        self.size_bytes = 0
+        self.sizes: dict[bytes, int] = {}  # Of the blobs on the disk, by digest.
+        self.jobs: dict[int, dict[int, _Entry]] = {}  # By job key and task index, the oldest first.
+        self.directory: BlobDirectory | None = None  # Created on demand, so that a store starts on a full disk.
+        self._root = root
+        self._reference_counts: Counter[bytes | Path] = Counter()  # Of blobs and manifests.
+        self._running_keys: set[int] = set()
+        self._lock = asyncio.Lock()  # A file gains no reference while it is being deleted.
+
+    async def open_directory(self) -> BlobDirectory:
+        """The first call restores the checkpoints of the previous process."""
+        async with self._lock:
+            if self.directory is None:
+                directory, manifests, file_digests = await run_disk_io(self._read_files)
+                for path, (job_key, checkpoints) in manifests.items():
+                    complete = [each for each in checkpoints if file_digests.issuperset(each.sizes)]
+                    self._add_entries(job_key, complete, path)
+                self.directory = directory
+                await self._delete_unreferenced([*manifests, *file_digests])
+            return self.directory
+
+    async def restore_checkpoints(self) -> None:
+        if self.directory is None and await run_disk_io(self._root.exists):
+            await self.open_directory()
+
+    async def add_checkpoints(self, job_key: int, checkpoints: list[Checkpoint], fetch_blobs: BlobFetcher) -> None:
+        directory, manifest = await self.open_directory(), self._root / f"{os.urandom(12).hex()}.manifest"
+        sources: dict[bytes, list[str]] = {}
+        for checkpoint in checkpoints:
+            sources.update(dict.fromkeys(checkpoint.sizes, checkpoint.sources))
+        files: list[bytes | Path] = [manifest, *sources]
+        async with self._lock:
+            self._reference_counts.update(files)
+        try:
+            missing = await fetch_blobs(
+                {key: each for key, each in sources.items() if key not in self.sizes}, directory
+            )
+            complete = [Checkpoint(each.task, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)]
+            await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
+            self._add_entries(job_key, complete, manifest)
+        finally:
+            await asyncio.shield(self._release_files(files))
+
+    async def drop_checkpoints(self, job_key: int, tasks: Iterable[int]) -> None:
+        entries = self.jobs.get(job_key, {})
+        dropped = [entries.pop(task) for task in entries.keys() & tasks]
+        if not entries:
+            self.jobs.pop(job_key, None)
+        digests = [digest for entry in dropped for digest in entry.digests]
+        await asyncio.shield(self._release_files([*digests, *(entry.manifest for entry in dropped)]))
+
+    async def drop_blobs(self, digests: set[bytes]) -> None:
+        """Drop every checkpoint that has one of these damaged or missing blobs."""
+        for digest in digests:
+            self.size_bytes -= self.sizes.pop(digest, 0)
+        for job_key, entries in list(self.jobs.items()):
+            tasks = [task for task, entry in entries.items() if not digests.isdisjoint(entry.digests)]
+            await self.drop_checkpoints(job_key, tasks)
+
+    def set_running_jobs(self, job_keys: set[int]) -> None:
+        self._running_keys = job_keys
+
+    async def evict_bytes(self, byte_count: int) -> None:
+        """Delete at least byte_count bytes, or everything. Jobs that wait for a retry go first, then the oldest."""
+        target_bytes = self.size_bytes - byte_count
+        while self.jobs and (excess_bytes := self.size_bytes - target_bytes) > 0:
+            job_key, tasks = min(self.jobs, key=lambda key: (key in self._running_keys, key)), []
+            for task, entry in self.jobs[job_key].items():
+                tasks.append(task)
+                if (excess_bytes := excess_bytes - sum(self.sizes.get(each, 0) for each in entry.digests)) <= 0:
+                    break
+            await self.drop_checkpoints(job_key, tasks)
+
+    def _read_files(self) -> tuple[BlobDirectory, dict[Path, tuple[int, list[Checkpoint]]], set[bytes]]:
+        directory = BlobDirectory(self._root / "blobs")
+        manifests: dict[Path, tuple[int, list[Checkpoint]]] = {}
+        for path in self._root.glob("*.manifest"):
+            manifests[path] = 0, []
+            with suppress(ForerunError, OSError):
+                manifests[path] = MANIFEST_FORMAT.decode(path.read_bytes())
+        return directory, manifests, set(directory.list_digests())
+
+    def _add_entries(self, job_key: int, checkpoints: list[Checkpoint], manifest: Path) -> None:
+        for checkpoint in checkpoints:
+            if checkpoint.task not in (entries := self.jobs.setdefault(job_key, {})):
+                entries[checkpoint.task] = _Entry(tuple(checkpoint.sizes), manifest)
+                self._reference_counts[manifest] += 1
+                for digest, size in checkpoint.sizes.items():
+                    self._reference_counts[digest] += 1
+                    self.size_bytes += size - self.sizes.get(digest, 0)
+                    self.sizes[digest] = size
+
+    async def _release_files(self, files: list[bytes | Path]) -> None:
+        self._reference_counts.subtract(files)
+        async with self._lock:
+            await self._delete_unreferenced(files)
+
+    async def _delete_unreferenced(self, files: list[bytes | Path]) -> None:
+        paths = []
+        for file in {file for file in files if not self._reference_counts[file]}:
+            del self._reference_counts[file]
+            if isinstance(file, Path):
+                paths.append(file)
+            elif self.directory:
+                self.size_bytes -= self.sizes.pop(file, 0)
+                paths.append(self.directory.get_path(file))
+        if paths:
+            await run_disk_io(_delete_files, paths)
+
+
+def _delete_files(paths: list[Path]) -> None:
+    for path in paths:
+        path.unlink(missing_ok=True)

@@ -1,0 +1,135 @@
+"""Pulls checkpoints from workers, serves them together with the sink's blobs, and deletes those of ended jobs."""
+
+import asyncio
+import logging
+from array import array
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from forerun.blobs.client import BlobClient
+from forerun.blobs.directory import BlobDirectory
+from forerun.blobs.files import DiskFullError
+from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
+from forerun.blobs.server import BlobSource
+from forerun.concurrency import run_for_each
+from forerun.errors import BlobUnavailableError, ForerunError
+from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
+from forerun.store.catalog import Catalog
+from forerun.store.checkpoints.cache import CheckpointCache
+
+logger = logging.getLogger(__name__)
+
+COLLECTION_INTERVAL_S = 2.0
+_CONCURRENT_WORKER_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
+
+
+class CheckpointService:
+    """Implements BlobSource: a blob that sink_blobs lacks is read from the checkpoints."""
+
+    def __init__(
+        self, root: Path, sink_blobs: BlobSource, worker_client: BlobClient, get_allowance: Callable[[], int]
+    ) -> None:
+        self.cache = CheckpointCache(root)
+        self._sink_blobs = sink_blobs
+        self._worker_client = worker_client
+        self._get_allowance = get_allowance
+        self._arriving_bytes = 0
+        self._lost_digests: set[bytes] = set()  # Reading threads add to it.
+
+    def close(self) -> None:
+        self._worker_client.close()
+
+    async def sync_checkpoints(self, request: SyncCheckpoints) -> HeldCheckpoints:
+        cache, free_bytes = self.cache, 0
+        try:
+            await cache.restore_checkpoints()
+            lost_digests, self._lost_digests = self._lost_digests, set()
+            if lost_digests:
+                await cache.drop_blobs(lost_digests.copy())
+            await cache.drop_checkpoints(request.job_key, request.dropped)
+            await self._add_checkpoints(request)
+            free_bytes = self._get_allowance() - self._arriving_bytes
+        except (OSError, DiskFullError) as error:
+            logger.warning("cannot write checkpoints: %s", error)
+        return HeldCheckpoints(array("i", cache.jobs.get(request.job_key, ())).tobytes(), max(free_bytes, 0))
+
+    async def collect_continuously(self, catalog: Catalog) -> NoReturn:
+        """A failed or cancelled job keeps its checkpoints for `retry`, until their space is needed."""
+        cache = self.cache
+        while True:
+            with suppress(ForerunError, OSError):
+                await cache.restore_checkpoints()
+                if job_keys := list(cache.jobs):
+                    states = {job.key: job.state for job in await catalog.list_jobs()}
+                    cache.set_running_jobs({key for key, state in states.items() if state == "running"})
+                    deleted_keys = {job.key for job in await catalog.list_tombstones()}
+                    for key in job_keys:
+                        if key in deleted_keys or states.get(key) == "succeeded":
+                            await cache.drop_checkpoints(key, list(cache.jobs.get(key, ())))
+                    await cache.evict_bytes(-self._get_allowance())
+            await asyncio.sleep(COLLECTION_INTERVAL_S)
+
+    def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
+        entries, directory = self._sink_blobs.read_entries(digests), self.cache.directory
+        if directory is None:
+            return entries
+        byte_count = 0
+        for index, digest in enumerate(digests[: len(entries)]):
+            if entries[index] is None and digest in self.cache.sizes:
+                (entries[index],) = directory.read_entries([digest])
+                if entries[index] is None:
+                    self._lost_digests.add(digest)
+            if isinstance(entry := entries[index], bytes) and (byte_count := byte_count + len(entry)) >= CHUNK_BYTES:
+                return entries[: index + 1]
+        return entries
+
+    def read_chunk(self, digest: bytes, offset: int) -> bytes | None:
+        chunk = self._sink_blobs.read_chunk(digest, offset)
+        if chunk is None and self.cache.directory and digest in self.cache.sizes:
+            return self.cache.directory.read_chunk(digest, offset)
+        return chunk
+
+    async def verify_blob(self, digest: bytes) -> bool:
+        if await self._sink_blobs.verify_blob(digest):
+            return True
+        if self.cache.directory and digest in self.cache.sizes:
+            if await self.cache.directory.verify_blob(digest):
+                return True
+            self._lost_digests.add(digest)
+        return False
+
+    async def _add_checkpoints(self, request: SyncCheckpoints) -> None:
+        free_bytes, byte_count, admitted = self._get_allowance() - self._arriving_bytes, 0, []
+        for checkpoint in request.added:
+            if byte_count + (size := sum(checkpoint.sizes.values())) <= free_bytes:
+                admitted.append(checkpoint)
+                byte_count += size
+        if admitted:
+            self._arriving_bytes += byte_count
+            try:
+                await self.cache.add_checkpoints(request.job_key, admitted, self._fetch_blobs)
+            finally:
+                self._arriving_bytes -= byte_count
+
+    async def _fetch_blobs(self, sources: dict[bytes, list[str]], directory: BlobDirectory) -> set[bytes]:
+        """Each round asks a worker once, for all blobs of which it is the next source."""
+        missing = set(sources)
+        untried = {digest: self._worker_client.rank_sources(addresses) for digest, addresses in sources.items()}
+
+        async def fetch_from_worker(batch: tuple[str, list[bytes]]) -> None:
+            address, digests = batch
+            missing.difference_update(digests)
+            try:
+                await self._worker_client.copy_blobs(digests, [address], directory)
+            except BlobUnavailableError as error:
+                missing.update(error.digests)
+
+        while fetchable := [digest for digest in missing if untried[digest]]:
+            batches = defaultdict(list)
+            for digest in fetchable:
+                batches[untried[digest].pop(0)].append(digest)
+            await run_for_each(fetch_from_worker, batches.items(), _CONCURRENT_WORKER_PULLS)
+        return missing
