@@ -23,6 +23,7 @@ from forerun.blobs.protocol import (
     SLOW_READ_S,
     BlobEntry,
     FinishUpload,
+    OpenUpload,
     ProbeServer,
     ReadBlobs,
     ReadChunk,
@@ -31,7 +32,7 @@ from forerun.blobs.protocol import (
     WriteBlobs,
     WriteChunk,
 )
-from forerun.concurrency import cancel_tasks
+from forerun.concurrency import cancel_tasks, run_until_first
 from forerun.errors import BlobUnavailableError
 from forerun.net.rpc import InternalError, PeerUnreachableError, RpcClient
 from forerun.net.tls import Credentials, Role
@@ -277,10 +278,14 @@ class BlobClient:
             data = await run_disk_io(_read_chunk, content, offset)
             await self._call_server(client, WriteChunk(upload_id, offset, data))
 
-        async for _ in _pipeline_calls(map(write_chunk, range(0, size, CHUNK_BYTES))):
-            pass
-        timeout_s = _BUSY_TIMEOUT_S + size / MIN_DISK_BYTES_PER_S
-        await self._call_server(client, FinishUpload(upload_id, group, digest), timeout_s=timeout_s)
+        async def write_blob() -> None:
+            async for _ in _pipeline_calls(map(write_chunk, range(0, size, CHUNK_BYTES))):
+                pass
+            timeout_s = _BUSY_TIMEOUT_S + size / MIN_DISK_BYTES_PER_S
+            await self._call_server(client, FinishUpload(upload_id, group, digest), timeout_s=timeout_s)
+
+        async with self._stream_limit:
+            await run_until_first(client.call(OpenUpload(upload_id), None, None), write_blob())
 
     async def _call_server(
         self, client: RpcClient, request: Struct, reply_type: Any = None, timeout_s: float = _BUSY_TIMEOUT_S

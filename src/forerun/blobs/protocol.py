@@ -61,6 +61,12 @@ class WriteBlobs(Struct, tag="blobs.write"):
     blobs: Annotated[dict[Digest, bytes], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
+class OpenUpload(Struct, tag="blobs.open_upload"):
+    """Never answered. The server keeps the chunks of upload_id until the caller cancels this or disconnects."""
+
+    upload_id: UploadId
+
+
 class WriteChunk(Struct, tag="blobs.write_chunk"):
     upload_id: UploadId
     offset: Offset

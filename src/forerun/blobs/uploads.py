@@ -3,20 +3,20 @@
 import asyncio
 import hashlib
 import os
-from collections.abc import Callable, Collection
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
 
 from forerun.blobs.files import BlobTarget, check_digest, run_disk_io
-from forerun.blobs.protocol import CHUNK_BYTES, FinishUpload, WriteBlobs, WriteChunk
+from forerun.blobs.protocol import CHUNK_BYTES, FinishUpload, OpenUpload, WriteBlobs, WriteChunk
 from forerun.blocking import raise_if_cancelled
-from forerun.errors import BlobUnavailableError
+from forerun.concurrency import BackgroundTasks
+from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
 GroupOpener = Callable[[str], AbstractAsyncContextManager[BlobTarget]]
 
-UPLOAD_IDLE_TIMEOUT_S = 120.0
 _MAX_REORDERED_CHUNKS = 64  # Further ones are hashed at the end.
 
 
@@ -25,6 +25,7 @@ def register_upload_handlers(
 ) -> None:
     handlers = _UploadHandlers(temporary_directory, open_group)
     server.register(WriteBlobs, handlers.write_blobs, roles)
+    server.register(OpenUpload, handlers.open_upload, roles)
     server.register(WriteChunk, handlers.write_chunk, roles)
     server.register(FinishUpload, handlers.finish_upload, roles)
 
@@ -35,7 +36,6 @@ class _Upload:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.lock = asyncio.Lock()
-        self.timer: asyncio.TimerHandle | None = None
         self._hasher = hashlib.sha256()
         self._hashed_bytes = 0
         self._unhashed_sizes: dict[int, int] = {}  # By offset.
@@ -71,40 +71,41 @@ class _UploadHandlers:
         self._temporary_directory = temporary_directory
         self._open_group = open_group
         self._uploads: dict[bytes, _Upload] = {}
+        self._tasks = BackgroundTasks()
 
     async def write_blobs(self, request: WriteBlobs) -> None:
         async with self._open_group(request.group) as target:
             await target.write_blobs(request.blobs)
 
+    def open_upload(self, request: OpenUpload) -> asyncio.Future[None]:
+        self._uploads.setdefault(
+            request.upload_id, _Upload(self._temporary_directory / f"upload-{os.urandom(16).hex()}")
+        )
+        reply: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        reply.add_done_callback(lambda _: self._tasks.start_task(self._discard_upload(request.upload_id)))
+        return reply
+
     async def write_chunk(self, request: WriteChunk) -> None:
-        upload = self._uploads[request.upload_id] = self._take_upload(request.upload_id)
-        loop = asyncio.get_running_loop()
-        upload.timer = loop.call_later(UPLOAD_IDLE_TIMEOUT_S, self._discard_upload, request.upload_id)
-        async with upload.lock:
-            try:
-                await run_disk_io(upload.write_chunk, request.offset, request.data)
-            except Exception:
-                upload.path.unlink(missing_ok=True)  # Frees a full disk at once.
-                raise
+        async with self._lock_upload(request.upload_id) as upload:
+            await run_disk_io(upload.write_chunk, request.offset, request.data)
 
     async def finish_upload(self, request: FinishUpload) -> None:
-        upload = self._take_upload(request.upload_id)
-        try:
-            async with upload.lock:
+        async with self._lock_upload(request.upload_id) as upload, self._open_group(request.group) as target:
+            try:
                 check_digest(request.digest, await run_disk_io(upload.compute_digest))
-            async with self._open_group(request.group) as target:
                 await target.install_file(request.digest, upload.path)
-        except FileNotFoundError:
-            raise BlobUnavailableError(f"the upload of blob {request.digest.hex()} has expired") from None
-        finally:
-            upload.path.unlink(missing_ok=True)
+            finally:
+                upload.path.unlink(missing_ok=True)
 
-    def _take_upload(self, upload_id: bytes) -> _Upload:
-        """Remove the upload from the table, or create an empty one."""
-        upload = self._uploads.pop(upload_id, None)
-        if upload and upload.timer:
-            upload.timer.cancel()
-        return upload or _Upload(self._temporary_directory / f"upload-{os.urandom(16).hex()}")
+    async def _discard_upload(self, upload_id: bytes) -> None:
+        async with self._lock_upload(upload_id):
+            self._uploads.pop(upload_id).path.unlink(missing_ok=True)
 
-    def _discard_upload(self, upload_id: bytes) -> None:
-        self._take_upload(upload_id).path.unlink(missing_ok=True)
+    @asynccontextmanager
+    async def _lock_upload(self, upload_id: bytes) -> AsyncIterator[_Upload]:
+        if upload := self._uploads.get(upload_id):
+            async with upload.lock:
+                if upload_id in self._uploads:
+                    yield upload
+                    return
+        raise ClusterUnavailableError("the upload ended with the connection that had opened it")

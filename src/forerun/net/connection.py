@@ -47,6 +47,7 @@ class Connection:
         self.peer_address = peer_address
         self.close_reason = ""
         self.is_closed = False
+        self.on_partial_frame: Callable[[], object] | None = None  # Called when bytes arrive that complete no frame.
         self._loop = asyncio.get_running_loop()
         self._readers: asyncio.AbstractEventLoop | ReaderGroup = self._loop
         self._socket = sock
@@ -141,6 +142,7 @@ class Connection:
         # Dropping the callbacks breaks the reference cycle with their owner, which may run with the GC disabled.
         on_close, self._on_close = self._on_close, None
         self._on_message = lambda message: None
+        self.on_partial_frame = None
         self._closed_event.set()
         if on_close is not None:
             on_close()
@@ -189,6 +191,8 @@ class Connection:
                 return self.close(str(error))
             except FrameTooLargeError as error:
                 return self._reject_frame(error)
+            if not payloads and self.on_partial_frame:
+                self.on_partial_frame()
             for payload in payloads:
                 try:
                     message = self._decode(payload)

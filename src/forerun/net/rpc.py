@@ -4,19 +4,25 @@ A request is [id, tagged Struct]. A reply is [id, error or nil, value]. [id, nil
 
 Every request gets one reply, also a cancelled one, and occupies the window of its type until then. Overload therefore
 queues in the callers, and a flood of one request type delays no other type.
+
+A timeout does not run while a large frame travels to or from the server, because any request may be queued behind it.
+A server that is receiving one says so with replies to _PROGRESS_ID. See journal/slow-links.md.
 """
 
 import asyncio
 import inspect
 import itertools
 import logging
+import math
 import operator
+import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache, partial, reduce
 from typing import Any, TypeVar, cast, overload
+from weakref import WeakValueDictionary
 
 from msgspec import DecodeError, Raw, Struct, msgpack
 
@@ -37,6 +43,8 @@ MAX_WINDOW_BYTES = 16 << 20
 MAX_BULK_REPLIES = 16
 # A reply that a slow or paused peer has not read after this long stops counting towards MAX_BULK_REPLIES.
 _BULK_FLUSH_TIMEOUT_S = 2.0
+_PROGRESS_ID = -1
+_PROGRESS_INTERVAL_S = 0.1
 
 
 class PeerUnreachableError(ClusterUnavailableError):
@@ -67,6 +75,12 @@ class _Session:
     handlers: dict[int, asyncio.Future[Any]] = field(default_factory=dict)  # By request id.
     handler_counts: Counter[type[Struct]] = field(default_factory=Counter)
     bulk_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    progress_sent_at: float = -math.inf
+
+    def report_progress(self) -> None:
+        if time.monotonic() - self.progress_sent_at > _PROGRESS_INTERVAL_S and not self.connection.is_sending:
+            self.progress_sent_at = time.monotonic()
+            self.connection.send((_PROGRESS_ID, None, None))
 
     def cancel_handlers(self) -> None:
         for handler in self.handlers.values():
@@ -80,6 +94,35 @@ class _Window:
     request_count: int = 0
     byte_count: int = 0
     unsent_frames: OrderedDict[int, bytes] = field(default_factory=OrderedDict)
+
+
+class TransferClock:
+    """When part of a frame last reached a server or came from it. All connections to it share its link, and this."""
+
+    def __init__(self) -> None:
+        self._progress_at = -math.inf
+
+    def record_progress(self) -> None:
+        self._progress_at = time.monotonic()
+
+    def get_idle_s(self) -> float:
+        return time.monotonic() - self._progress_at
+
+
+_transfer_clocks = WeakValueDictionary[str, TransferClock]()  # By address.
+
+
+class _CallTimer:
+    """Fails reply with TimeoutError once timeout_s has passed without progress."""
+
+    def __init__(self, reply: asyncio.Future[Raw], timeout_s: float, clock: TransferClock) -> None:
+        self.handle = reply.get_loop().call_later(timeout_s, self._check_timeout, reply, timeout_s, clock)
+
+    def _check_timeout(self, reply: asyncio.Future[Raw], timeout_s: float, clock: TransferClock) -> None:
+        if (remaining_s := timeout_s - clock.get_idle_s()) > 0:
+            self.handle = reply.get_loop().call_later(remaining_s, self._check_timeout, reply, timeout_s, clock)
+        elif not reply.done():
+            reply.set_exception(TimeoutError())
 
 
 class RpcServer:
@@ -123,6 +166,7 @@ class RpcServer:
         request_union = reduce(operator.or_, self._handlers)
         decoder = _get_decoder(tuple[int, request_union | None])  # type: ignore[valid-type]
         session = _Session(connection)
+        connection.on_partial_frame = session.report_progress
         connection.start(
             decoder, partial(self._handle_message, session), session.cancel_handlers, self._max_frame_bytes
         )
@@ -218,6 +262,7 @@ class RpcClient:
     ) -> None:
         self.address = address
         self.reply_count = 0  # Grows as long as the server is alive.
+        self.transfer_clock = _transfer_clocks.setdefault(address, TransferClock())
         self._credentials = credentials
         self._role = role
         self._max_frame_bytes = max_frame_bytes
@@ -241,9 +286,9 @@ class RpcClient:
         frames[request_id] = _encode_bounded_frame((request_id, request), request_name, self._max_frame_bytes)
         self._send_requests(window)
         reply = self._replies[request_id] = asyncio.get_running_loop().create_future()
+        timer = None if timeout_s is None else _CallTimer(reply, timeout_s, self.transfer_clock)
         try:
-            async with asyncio.timeout(timeout_s):
-                return _get_decoder(reply_type).decode(await reply)
+            return _get_decoder(reply_type).decode(await reply)
         except TimeoutError:
             raise self._create_error(f"timed out: no reply to {request_name} within {timeout_s:.3g} s") from None
         except DecodeError as error:
@@ -251,6 +296,8 @@ class RpcClient:
         finally:
             del self._replies[request_id], reply  # A failed reply would form a reference cycle with this frame.
             frames.pop(request_id, None)
+            if timer:
+                timer.handle.cancel()
             if self._connection is not None and request_id in self._sent_requests:
                 self._connection.send((request_id, None))
 
@@ -280,6 +327,7 @@ class RpcClient:
             self._reset_connection(describe_error(error))
             return
         try:
+            connection.on_partial_frame = self.transfer_clock.record_progress
             connection.start(_REPLY_DECODER, self._handle_reply, None, self._max_frame_bytes)
             for window in self._windows.values():
                 self._send_requests(window)
@@ -290,6 +338,8 @@ class RpcClient:
 
     def _handle_reply(self, message: tuple[int, _RemoteError | None, Raw]) -> None:
         request_id, error, value = message
+        if request_id == _PROGRESS_ID:
+            return self.transfer_clock.record_progress()
         self.reply_count += 1
         window, byte_count = self._sent_requests.pop(request_id)
         window.request_count -= 1

@@ -46,6 +46,10 @@ class StoreLink:
         self._probe_delay_s = 0.0  # A decaying maximum.
         self._monitor: asyncio.Task[None] | None = None
 
+    @property
+    def is_transferring(self) -> bool:
+        return self.client.transfer_clock.get_idle_s() < _DISCONNECTION_TIMEOUT_S
+
     async def call(self, request: Struct, reply_type: Any) -> Any:
         return await self.monitor_operation(self.client.call(request, reply_type, None))
 
@@ -145,11 +149,11 @@ class StorePool:
             while True:
                 if all(link.is_suspected for link in attempts.values()):
                     now = time.monotonic()
-                    if now > deadline:
+                    if now > deadline and not any(link.is_transferring for link in attempts.values()):
                         raise _create_outage_error(failures.items())
                     unused = [link for link in self.rank_links() if link not in attempts.values()]
                     link = min(unused, key=retry_times.__getitem__, default=None)
-                    if link is not None and retry_times[link] <= now:
+                    if link is not None and retry_times[link] <= now <= deadline:
                         attempts[asyncio.create_task(run_operation(link))] = link
                 for task in await _wait_for_first(attempts, RETRY_INTERVAL_S):
                     link = attempts.pop(task)

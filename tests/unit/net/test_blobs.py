@@ -17,9 +17,11 @@ from forerun.blobs.reads import list_hanging_paths
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
 from forerun.errors import BlobUnavailableError
-from forerun.net.rpc import AccessDeniedError, RpcServer
+from forerun.net.rpc import AccessDeniedError, PeerUnreachableError, RpcServer
 from forerun.net.tls import Role
 from tests.harness.blob_files import make_reads_fail, make_reads_hang, write_blob
+from tests.harness.coroutines import wait_until
+from tests.harness.slow_link import run_slow_link
 
 GROUP = "0" * 32
 LARGE_BYTES = 5 * CHUNK_BYTES + 7
@@ -79,6 +81,26 @@ async def test_blobs_of_every_size_survive_upload_and_fetch(network, tmp_path):
     await client.download_blobs(paths, [second_address])
     for digest, data in boundary_blobs.items():
         assert [path.read_bytes() for path in paths[digest]] == [data, data]
+
+
+async def test_transfer_whose_frames_take_longer_than_the_stall_timeout_succeeds(network, tmp_path):
+    blobs = dict([create_blob(CHUNK_BYTES + 1)])
+    client = create_client(network, stall_timeout_s=2)
+    async with run_slow_link([start_server(network, tmp_path)[1]], megabits_per_s=3) as addresses:
+        await client.upload_blobs(addresses[0], GROUP, blobs)
+        assert await client.read_blobs(blobs, addresses) == blobs
+
+
+async def test_partial_upload_is_deleted_when_its_client_disconnects(network, tmp_path):
+    directory, address = start_server(network, tmp_path)
+    async with run_slow_link([address], megabits_per_s=40) as addresses:
+        upload = asyncio.create_task(
+            create_client(network).upload_blobs(addresses[0], GROUP, dict([create_blob(10 * LARGE_BYTES)]))
+        )
+        await wait_until(lambda: list_files(directory.root))
+    with pytest.raises(PeerUnreachableError):
+        await upload
+    await wait_until(lambda: not list_files(directory.root))
 
 
 async def test_each_source_supplies_the_blobs_that_it_has(network, tmp_path):
