@@ -16,7 +16,7 @@ from tests.harness.coroutines import run_async
 def create_failure(group, step, stderr, exit_status=1):
     result = SimpleNamespace(exit_status=exit_status, stdout_text="", stderr_text=stderr)
     message, task_id = format_failure("the command failed", f"tool {group}", result), f"{group}/{step}"
-    return Failure(task_id, 3, "worker-1", message, group, 0, describe_cause(message, task_id, group))
+    return Failure(task_id, 3, "worker-1", message, group, 0, describe_cause(message, task_id, group), "call/chr*")
 
 
 @pytest.mark.parametrize(

@@ -34,6 +34,9 @@ def create_entries(
     flags = partition.flags[tasks - partition.first_task]
     inputs, input_ends = partition.gather_inputs(tasks)
     input_ids = tuple(names.ids[inputs].tolist())
+    step_names, step_indices = catalog.stored_step_names, partition.step_indices
+    has_steps = len(step_names) and batch.domains
+    steps = step_names[step_indices[tasks - partition.first_task]] if has_steps else repeat(None)
     # Column by column, so that no Python bytecode runs for an unpublished synthetic task.
     entries = list(
         map(
@@ -52,6 +55,7 @@ def create_entries(
             names.groups[tasks].tolist(),
             map(batch.domains.get, batch.workers),
             map(batch.domains.get, batch.auditors),
+            steps,
         )
     )
     command_rows = np.flatnonzero(flags & COMMAND_FLAG).tolist()

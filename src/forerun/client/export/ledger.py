@@ -68,6 +68,7 @@ class LedgerEntry(Struct, omit_defaults=True, gc=False):
     group: str | None = None
     worker_domain: str | None = None
     auditor_domain: str | None = None
+    step: str | None = None  # None for a job that was stored without steps, whose lines must not change.
     published: bool = False
     files: dict[str, str] | None = None  # Path -> digest, for a command task.
     executables: list[str] | None = None  # The paths in files that have the executable bit.

@@ -56,6 +56,8 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         }
         shown = _hide_inputs(entry, aliases)
         _mask_tools(shown, other_names)
+        if shown.step and shown.step not in shown.id and unrelated_names.occur_in(shown.step):
+            shown.step = None
         if entry.group != group:
             _redact_shared_task(shown, other_names, task in mixed_tasks)
         else:

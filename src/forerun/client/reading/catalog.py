@@ -16,6 +16,7 @@ from forerun.client.groups.names import NameTable
 from forerun.client.reading.names import PartitionNameIndex
 from forerun.errors import InvalidInputError
 from forerun.job.arrays import Array, compute_offsets
+from forerun.job.compile.steps import derive_stored_steps
 from forerun.job.format.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
 from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
 from forerun.job.format.manifest import JobManifest
@@ -32,6 +33,7 @@ class PartitionInputs:
         stored = GRAPH_FORMAT.decode(blob)
         self.first_task = stored.first_task
         self.flags = unpack_column(stored.flags, np.uint8)
+        self.step_indices = unpack_column(stored.step_indices, np.uint16)  # Empty before partition-graph 4.
         self.offsets = compute_offsets(unpack_column(stored.input_counts), np.int32)
         own_tasks = np.arange(self.first_task, self.first_task + len(self.flags), dtype=np.int32)
         self.inputs = np.concatenate([own_tasks, unpack_column(stored.remote_tasks)])[unpack_column(stored.inputs)]
@@ -71,12 +73,14 @@ class JobCatalog:
     def __init__(self, sink: SinkClient, job: JobRecord, manifest: JobManifest) -> None:
         self.job = job
         self.settings = decode_settings(manifest.settings)
+        self.stored_step_names = np.array(manifest.step_names, object)  # Empty before job-manifest 3.
         self._sink = sink
         self._has_name = np.zeros(job.task_count, np.bool_)
         self._group_name_table: NameTable | None = None
         self._manifest = manifest
         self._name_indexes: dict[int, PartitionNameIndex] = {}
         self._inputs: dict[int, PartitionInputs] = {}
+        self._step_names: dict[int, NDArray[np.object_]] = {}
 
     @classmethod
     async def load(cls, sink: SinkClient, job: JobRecord) -> Self:
@@ -140,6 +144,22 @@ class JobCatalog:
                 await self._sink.read_blob(self._manifest.graph_digests[partition])
             )
         return self._inputs[partition]
+
+    async def load_step_names(self, partition: int) -> NDArray[np.object_]:
+        """Return the step of each of the partition's tasks."""
+        if partition in self._step_names:
+            return self._step_names[partition]
+        if len(self.stored_step_names):
+            self._step_names[partition] = self.stored_step_names[(await self.load_inputs(partition)).step_indices]
+        else:
+            steps = derive_stored_steps(await asyncio.gather(*map(self._sink.read_blob, self._manifest.names_digests)))
+            names = np.array(steps.names, object)[steps.indices]
+            self._step_names = dict(enumerate(np.split(names, self._manifest.partition_starts[1:-1])))
+        return self._step_names[partition]
+
+    async def get_step(self, task: int) -> str:
+        partition = self.find_partition(task)
+        return str((await self.load_step_names(partition))[task - self._manifest.partition_starts[partition]])
 
     async def get_task_id(self, task: int) -> str:
         names, vertex = await self._locate_name(task)

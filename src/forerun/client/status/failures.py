@@ -10,7 +10,6 @@ from msgspec import Struct
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_batches
 from forerun.client.status.report import Failure, FailureCause
-from forerun.client.status.steps import StepKey, name_steps, remove_group
 from forerun.sink.client import SinkClient
 from forerun.sink.records import PartitionSummary
 
@@ -66,9 +65,9 @@ class FailureLog:
                 if len(found) >= limit:
                     return
                 task_id, group = await self._catalog.get_task_id(each.task), await self._catalog.get_group(each.task)
-                cause = describe_cause(each.message, task_id, group)
+                cause, step = describe_cause(each.message, task_id, group), await self._catalog.get_step(each.task)
                 found[each.task] = Failure(
-                    task_id, each.attempt, each.worker, each.message, group, batch.committed_at, cause
+                    task_id, each.attempt, each.worker, each.message, group, batch.committed_at, cause, step
                 )
 
 
@@ -99,13 +98,11 @@ def _replace_word(line: str, word: str) -> str:
 
 def summarize_causes(failures: Iterable[Failure]) -> list[FailureCause]:
     """Return the causes, the most frequent first."""
-    keys: defaultdict[str, list[StepKey]] = defaultdict(list)
+    steps: defaultdict[str, Counter[str]] = defaultdict(Counter)
     for failure in failures:
-        keys[failure.cause].append(StepKey(remove_group(failure.id, failure.group), 0))
-    names = name_steps({key for each in keys.values() for key in each})
+        steps[failure.cause][failure.step] += 1
     causes = [
-        FailureCause(cause, len(each), dict(Counter(map(names.__getitem__, each)).most_common(MAX_LISTED_STEPS)))
-        for cause, each in keys.items()
+        FailureCause(cause, each.total(), dict(each.most_common(MAX_LISTED_STEPS))) for cause, each in steps.items()
     ]
     return sorted(causes, key=lambda each: -each.task_count)
 

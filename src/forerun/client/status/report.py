@@ -38,6 +38,7 @@ class Failure(Struct, frozen=True):
     group: str | None
     failed_at: float
     cause: str  # Equal for failures whose messages differ only in names and numbers.
+    step: str
 
 
 class FailureCause(Struct, frozen=True):
