@@ -108,8 +108,9 @@ MUTATIONS = {
         "lineage/tasks", "if numbers[vertex] < min_attempt_number:", "if False:"
     ),
     "forget-executions-that-no-inventory-has": edit_source(
-        "scheduler/reports", "tables.executions.request_executions(adopted, role)", "pass"
+        "partition/takeover/adoption", "self._instructions.request_executions(attempts, role)", "pass"
     ),
+    "ignore-logged-launches": edit_source("partition/takeover/adoption", "self._add_pending(candidates)", "pass"),
     "ignore-inventoried-pins": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
     "never-discard-results": edit_source("partition/commit/pipeline", "self._instructions.discard_results(", "len("),
     "trust-recomputed-sizes": edit_source(

@@ -54,7 +54,7 @@ def test_task_that_needs_a_whole_worker_is_not_starved(scheduler_count, resource
 def test_executions_queued_behind_a_long_one_are_recalled():
     cluster = start_cluster(make_workers(4, slots=1))
     lines = make_tasks("short", 400, sleep_ms=5)
-    lines.insert(200, make_synthetic("long", sleep_ms=10_000))
+    lines.insert(200, make_synthetic("long", sleep_ms=10_000, step="short-*"))
     job = cluster.submit_job(lines, partitions=[0] * len(lines))
 
     cluster.run_for(4)

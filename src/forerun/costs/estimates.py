@@ -12,7 +12,7 @@ from forerun.costs.table import CostTable
 from forerun.job.format.graph import PartitionGraph
 from forerun.lineage.tasks import narrow_integers
 
-MAX_STEP_COUNT = 255  # Per partition. The steps with the fewest tasks stay unknown.
+MAX_STEP_COUNT = 512  # Per partition. The steps with the fewest tasks stay unknown.
 
 
 class CostEstimates:
@@ -22,11 +22,12 @@ class CostEstimates:
     """
 
     def __init__(self, graph: PartitionGraph, step_names: list[str], logged_samples: bytes, seed: bytes) -> None:
-        counts = np.bincount(graph.levels)
+        counts = np.bincount(graph.step_indices)
         steps = np.argsort(-counts, kind="stable")[: min(np.count_nonzero(counts), MAX_STEP_COUNT)]
-        row_indices = np.full(len(counts), len(steps), np.uint8)
+        row_indices = np.full(len(counts), len(steps), np.min_scalar_type(len(steps)))
         row_indices[steps] = np.arange(len(steps))
-        self.row_indices = row_indices[graph.levels]  # By own task. The last row never has a sample.
+        self.row_indices = row_indices[graph.step_indices]  # By own task. The last row never has a sample.
+        self.task_counts = np.bincount(self.row_indices, minlength=len(steps) + 1)  # By row.
         self.version = 0  # Changes with the estimates.
         self.encoded_samples = logged_samples  # Of this partition. Replaced whenever those of a step have doubled.
         self._logged_samples = logged_samples
@@ -42,7 +43,7 @@ class CostEstimates:
         self.groups = narrow_integers(graph.group_numbers) if has_groups else np.zeros(graph.task_count, np.int8)
         # By group: the number of its samples, their sum, and the sum of their steps' means.
         self._group_sums = np.zeros((3, int(self.groups.max(initial=0)) + 1), np.float32)
-        self._group_scales = np.ones(self._group_sums.shape[1], np.float32)
+        self.group_scales = np.ones(self._group_sums.shape[1], np.float32)
         self._produced_vertices: list[int] = []
         self._produced_durations_s: list[float | None] = []
         self._produced_bytes: list[int] = []
@@ -120,7 +121,7 @@ class CostEstimates:
             np.add.at(sums, groups, np.asarray(values, np.float32))
         counts, observed_s, expected_s = self._group_sums[:, groups]
         # The prior is one sample of average size.
-        self._group_scales[groups] = (counts * observed_s / expected_s.clip(BUCKET_EDGES_S[0]) + 1) / (counts + 1)
+        self.group_scales[groups] = (counts * observed_s / expected_s.clip(BUCKET_EDGES_S[0]) + 1) / (counts + 1)
 
     def _encode_rows(self) -> None:
         self._encoded_rows = self._rows.copy()
@@ -143,10 +144,21 @@ class CostEstimates:
 
     # Estimates
 
+    def presume_step_durations_s(self) -> NDArray[np.float64] | None:
+        """Return mean_durations_s, in which an unknown step is as long as the task that a busy slot runs on average."""
+        known_s = np.nan_to_num(self.mean_durations_s)
+        if not (work_s := self.task_counts * known_s).any():
+            return None
+        return np.nan_to_num(self.mean_durations_s, nan=np.average(known_s, weights=work_s))
+
+    def estimate_mean_verdict_latency_s(self) -> float | None:
+        total = self._total_rows[:, : VERDICT_LATENCIES + 2].sum(axis=0, keepdims=True)
+        return _convert_unknown(samples.compute_means(total, VERDICT_LATENCIES).item())
+
     def estimate_durations_s(self, vertices: NDArray[Any] | slice) -> NDArray[np.float64]:
         """Like estimate_duration_s, for own tasks."""
         observed_s = self._durations_s[vertices]
-        expected_s = self.mean_durations_s[self.row_indices[vertices]] * self._group_scales[self.groups[vertices]]
+        expected_s = self.mean_durations_s[self.row_indices[vertices]] * self.group_scales[self.groups[vertices]]
         return np.where(np.isnan(observed_s), expected_s, observed_s)
 
     def estimate_duration_s(self, vertex: int) -> float | None:
@@ -155,7 +167,7 @@ class CostEstimates:
             return None
         if not isnan(observed_s := self._durations_s.item(vertex)):
             return observed_s
-        return _convert_unknown(self.mean_durations_s.item(row) * self._group_scales.item(self.groups.item(vertex)))
+        return _convert_unknown(self.mean_durations_s.item(row) * self.group_scales.item(self.groups.item(vertex)))
 
     def estimate_duration_quantile_s(self, vertex: int, quantile: float) -> float | None:
         """Return an upper bound of that quantile of the task's step, scaled up if its group is large."""
@@ -163,7 +175,7 @@ class CostEstimates:
             return None
         if quantile not in self._quantiles_s:
             self._quantiles_s[quantile] = samples.compute_quantiles(self._total_rows, DURATIONS, quantile)
-        scale = max(self._group_scales.item(self.groups.item(vertex)), 1)
+        scale = max(self.group_scales.item(self.groups.item(vertex)), 1)
         return _convert_unknown(self._quantiles_s[quantile].item(row) * scale)
 
     def estimate_verdict_latency_s(self, vertex: int) -> float | None:

@@ -62,9 +62,7 @@ class Components:
         self.statistics = statistics = Statistics(counters)
         self.specs = specs = SpecTable(graph)
         samples = next((batch.step_costs for batch in reversed(batches) if batch.step_costs), b"")
-        self.costs = costs = CostEstimates(
-            graph, list(map(str, range(manifest.level_count))), samples, stored.cost_seed
-        )
+        self.costs = costs = CostEstimates(graph, manifest.step_names, samples, stored.cost_seed)
         self.steps = steps = StepTable(graph)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
@@ -76,7 +74,7 @@ class Components:
             is_exported, stored.previous_turnover, tasks, outputs, table, redo_costs, statistics, replicas
         )
         self.exposures = exposures = ExposureEstimator(tasks)
-        self.queue = queue = ReadyQueue(graph, tasks, exposures, claim.job.speculation)
+        self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)

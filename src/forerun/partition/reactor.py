@@ -340,6 +340,7 @@ class PartitionReactor:
         if aliases := parts.tasks.hub_table.take_unannounced_aliases():
             self._instructions.announce_aliases(aliases)
         parts.adoption.request_executions()
+        parts.queue.update_ranks()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
         parts.checkpoints.run_tick(now)

@@ -1,11 +1,12 @@
 import numpy as np
 import pytest
 
+from forerun.costs.estimates import CostEstimates
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.lineage.tasks import TaskTable
+from forerun.partition.launch.paths import MAX_ANALYZED_HEIGHTS
 from forerun.partition.launch.policy import ReadyQueue
-from forerun.partition.launch.ranking import MAX_ANALYZED_HEIGHTS
 from forerun.partition.launch.throttle import ExposureEstimator
 from forerun.partition.state.attempts import Attempt
 
@@ -13,8 +14,11 @@ from forerun.partition.state.attempts import Attempt
 class QueueDriver:
     """Runs the ReadyQueue of one partition by task id. Tasks whose id starts with "remote" are in another."""
 
-    def __init__(self, inputs_by_id, speculation=True):
-        tasks = [{"id": task_id, "inputs": inputs, "synthetic": {}} for task_id, inputs in inputs_by_id.items()]
+    def __init__(self, inputs_by_id, speculation=True, get_fields=lambda _: {"step": "step"}, durations_s=None):
+        tasks = [
+            {"id": task_id, "inputs": inputs, "synthetic": {}} | get_fields(task_id)
+            for task_id, inputs in inputs_by_id.items()
+        ]
         job = compile_tasks(tasks, partitions=[int(task_id.startswith("remote")) for task_id in inputs_by_id])
         graph = decode_graph(job.blobs[job.manifest.graph_digests[0]])
         self.ids = decode_names(job.blobs[job.manifest.names_digests[0]]).ids
@@ -23,9 +27,17 @@ class QueueDriver:
         self.remote_vertices = range(graph.task_count, vertex_count)
         self.tasks = TaskTable(graph, np.zeros(vertex_count, np.bool_), np.zeros(vertex_count, np.int64))
         self.estimator = ExposureEstimator(self.tasks)
-        self.queue = ReadyQueue(graph, self.tasks, self.estimator, speculation)
+        self.costs = CostEstimates(graph, job.manifest.step_names, b"", b"")
+        self.record_durations(durations_s or {self.ids[0]: 0.001})
+        self.queue = ReadyQueue(graph, self.tasks, self.estimator, self.costs, speculation)
         self.now = 0.0
         self.launched = {}  # Attempts by task id.
+
+    def record_durations(self, durations_s):
+        vertices = list(map(self.vertices.get, durations_s))
+        self.costs.record_outputs(vertices, list(durations_s.values()), [b""] * len(vertices))
+        self.costs.record_verdicts(vertices, [8.0] * len(vertices))
+        self.costs.refresh_estimates()
 
     def run_tasks(self, audit=False, duration_s=0.0):
         """Launch and produce one task at a time until none may launch. Returns their ids in order."""
@@ -183,3 +195,54 @@ def test_longest_chain_is_in_the_first_wave():
 def test_partition_too_deep_for_analysis_is_ranked_by_height():
     order = QueueDriver(create_chain("short", 1) | create_chain("long", MAX_ANALYZED_HEIGHTS + 2)).run_tasks(audit=True)
     assert order.index("short-0") > MAX_ANALYZED_HEIGHTS
+
+
+def get_chain_step(task_id):
+    return {"step": task_id.split("-")[0]}
+
+
+def get_sample_fields(task_id, last_cpus=1):
+    group, step = task_id.split("-")
+    return {"group": group, "step": step, "cpus": last_cpus if step == "3" else 1}
+
+
+def test_short_chain_overtakes_once_its_tasks_prove_long():
+    chains = create_chain("bulk", 10) | create_chain("database", 3)
+    durations_s = {"bulk-0": 0.1, "database-0": 0.1}
+    driver = QueueDriver(chains, get_fields=get_chain_step, durations_s=durations_s)
+    driver.record_durations({"database-1": 40})
+    driver.queue.update_ranks()
+    assert driver.run_tasks()[:3] == ["database-0", "database-1", "database-2"]
+    assert QueueDriver(chains, get_fields=get_chain_step, durations_s=durations_s).run_tasks()[0] == "bulk-0"
+
+
+def test_one_task_of_an_unknown_step_launches_first():
+    tasks = create_chain("bulk", 10) | {"new-0": [], "new-1": []}
+    order = QueueDriver(tasks, get_fields=get_chain_step, durations_s={"bulk-0": 5}).run_tasks()
+    assert order[:2] == ["new-0", "bulk-0"]
+
+
+def test_unknown_step_is_not_presumed_short():
+    tasks = create_chain("known", 3) | create_chain("new", 6)
+    order = QueueDriver(tasks, get_fields=get_chain_step, durations_s={"known-0": 100}).run_tasks()
+    assert order[:3] == ["new-0", "new-1", "new-2"]
+
+
+@pytest.mark.parametrize(("last_cpus", "is_overlapping"), [(1, False), (8, True)])
+def test_groups_are_staggered_if_their_steps_have_different_needs(last_cpus, is_overlapping):
+    driver = QueueDriver(
+        create_chains(80, 4),
+        get_fields=lambda task_id: get_sample_fields(task_id, last_cpus),
+        durations_s=dict.fromkeys(create_chain("s0", 4), 0.1),
+    )
+    driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
+    order = driver.run_tasks(audit=True, duration_s=1)
+    assert (order.index("s20-3") < order.index("s79-0")) == is_overlapping
+
+
+def test_large_group_launches_first():
+    durations_s = {f"s{index}-0": 10 for index in range(7)} | {"s7-0": 100}
+    driver = QueueDriver(create_chains(8, 4), get_fields=get_sample_fields, durations_s=durations_s)
+    driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
+    order = driver.run_tasks(audit=True, duration_s=1)
+    assert order.index("s7-2") < order.index("s6-0")

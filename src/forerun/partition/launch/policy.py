@@ -6,17 +6,20 @@ from math import inf
 
 import numpy as np
 
+from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import PartitionGraph
 from forerun.lineage.tasks import COMMITTED, VERIFIED, WAITING, TaskTable, copy_to_array
 from forerun.partition.launch.buckets import RankedBuckets
 from forerun.partition.launch.level_window import LevelWindow, measure_ancestry_widths
-from forerun.partition.launch.ranking import MAX_WAVE_COUNT, WIDE_JOIN_INPUT_COUNT, Ranking
+from forerun.partition.launch.paths import WIDE_JOIN_INPUT_COUNT
+from forerun.partition.launch.ranking import MAX_WAVE_COUNT, Ranking
 from forerun.partition.launch.throttle import AuditEstimates, ExposureEstimator
 
 RECHECKS_PER_TURNAROUND = 32
 MIN_RECHECK_INTERVAL_PER_TASK_S = 0.001  # Keeps rechecks to a few percent of a core, however many tasks are throttled.
 MAX_RECHECK_COUNT = 256
 MIN_WINDOW_REMOTE_SHARE = 0.05  # A partition with this many remote inputs per task also has a LevelWindow.
+GROUP_SIZE_UPDATE_COUNT = 64  # Ranks follow the sizes of the groups this many times in a job.
 WAVE_WIDTH_MARGIN = 4  # Levels differ in width, and a join moves the ancestors of later sinks into an earlier wave.
 
 
@@ -27,7 +30,12 @@ class ReadyQueue:
     """
 
     def __init__(
-        self, graph: PartitionGraph, tasks: TaskTable, estimator: ExposureEstimator, speculation: bool
+        self,
+        graph: PartitionGraph,
+        tasks: TaskTable,
+        estimator: ExposureEstimator,
+        costs: CostEstimates,
+        speculation: bool,
     ) -> None:
         self.estimates = AuditEstimates()
         self._tasks = tasks
@@ -45,9 +53,13 @@ class ReadyQueue:
             self._window = LevelWindow(graph.levels, measure_ancestry_widths(vertices, vertices, tasks.get_inputs))
             self._window_levels = copy_to_array(np.where(is_wide, np.iinfo(np.int32).max, graph.levels))
 
-        self._ranking = Ranking(graph)
+        self._ranking = Ranking(graph, tasks, costs)
+        self._costs = costs
+        self._costs_version = costs.version
+        self._ranked_launch_count = 0
         self._wave_count = MAX_WAVE_COUNT
         self._level_count = int((graph.levels + graph.heights).max()) + 1
+        self._wave_count = self._count_waves(WAVE_WIDTH_MARGIN)
         self._launch_count = 0
         self._first_launch_at = inf
         self.buckets = RankedBuckets(graph, self._ranking.compute_ranks(self._wave_count))
@@ -156,14 +168,29 @@ class ReadyQueue:
         self._estimator.estimate_exposure(vertex, inf)
         self._tasks.open_attempts([vertex])
 
+    def update_ranks(self) -> None:
+        if self._costs_version == self._costs.version or not self._wave_count:
+            return
+        self._costs_version = self._costs.version
+        is_due = (self._launch_count - self._ranked_launch_count) * GROUP_SIZE_UPDATE_COUNT >= self._tasks.task_count
+        if self._ranking.apply_costs() or (is_due and self._ranking.uses_group_sizes):
+            self._ranked_launch_count = self._launch_count
+            self.buckets.set_ranks(self._ranking.compute_ranks(self._wave_count))
+
     def _merge_short_waves(self, now: float) -> None:
         """Halve the wave count unless an average level of a wave keeps the slots busy until its audits return."""
         self._first_launch_at = min(self._first_launch_at, now)
         launch_rate = self._launch_count / (now - self._first_launch_at or inf)
         min_width = max(WAVE_WIDTH_MARGIN * self._tasks.live_count, launch_rate * self.estimates.max_turnaround_s)
-        if self._tasks.task_count < self._wave_count * self._level_count * min_width:
-            self._wave_count //= 2
-            self.buckets.set_ranks(self._ranking.compute_ranks(self._wave_count))
+        if (wave_count := self._count_waves(min_width)) < self._wave_count:
+            self._wave_count = wave_count
+            self.buckets.set_ranks(self._ranking.compute_ranks(wave_count))
+
+    def _count_waves(self, min_width: float) -> int:
+        count = self._wave_count
+        while count > 1 and self._tasks.task_count < count * self._level_count * min_width:
+            count //= 2
+        return count
 
     def prefer_depth(self) -> None:
         """From now on launch the tasks nearest to a final result first, which keeps the fewest outputs alive."""

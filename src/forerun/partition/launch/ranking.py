@@ -1,59 +1,94 @@
-"""The order in which a partition launches its runnable tasks (journal/speculation-policy.md).
+"""The order in which a partition launches its runnable tasks (journal/speculation-policy.md, journal/launch-order.md).
 
-Tasks launch by longest remaining path. That puts the most time between a task and its consumers, so few descendants
-exist when an audit fails. It also finishes every sample at the very end, so a job that is long enough is split into
-*waves* that run one after another. A task belongs to the first wave whose sinks depend on it.
+Tasks launch by longest remaining path. Paths are measured in *levels*, a fixed fraction of the verdict latency, and a
+task counts as its step's duration or as one level, whichever is longer. That puts the most time between a short task
+and its consumers, so few descendants exist when an audit fails. It also finishes every sample at the very end, so a
+job that is long enough is split into *waves* that run one after another. A task belongs to the first wave whose sinks
+depend on it.
 """
 
 from array import array
-from itertools import pairwise
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
+from forerun.costs.estimates import CostEstimates
+from forerun.costs.samples import BUCKET_EDGES_S
 from forerun.job.format.graph import PartitionGraph
-from forerun.lineage.tasks import copy_to_narrow_array, narrow_integers
+from forerun.lineage.tasks import TaskTable, copy_to_narrow_array, narrow_integers
+from forerun.partition.launch.paths import RemainingPaths
 
 MAX_WAVE_COUNT = 8  # A power of two, so that halving the count merges whole waves.
-WIDE_JOIN_INPUT_COUNT = 32
-JOIN_DELAY_LEVELS = 8  # Added to the path through a wide join, which waits for the audits of its inputs.
-MAX_ANALYZED_HEIGHTS = 10_000  # Each costs several numpy calls. Deeper partitions are ranked by height alone.
+LEVELS_PER_VERDICT = 8
+MAX_LEVELS_PER_TASK = 1024
+RANKS_PER_LEVEL = 8
+LONG_PATH_SHARE = 0.01  # The longest paths reach into earlier waves.
+MAX_LEVEL_ERROR = 1.5  # Paths are computed again when a step's levels have changed by this factor.
 
 
 class Ranking:
-    """The remaining path length and the wave of each task."""
+    def __init__(self, graph: PartitionGraph, tasks: TaskTable, costs: CostEstimates) -> None:
+        self.paths = RemainingPaths(graph, tasks)
+        self._costs = costs
+        self._step_levels = np.ones(len(costs.task_counts))
+        self._path_levels = self._compute_path_levels()
+        self._work_levels: NDArray[np.float32] | None = None  # The remaining path through the tasks that have a group.
 
-    def __init__(self, graph: PartitionGraph) -> None:
-        input_counts = np.diff(graph.input_offsets)
-        is_local = graph.inputs < graph.task_count
-        consumers = np.arange(graph.task_count, dtype=np.int32).repeat(input_counts)[is_local]
-        order = graph.heights[consumers].argsort(kind="stable")
-        consumers, producers = consumers[order], graph.inputs[is_local][order]
-        height_starts = np.flatnonzero(np.diff(graph.heights[consumers], prepend=-1, append=-1))
-        if len(height_starts) > MAX_ANALYZED_HEIGHTS:
-            self._path_lengths, self._waves = graph.heights.copy(), np.zeros(graph.task_count, np.uint8)
-            return
-
-        # Nothing is known about a remote consumer, so it is assumed to be a wide join of the first wave. Those of a
-        # task with many local consumers are assumed to resemble them.
-        is_exported = np.diff(graph.export_offsets) > 0
-        has_few_consumers = np.diff(graph.consumer_offsets)[: graph.task_count] < WIDE_JOIN_INPUT_COUNT
-        path_lengths = graph.heights + (is_exported & has_few_consumers) * np.int32(JOIN_DELAY_LEVELS)
-        waves = ~is_exported * np.uint8(MAX_WAVE_COUNT - 1)
+        # Nothing is known about a remote consumer, so it is assumed to be in the first wave.
+        self._waves = (np.diff(graph.export_offsets) == 0) * np.uint8(MAX_WAVE_COUNT - 1)
         sinks = np.flatnonzero(graph.heights == 0)
         deepest_first = sinks[(-graph.levels[sinks]).argsort(kind="stable")]
-        waves[deepest_first] = np.linspace(0, MAX_WAVE_COUNT, len(sinks), endpoint=False)
+        self._waves[deepest_first] = np.linspace(0, MAX_WAVE_COUNT, len(sinks), endpoint=False)
+        self.paths.propagate_minimum(self._waves)
 
-        edge_lengths = 1 + (input_counts >= WIDE_JOIN_INPUT_COUNT) * np.int32(JOIN_DELAY_LEVELS)
-        for start, stop in pairwise(height_starts):
-            sources, targets = producers[start:stop], consumers[start:stop]
-            np.maximum.at(path_lengths, sources, path_lengths[targets] + edge_lengths[targets])
-            np.minimum.at(waves, sources, waves[targets])
-        self._path_lengths, self._waves = narrow_integers(path_lengths), waves
+        is_grouped = costs.groups > 0
+        self._is_staggered = bool(is_grouped.any()) and any(
+            np.ptp(needs[is_grouped]) for needs in (graph.cpus, graph.memory_mb)
+        )
+        rows, first_vertices = np.unique(costs.row_indices, return_index=True)
+        self._sampled_vertices = first_vertices[np.isnan(costs.mean_durations_s[rows])]
+        self.apply_costs()
+
+    @property
+    def uses_group_sizes(self) -> bool:
+        return self._work_levels is not None
+
+    def apply_costs(self) -> bool:
+        """Returns whether the paths have changed."""
+        costs, durations_s = self._costs, self._costs.presume_step_durations_s()
+        if durations_s is None or (latency_s := costs.estimate_mean_verdict_latency_s()) is None:
+            return False
+        level_s = max(latency_s / LEVELS_PER_VERDICT, durations_s.max() / MAX_LEVELS_PER_TASK, BUCKET_EDGES_S[0])
+        step_levels = durations_s / level_s
+        # Below one level, a duration matters only for the work of a staggered group.
+        floor = 1 / RANKS_PER_LEVEL if self._is_staggered else 1
+        errors = np.log(step_levels.clip(floor) / self._step_levels.clip(floor))
+        if np.abs(errors).max() < np.log(MAX_LEVEL_ERROR):
+            return False
+        self._step_levels = step_levels
+        self._path_levels = self._compute_path_levels()
+        work_levels = self.paths.compute_lengths(step_levels[costs.row_indices] * (costs.groups > 0), 0, 0)
+        self._work_levels = work_levels if self._is_staggered or work_levels.max() > LEVELS_PER_VERDICT else None
+        return True
+
+    def _compute_path_levels(self) -> NDArray[Any]:
+        levels = self._step_levels.clip(1).round()[self._costs.row_indices]
+        return narrow_integers(self.paths.compute_lengths(levels, LEVELS_PER_VERDICT, round(levels.mean())))
 
     def compute_ranks(self, wave_count: int) -> "array[int]":
         """Return the rank of each task, given a divisor of MAX_WAVE_COUNT. The lowest rank launches first."""
-        waves = self._waves.astype(np.int32) // (MAX_WAVE_COUNT // wave_count)
-        return copy_to_narrow_array(waves * (int(self._path_lengths.max()) + 1) - self._path_lengths)
+        costs, ranks = self._costs, -self._path_levels.astype(np.float64)
+        if (work_levels := self._work_levels) is not None:
+            ranks -= work_levels * (costs.group_scales[costs.groups] - 1)
+        if self._is_staggered:
+            stagger = max(LEVELS_PER_VERDICT, 0 if work_levels is None else work_levels.max())
+            positions = np.cumsum(np.bincount(costs.groups) > 0)
+            ranks += (stagger * (positions - positions[0]) / positions[-1])[costs.groups]
+        span = ranks.max() - np.quantile(ranks, LONG_PATH_SHARE, method="lower") + 1
+        ranks += span * (self._waves // (MAX_WAVE_COUNT // wave_count))
+        ranks[self._sampled_vertices] -= np.ptp(ranks) + 1
+        return copy_to_narrow_array((RANKS_PER_LEVEL * ranks).round())
 
     def compute_depth_first_ranks(self) -> "array[int]":
-        return copy_to_narrow_array(self._path_lengths)
+        return copy_to_narrow_array(self._path_levels)
