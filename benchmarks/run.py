@@ -359,6 +359,7 @@ def main() -> int:
         "violation_count": ledger_metrics["violations"].total(),
         "task_count": report.task_count,
         "recomputed_count": report.recomputed_count,
+        "checkpointed_bytes": report.checkpointed_bytes,
         "submit_s": round(report.submit_s, 2),
         "makespan_s": round(report.makespan_s, 2),
         "total_s": round(total_s, 2),

@@ -97,6 +97,12 @@ class Cluster:
                 self.workers_with_lost_blobs.add(name)
             self.nodes[name] = self._blob_servers[address] = worker
 
+    def add_worker(self, options):
+        """Start a worker under a new name, and return that."""
+        self.worker_options[name := f"worker-{len(self.worker_options)}"] = options
+        self.start_node(name)
+        return name
+
     def kill_node(self, name, peer_delay_s=0.001):
         """Kill a node. Its peers notice that their connections are closed after peer_delay_s."""
         self.network.kill_process(self.nodes[name], peer_delay_s)

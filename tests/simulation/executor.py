@@ -125,7 +125,7 @@ class Executor:
             )
 
     def _write_blobs(self, digests):
-        if self.is_disk_full:
+        if self.is_disk_full or len(self.blobs) >= self._cluster.worker_options[self._worker_name].disk_blob_count:
             raise ExecutionError(ErrorKind.WORKER_FAULT, "the disk is full")
         self.blobs.update(digests)
 

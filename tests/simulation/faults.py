@@ -6,6 +6,7 @@ from math import inf
 from forerun.messages.peer import Offer
 from forerun.messages.worker import ErrorKind
 from tests.simulation.sink import SINK_NAME
+from tests.simulation.turnover import TURNOVER_MODES, Turnover
 
 OWNER_ISOLATION_S = 4.0
 
@@ -59,6 +60,19 @@ class RandomFaults:
             self.ends_at = max(self.ends_at, self._loop.now + delay_s + duration_s)
             self._loop.call_later(delay_s, start_fault, duration_s)
         self._cluster.counts["faults"] += fault_count
+
+    def schedule_turnover(self, rng, interval_s):
+        """Replace every worker a few times within interval_s, while stores lose checkpoints or cannot be reached."""
+        period_s = interval_s / rng.uniform(1, 4)
+        Turnover(self._cluster, rng.choice(TURNOVER_MODES), period_s, interval_s)
+        for store in rng.choices(self._cluster.checkpoint_stores, k=rng.choice([0, 1, 4])):
+            self._loop.call_later(rng.uniform(0, interval_s), self._disturb_store, store, rng.uniform(0, period_s))
+        self.ends_at = max(self.ends_at, self._loop.now + interval_s + period_s)
+        self._cluster.counts["faults"] += 1
+
+    def _disturb_store(self, store, duration_s):
+        store.drop_entries(list(store.entries)[: self._rng.choice([0, 1, None])])
+        self._set_temporarily(store, "is_available", False, True, self._rng.choice([0, duration_s]))
 
     def _set_temporarily(self, target, attribute, value, normal_value, duration_s):
         self._loop.trace_event(type(target).__name__, attribute, "is", value, "for", duration_s)

@@ -139,6 +139,7 @@ class LineageChecker:
         self._probe = PartitionProbe(partition)
         self._live = {}
         self._released = {}
+        self._left_by_drain = set()
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
         self._error_counts = Counter()
@@ -283,6 +284,12 @@ class LineageChecker:
         is_audit_blocked = PRIMARY in progress.digests and list_blobs(attempt.expected_output) and has_blob_inputs
         return is_lost and (progress.is_audited or is_audit_blocked)
 
+    def _is_left_by_drain(self, attempt):
+        """Such an attempt is not released until its output is back."""
+        if list_blobs(attempt.expected_output) and self._scheduler.has_seen_drain() and self._is_lost(attempt):
+            self._left_by_drain.add(attempt)
+        return attempt in self._left_by_drain
+
     def _is_preempted(self, attempt):
         self._counts["preemptions"] += 1
         is_speculative = not self.get_progress(attempt).digests and not self.has_released_inputs(attempt)
@@ -322,7 +329,12 @@ class LineageChecker:
             if not self.is_live(attempt):
                 del self._audited[index]
             elif not attempt.task.has_published_blobs:
-                require(not self.has_released_inputs(attempt), "release missed", "{} has an empty record", attempt)
+                require(
+                    not self.has_released_inputs(attempt) or self._is_left_by_drain(attempt),
+                    "release missed",
+                    "{} has an empty record",
+                    attempt,
+                )
 
     def _check_launch(self, task, attempt_id, origin=None):
         epoch = self.epoch

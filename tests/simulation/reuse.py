@@ -40,7 +40,14 @@ def _load_source(job):
     columns = LogColumns(job.record.id)
     for batch in (batch for log in job.logs for batch in log):
         columns.add_batch(
-            replace(batch, commands={task: record for task in batch.tasks if job.tasks[task].program.is_command})
+            replace(
+                batch,
+                commands={
+                    task: replace(record, duration_s=job.tasks[task].program.duration_s)
+                    for task in batch.tasks
+                    if job.tasks[task].program.is_command
+                },
+            )
         )
     return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns])
 

@@ -42,6 +42,9 @@ class SchedulerChecker:
     def may_have_lost_blobs(self, name):
         return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
 
+    def has_seen_drain(self):
+        return bool(self.counts["drains"])
+
     def remove_worker(self, name):
         for lineage in self.lineages.values():
             lineage.pending_outcomes.pop(name, None)

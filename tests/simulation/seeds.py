@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
+from math import inf
 from random import Random
 
 from tests.simulation import internals
@@ -9,7 +10,7 @@ from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
-from tests.simulation.jobs import Behavior
+from tests.simulation.jobs import BLOB_BYTES, Behavior
 from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
 from tests.simulation.worker import WorkerOptions
@@ -18,20 +19,23 @@ from tests.simulation.worker import WorkerOptions
 def run_seed(seed, is_tracing=False):
     """Return the cluster at the end of the run, or raise ViolationError or an error of the production code."""
     rng = Random(seed)
-    options = _draw_cluster_options(rng)
+    turnover_rng = Random(f"turnover {seed}")
+    options = _draw_disks(turnover_rng, _draw_cluster_options(rng))
     limit_rate = rng.choice([0, 0.5])
     limit_names = [name for name in internals.SMALL_LIMITS if rng.random() < limit_rate]
     with internals.reduce_limits(limit_names):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)
         feature_rng = Random(f"features {seed}")
-        has_faults = _run_with_faults(cluster, rng, partial(_submit_new_jobs, feature_rng, Random(f"early {seed}")))
+        has_faults = _run_with_faults(
+            cluster, rng, turnover_rng, partial(_submit_new_jobs, feature_rng, Random(f"early {seed}"))
+        )
         _run_to_completion(cluster, has_faults)
         jobs = [feature_rng.choice(list(cluster.sink.jobs.values()))]
         for _ in range(feature_rng.choice([0, 0, 0, 1, 1, 3])):
             for name in list(cluster.nodes):
                 cluster.start_node(name)
-            has_faults |= _run_with_faults(cluster, rng, partial(_submit_next_night, jobs))
+            has_faults |= _run_with_faults(cluster, rng, turnover_rng, partial(_submit_next_night, jobs))
             _run_to_completion(cluster, has_faults)
     return cluster
 
@@ -59,6 +63,15 @@ def _draw_cluster_options(rng):
     )
 
 
+def _draw_disks(rng, options):
+    budgets = rng.choices([[inf], [3], [8], [3, inf]], [17, 1, 1, 1])[0]
+    return replace(
+        options,
+        workers=tuple(replace(worker, max_blob_count=rng.choice(budgets)) for worker in options.workers),
+        checkpoint_capacities=tuple(rng.choices([0, 2 * BLOB_BYTES, 1 << 40], [1, 1, 3], k=3)),
+    )
+
+
 def _submit_new_jobs(feature_rng, early_rng, cluster, rng, is_slow, interval_s):
     max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
     for index in range(rng.choice([1, 1, 1, 1, 2, 3])):
@@ -74,7 +87,7 @@ def _submit_next_night(jobs, cluster, rng, _is_slow, _interval_s):
     jobs.append(job)
 
 
-def _run_with_faults(cluster, rng, submit_jobs):
+def _run_with_faults(cluster, rng, turnover_rng, submit_jobs):
     """Returns whether any node, link or job was disturbed."""
     is_slow = rng.random() < 0.2
     interval_s = rng.choice([1, 3, 8] if is_slow else [0.15, 0.3, 1, 3])
@@ -83,6 +96,8 @@ def _run_with_faults(cluster, rng, submit_jobs):
     submit_jobs(cluster, rng, is_slow, interval_s)
     faults = RandomFaults(cluster)
     faults.schedule_faults(rng.choice([0, 1, 2, 4, 4, 8, 16]), interval_s)
+    if turnover_rng.random() < 0.15:
+        faults.schedule_turnover(turnover_rng, interval_s)
     cluster.run_for(interval_s)
     for scheduler in cluster.list_schedulers():
         scheduler.get_status()  # Must not raise in any state.
@@ -117,6 +132,8 @@ def _run_to_completion(cluster, has_faults):
     if not (has_faults or cluster.counts["job retries"]):
         redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations")}
         redone["takeovers"] -= cluster.counts["spread partitions"]
+        if min(each.max_blob_count for each in cluster.options.workers) < inf:
+            redone["recomputations"] *= max(cluster.options.checkpoint_capacities) > 2 * BLOB_BYTES  # Else evicted.
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
 
 

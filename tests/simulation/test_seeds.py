@@ -23,6 +23,7 @@ def test_random_runs_keep_every_promise(first_seed):
             raise
     assert counts.keys() >= {"commits", "rolled back descendants", "stale results", "takeovers", "recomputations"}
     assert counts.keys() >= {"omitted inputs", "reused results", "reused results that were gone"}
+    assert counts.keys() >= {"replaced workers", "checkpoints"}
 
 
 def test_run_is_independent_of_hash_seed_and_addresses(pytestconfig):

@@ -47,6 +47,7 @@ class WorkerOptions:
     corrupt_rate: float = 0.0
     slowdown: float = 1.0
     max_blob_count: float = inf  # The disk budget.
+    disk_blob_count: float = inf  # Writes beyond this fail.
 
 
 class WorkerProcess(Process):
@@ -62,6 +63,7 @@ class WorkerProcess(Process):
         self.is_draining = False
         self._cluster = cluster
         self._network = cluster.network
+        self._counts = cluster.counts
         self._endpoints = {}
         self._handover = Handover()
         self._routines = {}  # By execution.
@@ -115,6 +117,7 @@ class WorkerProcess(Process):
     def drain_executions(self, on_drained):
         """A routine that takes no more executions, and calls on_drained when the present ones are reported."""
         self.is_draining = True
+        self._counts["drains"] += 1
         for endpoint in self._endpoints.values():
             endpoint.send_frame([Draining()])
         while not self.slots.is_idle:
@@ -123,7 +126,7 @@ class WorkerProcess(Process):
         while (
             self.executor.pins
             and self._endpoints
-            and not self._handover.has_ended(self.slots.list_owners(), self.loop.now)
+            and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now)
         ):
             yield DRAIN_POLL_INTERVAL_S
         on_drained()

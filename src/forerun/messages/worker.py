@@ -170,7 +170,7 @@ class EndedJobs(Message):
 class DrainProgress(Message):
     """Repeated while the worker drains."""
 
-    is_complete: bool  # It holds no output that it could still hand over.
+    complete_keys: list[PartitionKey]  # Empty while it has an output that it could still hand over.
 
 
 class Ping(Message):
@@ -321,7 +321,7 @@ class RetainedJobs(Message):
 
 
 class Draining(Message):
-    """The worker takes no more executions. It exits once they are reported and each DrainProgress is complete."""
+    """The worker takes no more executions. It exits once they are reported and every partition is handed over."""
 
 
 class Pong(Message):

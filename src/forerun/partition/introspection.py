@@ -8,7 +8,6 @@ import numpy as np
 from forerun.lineage import tasks as states
 from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
 from forerun.messages.status import LevelCounts, PartitionStatus, TaskExplanation, TaskState
-from forerun.messages.worker import RECOMPUTE
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.reactor import PartitionReactor
@@ -73,8 +72,6 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
         yield "A commit waits for a majority of stores."
     if parts.recovery.absent.awaited:
         yield "Tasks wait for outputs that only absent nodes hold, until that has cost as much as redoing them."
-    if any(attempt.role == RECOMPUTE for attempt in parts.attempts.auxiliary.values()):
-        yield "Tasks wait for committed outputs that were lost and are being recomputed."
     for subscription in parts.imports.subscriptions.values():
         if subscription.state is not SubscriptionState.SYNCHRONIZED:
             yield f"Tasks wait for a snapshot from partition {subscription.partition}."

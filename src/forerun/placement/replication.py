@@ -59,7 +59,7 @@ class Replicator:
             for task, digest in reply.replicas or requested:
                 partition.reactor.add_replica(task, digest, target, is_complete=bool(reply.replicas))
 
-    def copy_outputs(self, now: float, is_taking_over: bool) -> None:
+    def copy_outputs(self, now: float) -> None:
         self._requests = {name: each for name, each in self._requests.items() if each.partition_key in self._partitions}
         departing = [
             worker
@@ -70,10 +70,11 @@ class Replicator:
         targets_by_job = {key.job_key: self._list_targets(key.job_key) for key in self._partitions if departing}
         for worker in departing:
             name, is_incomplete = worker.name, self._send_requests(worker, targets_by_job)
-            if worker.is_responsive:
-                is_incomplete |= self._tables.executions.is_busy(name) or is_taking_over
+            if worker.is_responsive and self._partitions:
+                is_incomplete |= self._tables.executions.is_busy(name)
                 # One more check lets the other owners see what the last commits here have verified.
-                self._tables.outbox.queue_message(name, DrainProgress(name in self._finished and not is_incomplete))
+                keys = list(self._partitions) if name in self._finished and not is_incomplete else []
+                self._tables.outbox.queue_message(name, DrainProgress(keys))
             (self._finished.discard if is_incomplete else self._finished.add)(name)
 
     def _list_targets(self, job_key: int) -> list[str]:

@@ -398,7 +398,7 @@ class Scheduler:
             self._replicator.reset_worker(worker.name)
         for takeover in self.partitions.takeovers.values():
             takeover.count_check()
-        self._replicator.copy_outputs(now, is_taking_over=bool(self.partitions.takeovers))
+        self._replicator.copy_outputs(now)
         for name in self._preemptor.queue_starved_executions(now):
             self._preemptor.preempt_execution(name)
             self._peers.broadcast_message(Preempt(name))

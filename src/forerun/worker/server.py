@@ -216,7 +216,7 @@ class WorkerServer:
         while (
             self._executor.list_job_keys()
             and self._connections
-            and not self._handover.has_ended(self._slots.list_owners(), time.monotonic())
+            and not self._handover.has_ended(self._slots.list_partition_keys(), time.monotonic())
         ):
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 

@@ -143,7 +143,7 @@ class CommitPipeline:
         if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
             return True
         if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
-            return False
+            return self._statistics.has_unlogged_recovery and now >= self.appended_at + MIN_LINGER_S
         is_awaited = not has_ready_tasks and (self._has_exports or self._superseded or not self._tasks.live_count)
         linger_s = min(max(LINGER_FRACTION * turnaround_s, 0 if is_awaited else MIN_LINGER_S), MAX_LINGER_S)
         is_full = len(self._verified) >= min(MAX_BATCH_TASKS, self.count_unsettled())

@@ -107,9 +107,8 @@ class WorkerSlots:
     def list_job_keys(self) -> set[int]:
         return {key.job_key for key in self._partitions.by_key}
 
-    def list_owners(self) -> set[str | None]:
-        """Return the connected owner of each partition here, or None for one without."""
-        return {partition.owner for partition in self._partitions.by_key.values()}
+    def list_partition_keys(self) -> set[PartitionKey]:
+        return set(self._partitions.by_key)
 
     def add_scheduler(self, scheduler: str) -> None:
         self._foreign_slots[scheduler] = 0

@@ -1,0 +1,277 @@
+"""Checkpoints, drains, absent holders and eviction: what a job keeps when its workers leave."""
+
+import pytest
+
+from tests.simulation.jobs import BLOB_BYTES, Job, Program, make_command
+from tests.simulation.reuse import submit_with_reuse
+from tests.simulation.scenarios import (
+    count_attempts,
+    finish_job,
+    get_owner_name,
+    make_workers,
+    start_cluster,
+    sum_counter,
+    wait_for_commit,
+    wait_for_dispatch,
+    wait_for_output,
+)
+from tests.simulation.turnover import TURNOVER_MODES, Turnover, drain_workers, replace_workers
+from tests.simulation.worker import WorkerOptions
+
+WIDE_CPUS = 8  # Such a task waits until add_wide_workers.
+
+
+def make_step(task_id, inputs=(), duration_s=0.1, output_bytes=BLOB_BYTES, **fields):
+    return make_command(task_id, inputs, Program(duration_s=duration_s, output_bytes=output_bytes), **fields)
+
+
+def make_chains(count, length, **fields):
+    return [
+        make_step(f"s{sample}/{index}", [f"s{sample}/{index - 1}"] * (index > 0), group=f"s{sample}", **fields)
+        for sample in range(count)
+        for index in range(length)
+    ]
+
+
+def add_wide_workers(cluster):
+    for host in "wide-0", "wide-1":
+        cluster.add_worker(WorkerOptions(host, WIDE_CPUS))
+
+
+def submit_waiting_join(cluster, count=6, duration_s=0.1, is_split=False):
+    """Return a job whose chains are committed, and whose join waits for wide workers."""
+    lines = make_chains(count, 2, duration_s=duration_s)
+    lines.append(make_step("join", [f"s{sample}/1" for sample in range(count)], cpus=WIDE_CPUS))
+    job = cluster.submit_job(lines, partitions=[0] * 2 * count + [1] if is_split else None)
+    cluster.run_until(lambda: all(task.committed_attempt for task in job["join"].inputs), 100 + 10 * duration_s)
+    cluster.run_for(0.1)
+    return job
+
+
+def drain_all(cluster):
+    workers = cluster.list_workers()
+    drain_workers(cluster, workers, timeout_s=1000)
+    cluster.run_until(lambda: not any(worker.is_alive for worker in workers), timeout_s=30)
+
+
+def list_checkpoints(cluster, job):
+    return sorted(job.tasks[task].id for store in cluster.checkpoint_stores for _, task in store.entries)
+
+
+@pytest.mark.parametrize("mode", TURNOVER_MODES)
+def test_job_finishes_under_continual_turnover(mode):
+    """Without turnover, it takes 48 s. No worker lives as long as a chain takes."""
+    cluster = start_cluster(make_workers(4, slots=2), scheduler_count=2, tick_interval_s=0.1)
+    lines = make_chains(16, 24, duration_s=0.5, audit_delay_ms=500)
+    job = cluster.submit_job(lines, partitions=[2 * index // len(lines) for index in range(len(lines))])
+    turnover = Turnover(cluster, mode, period_s=10)
+    cluster.run_until(lambda: not job.is_running, timeout_s=2.5 * 48)
+    turnover.stop()
+    finish_job(cluster, job)
+    assert sum_counter(job, "recomputed_count") <= (0 if mode == "drain" else len(lines) / 3)
+    assert sum_counter(job, "checkpointed_bytes") > 0
+    assert min(summary.counters.turnover for summary in job.summaries) >= 3
+
+
+def test_repeated_losses_outweigh_the_cost_of_any_copy():
+    cluster = start_cluster(tick_interval_s=0.1)
+    job = cluster.submit_job(make_chains(1, 12, duration_s=2, output_bytes=4 << 30))
+    turnover = Turnover(cluster, "kill-all", period_s=15)
+    cluster.run_until(lambda: not job.is_running, timeout_s=600)
+    turnover.stop()
+    finish_job(cluster, job)
+
+
+def test_job_that_loses_no_worker_has_no_checkpoint():
+    cluster = start_cluster(tick_interval_s=0.25)
+    finish_job(cluster, cluster.submit_job(make_chains(4, 4, duration_s=20)))
+    assert cluster.counts["checkpoints"] == 0
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+@pytest.mark.parametrize("restarts_schedulers", [False, True])
+def test_drain_of_every_worker_loses_nothing(is_split, restarts_schedulers):
+    cluster = start_cluster(scheduler_count=2)
+    job = submit_waiting_join(cluster, is_split=is_split)
+    drain_all(cluster)
+    assert list_checkpoints(cluster, job) == [f"s{sample}/1" for sample in range(6)]
+    assert all(store.entries for store in cluster.checkpoint_stores)
+    for name in cluster.scheduler_names if restarts_schedulers else ():
+        cluster.restart_node(name)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert cluster.counts["recomputations"] == 0
+    assert sum_counter(job, "checkpointed_bytes") == 6 * BLOB_BYTES
+
+
+@pytest.mark.parametrize("fault", ["stores", "owner"])
+def test_drain_outlasts_an_outage(fault):
+    cluster = start_cluster(scheduler_count=2)
+    job = submit_waiting_join(cluster)
+    if fault == "owner":
+        cluster.kill_node(get_owner_name(job, "join"))
+        cluster.run_for(0.01)
+    else:
+        cluster.sink.is_available = False
+        cluster.loop.call_later(20, setattr, cluster.sink, "is_available", True)
+    drain_all(cluster)
+    assert len(list_checkpoints(cluster, job)) == 6
+
+
+def test_drain_ends_if_the_stores_have_no_space():
+    cluster = start_cluster(checkpoint_capacities=(0, BLOB_BYTES, 3 * BLOB_BYTES))
+    job = submit_waiting_join(cluster)
+    drain_all(cluster)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert (cluster.counts["checkpoint reads"], sum_counter(job, "recomputed_count")) == (2 * 4, 2 * 2)
+
+
+def test_output_that_a_drain_left_unverified_is_not_committed():
+    cluster = start_cluster()
+    lines = [make_step("slow", audit_delay_ms=5000, output_bytes=32), make_step("quick", ["slow"])]
+    job = cluster.submit_job([*lines, make_step("consumer", ["quick"], cpus=WIDE_CPUS)])
+    wait_for_output(cluster, job["quick"])
+    drain_workers(cluster, cluster.list_workers(), timeout_s=1)
+    wait_for_commit(cluster, job["quick"])
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert cluster.counts["recomputations"] == 0
+
+
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler):
+    """The output of `large` fits no store, so it is recomputed from that of `first`."""
+    cluster = start_cluster(checkpoint_capacities=(4 * BLOB_BYTES,) * 3)
+    lines = [make_step("first"), make_step("large", ["first"], output_bytes=1 << 30, cpus=WIDE_CPUS)]
+    lines += [make_step("small", ["large"], cpus=2 * WIDE_CPUS), make_step("last", ["small"], duration_s=10)]
+    job = cluster.submit_job(lines)
+    wait_for_commit(cluster, job["first"])
+    drain_all(cluster)
+    add_wide_workers(cluster)
+    wait_for_commit(cluster, job["large"])
+    if restarts_scheduler:
+        cluster.restart_node("scheduler-0")
+    cluster.run_for(5)
+    replace_workers(cluster, cluster.list_workers())
+    for host in "huge-0", "huge-1":
+        cluster.add_worker(WorkerOptions(host, 2 * WIDE_CPUS))
+    wait_for_commit(cluster, job["small"])
+    cluster.run_for(3)
+    assert list_checkpoints(cluster, job) == ["small"]
+    finish_job(cluster, job)
+    assert [task.id for task in job.tasks if task.recomputation_counts["dispatched"]] == ["large"]
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+@pytest.mark.parametrize(("fault", "recomputed_count"), [("restart", 0), ("loss", 4), ("eviction", 4)])
+def test_checkpoints_of_one_store_are_unavailable(fault, recomputed_count, is_split):
+    cluster = start_cluster(scheduler_count=2, tick_interval_s=0.1)
+    job = submit_waiting_join(cluster, duration_s=20, is_split=is_split)
+    drain_all(cluster)
+    store = cluster.checkpoint_stores[0]
+    if fault == "eviction":
+        store.drop_entries(list(store.entries))
+    else:
+        store.is_available = False
+        cluster.loop.call_later(20, setattr, store, "is_available", fault == "restart")
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert sum_counter(job, "recomputed_count") == recomputed_count
+
+
+@pytest.mark.parametrize(("absence_s", "recomputed_count"), [(300, 0), (2000, 1)])
+def test_absent_holders_are_awaited_for_as_long_as_their_output_took(absence_s, recomputed_count):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.25)
+    job = cluster.submit_job([make_step("long", duration_s=500), make_step("consumer", ["long"], cpus=WIDE_CPUS)])
+    cluster.run_until(lambda: job["long"].committed_attempt, timeout_s=600)
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+        cluster.loop.call_later(absence_s, cluster.start_node, worker.name, True, True)
+    add_wide_workers(cluster)
+    cluster.run_until(lambda: not job.is_running, timeout_s=min(absence_s, 2 * 500) + 10)
+    assert sum_counter(job, "recomputed_count") == recomputed_count
+
+
+def test_audited_output_outlasts_a_reboot_of_its_holders():
+    cluster = start_cluster(make_workers(2, slots=1), tick_interval_s=0.25)
+    lines = [make_step("slow", audit_delay_ms=900_000), make_step("long", ["slow"], duration_s=500, cpus=2)]
+    job = cluster.submit_job([*lines, make_step("consumer", ["long"], cpus=WIDE_CPUS)])
+    wait_for_output(cluster, job["slow"])
+    holders = [cluster.add_worker(WorkerOptions(host)) for host in ("holder-0", "holder-1")]
+    cluster.run_for(510)
+    for name in holders:
+        cluster.kill_node(name)
+        cluster.loop.call_later(120, cluster.start_node, name, True, True)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert (count_attempts(job)["long"], cluster.counts["recomputations"]) == (1, 0)
+
+
+def test_chain_without_verdicts_is_redone_at_once_when_its_holders_are_lost():
+    """Each audit needs the output of the one before, so repeating them in turn would take 10 audit delays."""
+    cluster = start_cluster()
+    job = cluster.submit_job(make_chains(1, 10, audit_delay_ms=5000))
+    wait_for_output(cluster, job["s0/9"])
+    replace_workers(cluster, cluster.list_workers())
+    assert finish_job(cluster, job) < 3 * 5 + 2
+
+
+def test_power_cut_recomputes_nothing_while_workers_return():
+    cluster = start_cluster(make_workers(20, slots=1), scheduler_count=2, tick_interval_s=0.1)
+    job = cluster.submit_job(make_chains(100, 8, duration_s=0.5))
+    cluster.run_until(lambda: cluster.counts["commits"] > 400)
+    for index, name in enumerate(list(cluster.nodes)):
+        cluster.kill_node(name)
+        cluster.loop.call_later(5 + 1.5 * index, cluster.start_node, name, True, True)
+    finish_job(cluster, job)
+    assert cluster.counts["recomputations"] == 0
+
+
+@pytest.mark.parametrize("keeps_cache", [True, False])
+def test_reuse_waits_for_holders_that_restart(keeps_cache):
+    cluster = start_cluster(tick_interval_s=0.25)
+    lines = [make_step("long", duration_s=100), make_step("consumer", ["long"])]
+    source = cluster.submit_job(lines)
+    holders = wait_for_dispatch(cluster, source["long"])
+    finish_job(cluster, source)
+    for name in holders:
+        cluster.kill_node(name)
+        cluster.loop.call_later(40, cluster.start_node, name)
+    job = Job([lines[0], make_step("other", ["long"])])
+    submit_with_reuse(cluster, job, [source], cached_fraction=keeps_cache)
+    assert finish_job(cluster, job) < (45 if keeps_cache else 145)
+    assert bool(job["long"].committed_attempt.origin) == keeps_cache
+
+
+@pytest.mark.parametrize("capacity_bytes", [0, 1 << 40])
+def test_idle_scheduler_keeps_the_outputs_that_another_needs(capacity_bytes):
+    workers = make_workers(2, max_blob_count=4)
+    cluster = start_cluster(workers, scheduler_count=2, checkpoint_capacities=(capacity_bytes,) * 3)
+    job = submit_waiting_join(cluster, count=12, is_split=True)
+    recomputed_count = cluster.counts["recomputations"]
+    cluster.run_for(30)
+    assert all(worker.get_disk_usage() <= 0.8 for worker in cluster.list_workers()) == bool(capacity_bytes)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert cluster.counts["recomputations"] == recomputed_count
+
+
+def test_recomputations_of_a_settled_partition_are_counted():
+    cluster = start_cluster(scheduler_count=2)
+    job = submit_waiting_join(cluster, is_split=True)
+    replace_workers(cluster, cluster.list_workers())
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert sum_counter(job, "recomputed_count") == 12
+
+
+@pytest.mark.parametrize("capacity_bytes", [0, 1 << 40])
+def test_job_with_more_outputs_than_the_disks_hold_finishes_under_turnover(capacity_bytes):
+    workers = make_workers(4, max_blob_count=24, disk_blob_count=32)
+    cluster = start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=(capacity_bytes,) * 3)
+    job = cluster.submit_job(make_chains(100, 4, duration_s=0.2))
+    turnover = Turnover(cluster, "drain", period_s=10)
+    cluster.run_until(lambda: not job.is_running, timeout_s=100)
+    turnover.stop()
+    finish_job(cluster, job)
