@@ -1,7 +1,7 @@
 """What the blob half of a store needs from its ordering half."""
 
-from collections.abc import Mapping
-from typing import Protocol
+from collections.abc import Awaitable, Callable, Mapping
+from typing import NamedTuple, Protocol
 
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
@@ -9,6 +9,14 @@ from forerun.sink.records import JobRecord
 MAX_PAGE_ENTRIES = 16_384
 
 Acknowledgements = Mapping[str, int]  # Store name -> the incarnation under which it made a write's blobs durable.
+
+
+class RetainedJob(NamedTuple):
+    job: JobRecord
+    sealed_digests: list[bytes]  # The blobs that hold its sealed records.
+
+
+ChangeReader = Callable[[], Awaitable[dict[int, RetainedJob | None]]]  # By ascending key. None for a deleted job.
 
 
 class Catalog(Protocol):
@@ -25,8 +33,8 @@ class Catalog(Protocol):
     async def list_tombstones(self) -> list[JobRecord]:
         """Return the last record of every deleted job."""
 
-    async def list_sealed_digests(self) -> Mapping[int, list[bytes]]:
-        """Return, by job key, the blobs that hold the job's sealed records."""
+    def follow_jobs(self) -> ChangeReader:
+        """Return a function whose first call returns every job, and each later one the jobs that have changed."""
 
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
         """Return the first MAX_PAGE_ENTRIES entries, sealed or not, from start_indices on."""

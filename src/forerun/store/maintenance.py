@@ -16,7 +16,7 @@ from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_group, get_result_group
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
-from forerun.store.catalog import Catalog
+from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
 from forerun.store.disk.layout import UNGROUPED
 from forerun.store.disk.storage import BlobStorage
@@ -31,6 +31,7 @@ LOST_BLOB_RETRY_INTERVAL_S = 600.0
 SCRUB_INTERVAL_S = 24 * 3600.0
 _CONCURRENT_JOBS = 4
 _SCRUB_DUTY_CYCLE = 0.1
+_SCRUB_PAUSE_PER_JOB_S = 1e-4  # After each job, for each retained one: the longer a pass, the less CPU it uses.
 _SCRUB_BATCH_BLOBS = 256
 _SCRUB_ATTEMPT_COUNT = 5
 _CATCH_UP_RETRY_INTERVAL_S = 0.25
@@ -47,6 +48,9 @@ class Maintenance:
         self._replica = replica
         self._storage = storage
         self._catalog = catalog
+        self._read_job_changes = catalog.follow_jobs()
+        self._jobs: dict[int, RetainedJob] = {}  # By key.
+        self._incomplete_keys: set[int] = set()  # Of the jobs that run, or whose blobs may not all be here.
         self._pool = pool
         self._excluded_stores = excluded_stores
         self._collection_requested = asyncio.Event()
@@ -89,6 +93,7 @@ class Maintenance:
                 await self.collector.collect_groups()  # The repair may need the space.
             with self._record_errors():
                 self._fingerprints = await self._storage.read_fingerprints()
+                self._incomplete_keys.update(self._jobs)
                 # In this order: every commit that an earlier incarnation acknowledged is then visible to the repair.
                 incarnation = await self._catalog.register_incarnation(self._replica.name)
                 await self._repair_jobs()
@@ -138,35 +143,51 @@ class Maintenance:
     async def _repair_jobs(self) -> None:
         """Raises the first error, but only after it has tried every job."""
         report_count = self._storage.damage.report_count
-        jobs = {get_result_group(job): job for job in await self._catalog.list_jobs()}
-        sealed_digests = await self._catalog.list_sealed_digests()
-        await self._reset_progress(jobs)
+        for key, retained in (await self._read_job_changes()).items():
+            self._apply_job_change(key, retained)
+        await self._reset_damaged_jobs()
         errors = []
 
-        async def repair_job(job: JobRecord) -> None:
+        async def repair_job(key: int) -> None:
             try:
-                await self._repair_job(job, list(sealed_digests.get(job.key, [])))
+                await self._repair_job(*self._jobs[key])
+                if self._jobs[key].job.state != "running":
+                    self._incomplete_keys.remove(key)
             except (ForerunError, OSError) as error:
                 errors.append(error)
 
-        await run_for_each(repair_job, reversed(jobs.values()), _CONCURRENT_JOBS)
+        await run_for_each(repair_job, sorted(self._incomplete_keys, reverse=True), _CONCURRENT_JOBS)
         self.disk_error = next((str(error) for error in errors if isinstance(error, DiskError)), "")
         if errors:
             raise errors[0]
         self.repaired_report_count = report_count
 
-    async def _reset_progress(self, jobs: dict[str, JobRecord]) -> None:
-        """Start again with the jobs that have damage, and drop the state of those that are gone."""
+    def _apply_job_change(self, key: int, retained: RetainedJob | None) -> None:
+        previous = self._jobs.pop(key, None)
+        if previous and not (retained and get_result_group(retained.job) == get_result_group(previous.job)):
+            self._discard_progress(get_result_group(previous.job))
+            self._incomplete_keys.discard(key)
+        if retained:
+            self._jobs[key] = retained
+            self._incomplete_keys.add(key)
+
+    async def _reset_damaged_jobs(self) -> None:
         self._stale_groups |= self._storage.damage.take_groups()  # UNGROUPED includes the index, so it affects all.
-        for group in {*self._cursors, *self._fingerprints, *self._lost_digests}:
-            if group in jobs and self._stale_groups.isdisjoint((group, get_parent_group(group), UNGROUPED)):
+        if not self._stale_groups:
+            return
+        for key, (job, _) in self._jobs.items():
+            if self._stale_groups.isdisjoint((group := get_result_group(job), get_parent_group(group), UNGROUPED)):
                 continue
-            if group in jobs and self._fingerprints.get(group):
+            if self._fingerprints.get(group):
                 await self._storage.create_group(group)
                 await self._storage.write_fingerprint(group, b"")
-            for table in (self._cursors, self._fingerprints, self._lost_digests):
-                table.pop(group, None)
+            self._discard_progress(group)
+            self._incomplete_keys.add(key)
         self._stale_groups.clear()
+
+    def _discard_progress(self, group: str) -> None:
+        for table in (self._cursors, self._fingerprints, self._lost_digests):
+            table.pop(group, None)
 
     async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
         group = get_result_group(job)
@@ -221,9 +242,10 @@ class Maintenance:
         while True:
             interval_s = REPAIR_INTERVAL_S
             with self._record_errors():
-                sealed_digests = await self._catalog.list_sealed_digests()
-                for job in reversed(await self._catalog.list_jobs()):
-                    await self._scrub_job(job, sealed_digests.get(job.key, []))
+                jobs = await self._catalog.follow_jobs()()
+                for retained in filter(None, reversed(jobs.values())):
+                    await self._scrub_job(*retained)
+                    await asyncio.sleep(min(len(jobs) * _SCRUB_PAUSE_PER_JOB_S, SCRUB_INTERVAL_S / len(jobs)))
                 interval_s = SCRUB_INTERVAL_S
             await asyncio.sleep(interval_s)
 

@@ -14,9 +14,10 @@ from forerun.sink.job_ids import check_job_id
 from forerun.sink.protocol import AppendBatch, FindPreviousJob, JobImage, JobProgress, LogEntry, RestoreJob
 from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSummary, PinSet
 from forerun.store import commands, tables
-from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements
+from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, RetainedJob
 from forerun.store.etcd.client import MAX_VALUE_BYTES
 from forerun.store.file_pins import export_pin_sets, mark_lost_pin_sets
+from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 
@@ -66,11 +67,13 @@ class Metadata:
                     return assignment.job, [log.summary for log in tables.list_log_states(records, assignment.job)]
         return None
 
-    async def list_sealed_digests(self) -> Mapping[int, list[bytes]]:
-        digests = defaultdict[int, list[bytes]](list)
-        for log_key, segments in (await self._records.read_records()).read_table(tables.SEGMENTS).items():
-            digests[tables.parse_log_key(log_key)[0]] += (segment.digest for segment in segments)
-        return dict(digests)
+    def follow_jobs(self) -> ChangeReader:
+        follower = JobFollower()
+
+        async def read_changes() -> dict[int, RetainedJob | None]:
+            return follower.read_changes(await self._records.read_records())
+
+        return read_changes
 
     async def get_job_image(self, job_id: str, has_pin_sets: bool = False) -> JobImage:
         records = await self._records.read_records()

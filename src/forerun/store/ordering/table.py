@@ -75,8 +75,13 @@ class RecordReader:
         return record
 
     def list_keys(self, table: Table[Any]) -> list[str]:
-        changes = {key: value for (name, key), value in self._changes.items() if name == table.name}
-        return sorted(key for key, value in (self._tables.get(table.name, {}) | changes).items() if value)
+        return sorted(self.copy_values(table))
+
+    def copy_values(self, table: Table[Any]) -> dict[str, bytes]:
+        """Return the encoded records, unverified."""
+        tables = {table.name: self._tables.get(table.name, {}).copy()}
+        apply_changes(tables, dict(self._changes))
+        return tables[table.name]
 
     def read_table(self, table: Table[T]) -> dict[str, T]:
         return {key: self.require_record(table, key) for key in self.list_keys(table)}
