@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from forerun.errors import ForerunError
 from forerun.net.address import parse_address
-from forerun.net.tls import Credentials, create_context
+from forerun.net.tls import Credentials, build_context, create_context
 
 
 class Sample(Struct, frozen=True):
@@ -17,6 +17,10 @@ class Sample(Struct, frozen=True):
     description: str
     value: float
     labels: dict[str, str] = {}
+
+
+def build_expiry_sample(expiry_time: float) -> Sample:
+    return Sample("certificate_expiry_timestamp_seconds", "When the first certificate in use expires.", expiry_time)
 
 
 @asynccontextmanager
@@ -46,6 +50,9 @@ async def serve_metrics(
     async def handle_scrape(request: web.Request) -> web.Response:
         return web.Response(body=generate_latest(registry), headers={"Content-Type": "text/plain; version=0.0.4"})
 
+    context = build_context(credentials, True)
+    # Selects the latest certificate for each connection.
+    context.sni_callback = lambda session, *_: setattr(session, "context", create_context(credentials, True))
     registry = CollectorRegistry()
     registry.register(SampleCollector())
     ProcessCollector(registry=registry)
@@ -55,7 +62,7 @@ async def serve_metrics(
     await runner.setup()
     try:
         try:
-            await web.TCPSite(runner, *parse_address(address), ssl_context=create_context(credentials, True)).start()
+            await web.TCPSite(runner, *parse_address(address), ssl_context=context).start()
         except OSError as error:
             raise ForerunError(f"cannot serve metrics on {address}: {error}") from error
         yield

@@ -96,7 +96,7 @@ def initialize_cluster(
 
 @app.command("renew")
 def renew_certificates(directory: Directory, valid_days: ValidDaysOption = DEFAULT_VALIDITY_DAYS) -> None:
-    """Issue new certificates from the same CAs. Nodes use them after a restart."""
+    """Issue new certificates, also after their expiry. Running nodes load them from their files."""
     issue_certificates(directory, valid_days)
 
 

@@ -24,7 +24,10 @@ from forerun.client.api import Client, generate_job_id
 from forerun.client.export.destinations import check_output_file
 from forerun.client.status.report import Report
 from forerun.client.submit.waiting import WaitTimeoutError
+from forerun.config import load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.net.expiry import describe_expiry, get_expiry_time, is_renewal_due
+from forerun.sink.blob_protocol import StoreFullError
 
 
 def submit_job(
@@ -58,12 +61,16 @@ def submit_job(
                 reuse=reuse or (),
                 on_preview=lambda preview: print_lines(preview.format_lines(), sys.stderr),
             )
+        except StoreFullError:
+            raise
         except ClusterUnavailableError as error:
             raise ClusterUnavailableError(
                 f"{error}\nThe job may still be recorded. Submitting it again with --job-id {job_id!r} is safe."
             ) from error
     print(job_id)
     print_lines((f"warning: {warning.message}" for warning in caught), sys.stderr)
+    if is_renewal_due(expiry_time := get_expiry_time(load_cluster_config(cluster).credentials)):
+        print(f"warning: {describe_expiry('this client', expiry_time)}", file=sys.stderr)
 
 
 def wait_for_job(

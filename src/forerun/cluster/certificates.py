@@ -25,8 +25,25 @@ class Authority(Struct, frozen=True):
 
 
 def create_authority(name: str) -> Authority:
-    key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    return _sign_authority(subject, ec.generate_private_key(ec.SECP256R1()))
+
+
+def extend_authority(authority: Authority, validity_days: float) -> Authority:
+    """Return a CA that lasts validity_days. It keeps its name and key, so old and new certificates stay compatible."""
+    certificate = x509.load_pem_x509_certificate(authority.certificate.encode())
+    if certificate.not_valid_after_utc > datetime.now(UTC) + timedelta(days=validity_days):
+        return authority
+    return _sign_authority(certificate.subject, _load_key(authority))
+
+
+def _load_key(authority: Authority) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(authority.private_key.encode(), None)
+    assert isinstance(key, ec.EllipticCurvePrivateKey)
+    return key
+
+
+def _sign_authority(subject: x509.Name, key: ec.EllipticCurvePrivateKey) -> Authority:
     key_usage = x509.KeyUsage(
         digital_signature=False,
         content_commitment=False,
@@ -51,8 +68,7 @@ def issue_credentials(
     authority: Authority, role: str, hosts: Iterable[str] = (), validity_days: float = DEFAULT_VALIDITY_DAYS
 ) -> Credentials:
     """Issue a certificate for both client and server use. hosts become its subject alternative names."""
-    authority_key = serialization.load_pem_private_key(authority.private_key.encode(), None)
-    assert isinstance(authority_key, ec.EllipticCurvePrivateKey)
+    authority_key = _load_key(authority)
     key = ec.generate_private_key(ec.SECP256R1())
     subject = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, str(role))])
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]

@@ -25,6 +25,7 @@ from forerun.config import NodeConfig, encode_json, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import raise_descriptor_limit
 from forerun.net.address import format_address, parse_address
+from forerun.net.expiry import describe_expiry, get_expiry_time
 from forerun.net.tls import Role
 from forerun.spare_files import replace_file
 
@@ -75,6 +76,8 @@ class LocalCluster:
         If this fails or is interrupted, the nodes that it started are stopped again.
         """
         size = self.create(options)
+        if (expiry_time := get_expiry_time(load_cluster_config(self.directory).credentials)) < time.time():
+            raise InvalidInputError(describe_expiry(f"the cluster in {self.directory}", expiry_time))
         started: list[NodeRecord] = []
         try:
             with lock_directory(self.directory):

@@ -13,6 +13,7 @@ import uvloop
 from msgspec import Struct
 
 from forerun.cluster.logs import create_log_handler
+from forerun.cluster.renewal import follow_renewals
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.locks import hold_lock_file
@@ -67,6 +68,8 @@ async def _serve_until_signal(config: ClusterConfig, node: NodeConfig) -> None:
     task = asyncio.create_task(resolve_name(_SERVERS[node.role])(config, node))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    renewals = asyncio.create_task(follow_renewals(config))
+    task.add_done_callback(lambda _: renewals.cancel())
     with suppress(asyncio.CancelledError):
         await task
 

@@ -4,9 +4,16 @@ import os
 from pathlib import Path
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
 from forerun.atomic import open_atomically
-from forerun.cluster.certificates import DEFAULT_VALIDITY_DAYS, Authority, create_authority, issue_credentials
+from forerun.cluster.certificates import (
+    DEFAULT_VALIDITY_DAYS,
+    Authority,
+    create_authority,
+    extend_authority,
+    issue_credentials,
+)
 from forerun.cluster.state import CLUSTER_LOCK_NAME
 from forerun.config import (
     FORMAT_VERSION,
@@ -73,7 +80,14 @@ def create_cluster_files(
 
 def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DAYS) -> None:
     """Write every role's file with a new key. The CAs stay, so nodes with old and new files accept each other."""
-    definition = read_json_file(directory / AUTHORITY_FILE_NAME, _ClusterDefinition)
+    stored = read_json_file(directory / AUTHORITY_FILE_NAME, _ClusterDefinition)
+    definition = replace(
+        stored,
+        authority=extend_authority(stored.authority, validity_days),
+        etcd_authority=extend_authority(stored.etcd_authority, validity_days),
+    )
+    if definition != stored:
+        write_json_file(directory / AUTHORITY_FILE_NAME, definition)
     hosts = dict.fromkeys([*(parse_address(store.address)[0] for store in definition.stores), "127.0.0.1", "localhost"])
     etcd_credentials = issue_credentials(definition.etcd_authority, "etcd", hosts, validity_days)
     etcd_files = EtcdCredentials(*_write_pem_files(directory, "etcd", etcd_credentials))

@@ -11,6 +11,7 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable
+from functools import cached_property
 from typing import Any, TypeVar
 
 from msgspec import DecodeError, msgpack
@@ -123,6 +124,10 @@ class Connection:
         self._loop.remove_writer(self._socket.fileno())
         self._socket.close()
         self._loop.call_soon(self._report_close)
+
+    @cached_property
+    def peer_expiry_time(self) -> float:
+        return ssl.cert_time_to_seconds(str((self._tls.getpeercert() or {})["notAfter"]))
 
     @property
     def is_sending(self) -> bool:

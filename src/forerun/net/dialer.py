@@ -4,14 +4,17 @@ import asyncio
 import logging
 import os
 import random
+import re
 import socket
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NoReturn
 
 from forerun.net.address import parse_address
 from forerun.net.connection import Connection
+from forerun.net.expiry import RENEWAL_ADVICE
 from forerun.net.handshake import perform_handshake
-from forerun.net.tls import Credentials, Role
+from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, Credentials, Role, get_current_credentials
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +42,7 @@ async def maintain_connection(
     backoff_s = _MIN_BACKOFF_S
     logged_reason = None
     while True:
+        presented = get_current_credentials(credentials)
         try:
             connection = await connect(address, credentials, role)
         except OSError as error:
@@ -47,6 +51,11 @@ async def maintain_connection(
             connected_at = loop.time()
             try:
                 on_connect(connection)
+                while not connection.is_closed and get_current_credentials(credentials) is presented:
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(RENEWAL_POLL_INTERVAL_S):
+                            await connection.wait_closed()
+                connection.close("the certificate was renewed")  # The peer reports the one that it was shown.
                 await connection.wait_closed()
             finally:
                 connection.close()
@@ -63,6 +72,8 @@ async def maintain_connection(
 def describe_error(error: Exception) -> str:
     if isinstance(error, OSError) and error.errno and str(error.strerror).startswith("Connect call failed"):
         return os.strerror(error.errno)  # asyncio's message omits the reason.
+    if re.search("certificate (has )?expired", str(error)):
+        return f"a certificate has expired; {RENEWAL_ADVICE}"
     return str(error) or "timed out"  # The TimeoutError of asyncio has no message.
 
 

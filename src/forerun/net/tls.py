@@ -11,6 +11,8 @@ from msgspec import Struct
 
 from forerun.errors import InvalidInputError
 
+RENEWAL_POLL_INTERVAL_S = 3.0
+
 
 class Role(StrEnum):
     STORE = "store"
@@ -30,8 +32,25 @@ class Credentials(Struct, frozen=True):
         return "Credentials(...)"  # Keeps private_key out of logs and tracebacks.
 
 
-@lru_cache(maxsize=16)
+_renewals: dict[Credentials, Credentials] = {}
+
+
+def renew_credentials(original: Credentials, renewed: Credentials) -> None:
+    """Use renewed in place of original for every later connection of this process. Raises InvalidInputError."""
+    build_context(renewed, True)
+    _renewals[original] = renewed
+
+
+def get_current_credentials(original: Credentials) -> Credentials:
+    return _renewals.get(original, original)
+
+
 def create_context(credentials: Credentials, server_side: bool) -> ssl.SSLContext:
+    """Return a shared context with the latest renewal of credentials."""
+    return _build_shared_context(get_current_credentials(credentials), server_side)
+
+
+def build_context(credentials: Credentials, server_side: bool) -> ssl.SSLContext:
     """Return a TLS 1.3 context that accepts only peers certified by the cluster's CA."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server_side else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
@@ -46,6 +65,9 @@ def create_context(credentials: Credentials, server_side: bool) -> ssl.SSLContex
     except (OSError, ValueError) as error:
         raise InvalidInputError(f"invalid TLS credentials: {error}") from error
     return context
+
+
+_build_shared_context = lru_cache(maxsize=16)(build_context)
 
 
 @contextmanager

@@ -17,6 +17,7 @@ from msgspec import msgpack
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.machine import fix_mmap_threshold
+from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.early_start import StartSources
 from forerun.messages.fingerprints import GetFingerprints
@@ -24,9 +25,10 @@ from forerun.messages.peer import PeerHello, PeerMessage, split_frames
 from forerun.messages.status import ExplainTasks, GetCommittedTasks, GetStatus
 from forerun.messages.stored_outputs import StoreOutputs
 from forerun.messages.worker import FromWorker, Hello, PartitionKey, ToWorker
-from forerun.metrics import serve_metrics
+from forerun.metrics import Sample, build_expiry_sample, serve_metrics
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
+from forerun.net.expiry import get_expiry_time
 from forerun.net.listener import Listener
 from forerun.net.reader_group import ReaderGroup
 from forerun.net.rpc import RpcServer
@@ -98,6 +100,7 @@ class SchedulerServer:
         config, node, core = self._config, self._node, self._core
         rpc = RpcServer()
         rpc.register(GetStatus, lambda request: build_status(core, request), [Role.CLIENT])
+        rpc.register(GetCertificateExpiries, lambda _: self._get_expiry_times(), [Role.CLIENT])
         rpc.register(ExplainTasks, lambda request: explain_tasks(core, request), [Role.CLIENT])
         rpc.register(GetCommittedTasks, partial(encode_committed_tasks, core), [Role.CLIENT])
         rpc.register(GetFingerprints, self._fingerprints.query_workers, [Role.CLIENT])
@@ -116,12 +119,19 @@ class SchedulerServer:
                     )
             for routine in self._watch_assignments, self._exchange_heartbeats, self._report_status, self._run_ticks:
                 self._tasks.create_task(routine())
-            async with serve_metrics(node.metrics_address, config.credentials, lambda: collect_samples(core)):
+            async with serve_metrics(node.metrics_address, config.credentials, self._collect_samples):
                 try:
                     await self._stopped
                 except asyncio.CancelledError:
                     core.announce_departure()
                     raise
+
+    def _get_expiry_times(self) -> dict[str, float]:
+        workers = {name: connection.peer_expiry_time for name, connection in self._workers.by_name.items()}
+        return {self._node.name: get_expiry_time(self._config.credentials), **workers}
+
+    def _collect_samples(self) -> list[Sample]:
+        return [*collect_samples(self._core), build_expiry_sample(min(self._get_expiry_times().values()))]
 
     def _greet_peer(self, connection: Connection) -> None:
         self._peers.accept_connection(connection)

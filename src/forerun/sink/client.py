@@ -8,7 +8,7 @@ from contextlib import AbstractAsyncContextManager, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -37,6 +37,8 @@ from forerun.sink.uploads import hold_uploads
 
 if TYPE_CHECKING:
     from forerun.job.compile.compiler import CompiledJob
+
+T = TypeVar("T")
 
 _STATUS_TIMEOUT_S = 1.0
 _HEARTBEAT_TIMEOUT_S = 2.0
@@ -163,6 +165,12 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             job, summaries = await self._pool.run_on_any(poll_job)
             if job.state != "running" or time.monotonic() >= deadline:
                 return job, summaries
+
+    async def call_stores(self, request: Struct, reply_type: type[T]) -> list[T]:
+        """Return the replies of the stores that answer in time. Needs no majority."""
+        calls = (link.client.call(request, reply_type, _STATUS_TIMEOUT_S) for link in self._pool.links.values())
+        replies = await asyncio.gather(*calls, return_exceptions=True)
+        return [reply for reply in replies if not isinstance(reply, BaseException)]
 
     async def get_store_statuses(self) -> list[StoreStatus]:
         """Return the status of every store. Needs no majority."""

@@ -15,7 +15,9 @@ from forerun.concurrency import run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import retain_transfer_buffers
-from forerun.metrics import Sample, serve_metrics
+from forerun.messages.certificates import GetCertificateExpiries
+from forerun.metrics import Sample, build_expiry_sample, serve_metrics
+from forerun.net.expiry import get_expiry_time
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -28,6 +30,7 @@ from forerun.store import commands, tables
 from forerun.store.assignments import follow_deletions, wait_for_assignments, wait_for_job_end
 from forerun.store.blob_service import BlobService
 from forerun.store.coordinator import Coordinator
+from forerun.store.etcd.credentials import read_expiry_time
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import find_etcd
 from forerun.store.file_pins import RecordVotes
@@ -69,6 +72,7 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
 class _Store:
     def __init__(self, config: ClusterConfig, node: NodeConfig, pool: StorePool, ordering: OrderingService) -> None:
         self.server = RpcServer()
+        self._config = config
         self._node = node
         self._store_index = list(pool.links).index(node.name)
         self._ordering = ordering
@@ -116,6 +120,7 @@ class _Store:
             Sample("store_appends_total", "Commits that this store coordinated.", coordinator.append_count),
             Sample("store_append_seconds_total", "Total duration of those commits.", coordinator.append_seconds),
             Sample("store_fenced_appends_total", "Commits refused for an old epoch or run.", coordinator.fenced_count),
+            build_expiry_sample(self._get_expiry_time()),
             *self._ordering.get_samples(),
             *self._blobs.get_samples(),
         ]
@@ -125,6 +130,7 @@ class _Store:
         register = self.server.register
         register(protocol.ProbeStore, lambda _: self._get_state()[0] in ("ready", "full"), set(Role))
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
+        register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, _CLIENTS)
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
         register(protocol.ExcludeStores, self._exclude_stores, _CLIENTS)
 
@@ -179,6 +185,10 @@ class _Store:
         if problem := self._blobs.describe_problem():
             return "faulty" if self._blobs.has_caught_up else "catching up", problem
         return "ready", "; ".join(filter(None, [ordering.damage_log.describe_repair(), self._blobs.describe_damage()]))
+
+    def _get_expiry_time(self) -> float:
+        assert self._config.etcd_credentials
+        return min(get_expiry_time(self._config.credentials), read_expiry_time(self._config.etcd_credentials))
 
     def _is_ready(self) -> bool:
         return self._get_state()[0] == "ready"

@@ -7,7 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from forerun.client.status.notices import Notice, describe_open_incidents, rank_node_name
+from forerun.client.status.notices import Notice, describe_certificates, describe_open_incidents, rank_node_name
 from forerun.client.status.report import Report
 from forerun.config import ClusterConfig
 from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus
@@ -43,6 +43,7 @@ def build_cluster_status(
     schedulers: list[SchedulerStatus],
     jobs: list[Report] | None,
     incidents: Iterable[Incident],
+    expiry_times: dict[str, float],
 ) -> ClusterStatus:
     """incidents are those of the running jobs, which know when a fault began."""
     now, workers = time.time(), _merge_workers(schedulers)
@@ -59,7 +60,12 @@ def build_cluster_status(
     node_notices = describe_open_incidents(update_incidents(open_incidents.values(), health), now)
     problems = [*(describe_store_outage(stores) if jobs is None else ()), *_list_problems(schedulers, workers)]
     notices = sorted(
-        [*node_notices, *_list_space_notices(stores), *_list_job_notices(jobs or [], now)],
+        [
+            *node_notices,
+            *_list_space_notices(stores),
+            *describe_certificates(expiry_times),
+            *_list_job_notices(jobs or [], now),
+        ],
         key=lambda notice: notice.kind not in ("outage", "input-mismatch"),
     )
     return ClusterStatus(stores, summaries, workers, jobs, problems, notices)

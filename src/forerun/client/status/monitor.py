@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import ChainMap
 from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
 from typing import Any, NamedTuple, NoReturn, TypeVar
@@ -15,15 +16,17 @@ from forerun.client.reading.commits import iterate_batches
 from forerun.client.status.cluster import ClusterStatus, build_cluster_status, describe_store_outage
 from forerun.client.status.eta import estimate_remaining_s
 from forerun.client.status.failures import FailureLog, summarize_causes
-from forerun.client.status.notices import describe_incidents
+from forerun.client.status.notices import CLIENT_NAME, describe_incidents
 from forerun.client.status.report import Report, build_report
 from forerun.client.status.steps import summarize_steps
 from forerun.concurrency import discard_tasks, run_until_first
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
+from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.status import GetStatus, SchedulerStatus
 from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
 from forerun.monitoring.incidents import Incident, assess_health, has_majority
+from forerun.net.expiry import get_expiry_time
 from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
@@ -95,6 +98,13 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         stores, schedulers = self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus)
         return NodeStatuses(*await asyncio.gather(stores, schedulers))
 
+    async def _query_expiry_times(self) -> dict[str, float]:
+        request, reply_type = GetCertificateExpiries(), dict[str, float]
+        stores, schedulers = await asyncio.gather(
+            self.sink.call_stores(request, reply_type), self.call_schedulers(request, reply_type)
+        )
+        return dict(ChainMap({CLIENT_NAME: get_expiry_time(self._config.credentials)}, *stores, *schedulers))
+
     async def read_unless_outage(self, read: Coroutine[Any, Any, T]) -> T:
         """Await a read of the sink. Without a majority of stores, raise ClusterUnavailableError instead of retrying."""
         return await run_until_first(read, self._raise_on_outage())
@@ -113,6 +123,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
     async def get_cluster_status(self, ended_job_limit: int | None = DEFAULT_ENDED_JOB_LIMIT) -> ClusterStatus:
         """Return every node, every running job, and the latest ended_job_limit other jobs. Needs no majority."""
         querying = asyncio.create_task(self.query_nodes(GetStatus(include_workers=True)))
+        expiry_query = asyncio.create_task(self._query_expiry_times())
         incidents: list[Incident] = []
 
         async def read_report(job: JobRecord) -> Report | None:
@@ -134,9 +145,9 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             reports = None
             with suppress(ClusterUnavailableError):
                 reports = await self.read_unless_outage(read_reports())
-            return build_cluster_status(self._config, *await querying, reports, incidents)
+            return build_cluster_status(self._config, *await querying, reports, incidents, await expiry_query)
         finally:
-            discard_tasks([querying])
+            discard_tasks([querying, expiry_query])
 
     # Jobs
 

@@ -6,8 +6,10 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from forerun.monitoring.incidents import MERGE_INTERVAL_S, Incident, IncidentKind
+from forerun.net.expiry import describe_expiry, is_renewal_due
 
 MAX_NAMED_NODES = 3
+CLIENT_NAME = "this client"
 
 _TEMPLATES: dict[IncidentKind, str] = {
     "outage": "No majority of stores: nothing can commit",
@@ -67,12 +69,25 @@ def describe_open_incidents(incidents: Iterable[Incident], now: float) -> list[N
     ]
 
 
+def describe_certificates(expiry_times: dict[str, float]) -> list[Notice]:
+    """Return a notice if any of expiry_times, which are by node name, is near or past."""
+    due = [name for name, expiry_time in expiry_times.items() if is_renewal_due(expiry_time)]
+    if not due:
+        return []
+    due.sort(key=lambda name: (expiry_times[name], rank_node_name(name)))
+    text = describe_expiry(_join_names(due), expiry_times[due[0]])
+    return [Notice("certificate", text, [name for name in due if name != CLIENT_NAME])]
+
+
+def _join_names(names: list[str]) -> str:
+    omitted_count = len(names) - MAX_NAMED_NODES
+    return ", ".join(names[:MAX_NAMED_NODES]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
+
+
 def _create_notice(incidents: list[Incident], started_at: float | None) -> Notice:
     details = {incident.node: incident.detail for incident in incidents if incident.node}
     nodes = sorted(details, key=rank_node_name)
-    names = ", ".join(f"{node} ({details[node]})" if details[node] else node for node in nodes[:MAX_NAMED_NODES])
-    if len(nodes) > MAX_NAMED_NODES:
-        names += f" and {len(nodes) - MAX_NAMED_NODES:,} more"
+    names = _join_names([f"{node} ({details[node]})" if details[node] else node for node in nodes])
     kind = incidents[0].kind
     text = _TEMPLATES[kind].format(count=f"{len(nodes):,}", s="s" * (len(nodes) > 1), nodes=names)
     return Notice(kind, text, nodes, started_at, max(incident.ended_at or 0 for incident in incidents) or None)

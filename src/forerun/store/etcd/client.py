@@ -1,7 +1,6 @@
 """A client of the local etcd member's JSON gateway."""
 
 import asyncio
-import ssl
 import time
 from collections.abc import AsyncGenerator, Callable, Coroutine
 from typing import Any, TypeVar
@@ -13,6 +12,7 @@ from msgspec import DecodeError, Struct, field, json
 from forerun.concurrency import BackgroundTasks
 from forerun.config import EtcdCredentials
 from forerun.errors import ClusterUnavailableError
+from forerun.store.etcd.credentials import get_client_context
 
 T = TypeVar("T")
 
@@ -112,12 +112,10 @@ class EtcdClient:
     """Every method raises EtcdError. msgspec encodes bytes as base64, as the gateway expects."""
 
     def __init__(self, port: int, credentials: EtcdCredentials) -> None:
-        context = ssl.create_default_context(cafile=credentials.ca_file)
-        context.load_cert_chain(credentials.certificate_file, credentials.key_file)
         self._session = aiohttp.ClientSession(
             f"https://127.0.0.1:{port}",
             # aiohttp reuses connections in turn, so with its 15 s default a burst's connections would never expire.
-            connector=_ShieldedConnector(ssl=context, limit=128, keepalive_timeout=3),
+            connector=_ShieldedConnector(ssl=get_client_context(credentials), limit=128, keepalive_timeout=3),
             timeout=aiohttp.ClientTimeout(),
             cookie_jar=aiohttp.DummyCookieJar(),
             read_bufsize=64 << 20,  # Bounds one line of a watch.

@@ -17,6 +17,7 @@ from forerun.errors import InvalidInputError
 from forerun.net.address import format_address
 from forerun.programs import find_program
 from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdError
+from forerun.store.etcd.credentials import follow_files
 
 T = TypeVar("T")
 
@@ -89,6 +90,7 @@ class EtcdLauncher:
     def __init__(self, program: EtcdProgram, store: Member, listen_host: str, credentials: EtcdCredentials) -> None:
         self.peer_url = get_peer_url(store)
         self._program = program.path
+        self._credentials = credentials
         client_url = f"https://127.0.0.1:{store.etcd_client_port}"
         tls_flags: dict[str, object] = {
             "client-cert-auth": "true",
@@ -110,7 +112,12 @@ class EtcdLauncher:
 
     async def run_etcd(self, flags: dict[str, object], operate: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Run etcd until operate returns. If etcd exits first, cancel operate and raise EtcdError."""
-        return await _run_process(self._program, self._client_flags | self._peer_flags | flags, None, operate)
+        return await _run_process(
+            self._program,
+            self._client_flags | self._peer_flags | flags,
+            None,
+            lambda: run_until_first(follow_files(self._credentials), operate()),
+        )
 
     async def run_isolated_etcd(self, directory: Path, operate: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Like run_etcd, for directory's member as a cluster of one. It has no peer port and no peer certificate."""

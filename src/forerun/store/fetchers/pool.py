@@ -14,11 +14,13 @@ from functools import partial
 from typing import NoReturn
 
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.concurrency import BackgroundTasks, run_until_first
 from forerun.machine import get_core_count
 from forerun.net.dialer import describe_error
 from forerun.net.framing import HEADER_BYTES, encode_frame
+from forerun.net.tls import get_current_credentials
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.fetchers.messages import (
     HEARTBEAT_INTERVAL_S,
@@ -138,9 +140,13 @@ class _Fetcher:
                 await process.wait()
 
     async def _send_requests(self, requests: asyncio.Queue[FetchBlobs], writer: asyncio.StreamWriter) -> NoReturn:
-        writer.write(encode_frame(self._config))
+        credentials = get_current_credentials(self._config.credentials)
+        writer.write(encode_frame(replace(self._config, credentials=credentials)))
         while True:
-            writer.write(encode_frame(await requests.get()))
+            request = await requests.get()
+            if get_current_credentials(self._config.credentials) is not credentials:
+                raise ConnectionError("its certificate was renewed")
+            writer.write(encode_frame(request))
             await writer.drain()
 
     async def _receive_results(self, connection: socket.socket, thread: ThreadPoolExecutor) -> NoReturn:

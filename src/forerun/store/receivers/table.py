@@ -15,7 +15,7 @@ from forerun.concurrency import BackgroundTasks
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import RpcServer
-from forerun.net.tls import Credentials, Role
+from forerun.net.tls import Credentials, Role, get_current_credentials
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
 from forerun.sink.upload_stream import STALL_TIMEOUT_S, STREAM_MARKER, TOKEN_BYTES
 from forerun.store.etcd.process import set_parent_death_signal
@@ -58,7 +58,9 @@ class ReceiverTable:
             raise ClusterUnavailableError(f"{MAX_RECEIVERS} upload streams are open")
         next_address = request.next_store and self._config.get_member(request.next_store).address
         receiver = self._receivers[request.token] = _Receiver(self._temporary_directory / request.token.hex())
-        task = self._tasks.start_task(receiver.run_process(self._config.credentials, request.token, next_address))
+        task = self._tasks.start_task(
+            receiver.run_process(get_current_credentials(self._config.credentials), request.token, next_address)
+        )
         task.add_done_callback(lambda _: self._receivers.pop(request.token))
 
     async def _install_blob(self, request: InstallReceivedBlob) -> None:

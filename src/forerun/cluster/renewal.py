@@ -1,0 +1,23 @@
+"""Lets a running node take over a renewed certificate from its configuration file."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from forerun.config import ClusterConfig, load_cluster_config
+from forerun.errors import InvalidInputError
+from forerun.net.tls import RENEWAL_POLL_INTERVAL_S, get_current_credentials, renew_credentials
+
+logger = logging.getLogger(__name__)
+
+
+async def follow_renewals(config: ClusterConfig) -> None:
+    """Run until cancelled. Ignores a file that is missing or incomplete, or belongs to another cluster or role."""
+    while config.path:
+        await asyncio.sleep(RENEWAL_POLL_INTERVAL_S)
+        with suppress(InvalidInputError):
+            latest = await asyncio.to_thread(load_cluster_config, config.path, config.role)
+            is_same_owner = (latest.cluster_id, latest.role) == (config.cluster_id, config.role)
+            if is_same_owner and latest.credentials != get_current_credentials(config.credentials):
+                renew_credentials(config.credentials, latest.credentials)
+                logger.info("loaded a new certificate from %s", config.path)
