@@ -39,9 +39,9 @@ class InProcessCluster:
         scheduler_effects = SimpleNamespace(
             get_time=time.monotonic,
             get_wall_time=time.time,
-            get_busy_time=time.thread_time,
             send_to_worker=self._send_to_worker,
             is_sending=lambda _: False,
+            count_stores=lambda: 3,
             load_partition=self._load_partition,
             append_batch=self._append_batch,
         )

@@ -55,7 +55,9 @@ MUTATIONS = {
         "partition/edges/handler", "if tasks.get_attempt_id(each) not in current_ids", ""
     ),
     "snapshot-omits-running-attempts": edit_source("partition/edges/handler", ".union(snapshot.running_ids)", ""),
-    "audit-in-same-domain": edit_source("placement/selection", "yield {excluded_domain}\n", "yield set()\n"),
+    "audit-in-same-domain": edit_source(
+        "placement/selection", "[excluded_domain, *domains[start:]]", "domains[start:]"
+    ),
     "accept-results-from-one-domain": edit_source(
         "partition/state/attempts", "partner.domain != site.domain and partner.worker != site.worker", "True"
     ),
@@ -78,7 +80,11 @@ MUTATIONS = {
     "never-report-consumed": edit_source(
         "partition/edges/imports", "self._send_if_synchronized(partition, Consumed(tasks))", "pass"
     ),
-    "ignore-memory": edit_source("worker/slots/machine", " or dispatch.memory_mb > self._free_memory_mb", ""),
+    "ignore-memory": edit_source(
+        "worker/slots/machine",
+        " or dispatch.memory_mb > self._free_memory_mb:\n                self",
+        ":\n                self",
+    ),
     "revoke-in-every-job": edit_source("worker/slots/machine", "partition.key.job_key == job_key and ", ""),
     # Adoption
     "adopt-logged-supersession": edit_source(

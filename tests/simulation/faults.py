@@ -174,7 +174,7 @@ class RandomFaults:
         self._loop.call_later(duration_s, self._cluster.start_node, name)
 
     def _offer_partition(self, _duration_s):
-        """Hand a partition over, as an overloaded scheduler does."""
+        """Hand a partition over at any moment."""
         schedulers = [each for each in self._cluster.list_schedulers() if not each.is_paused]
         if len(schedulers) > 1:
             owner, target = self._rng.sample(schedulers, 2)

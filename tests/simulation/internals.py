@@ -42,7 +42,8 @@ SMALL_LIMITS = {
     "MAX_STARTS_PER_STEP": 2,
     "MAX_INLINE_INPUT_BYTES": 96,
     "RETAINED_REVOCATION_COUNT": 1,
-    "MAX_LOOKAHEAD_COUNT": 2,
+    "MAX_UNFIT_COUNT": 2,
+    "MAX_DEMAND_COUNT": 2,
     "MAX_PUBLICATION_BLOBS": 2,
     "MAX_BATCH_FILES": 2,
     "MAX_MESSAGE_BYTES": 50,
@@ -182,7 +183,7 @@ def find_scheduler_leaks(core):
         partitions=list(core.partitions.claims),
         waiting=executions.waiting.execution_count,
         executions=[name for name, assigned in executions.by_worker.items() if assigned],
-        reservations=[name for name, load in core.tables.loads.by_name.items() if load.cpus or load.memory_mb],
+        demands=[load.worker.name for load, asked in core.tables.demands._asked.items() if asked],
         mounts=core.tables.registry.mounts,
         early_offers=core._early_starter.offers,
     )

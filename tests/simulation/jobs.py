@@ -128,6 +128,7 @@ class Job:
         environment=None,
         tools=b"v1",
         day=0,
+        priority=0,
         **options,
     ):
         header = {"inject": {"audit_failure_rate": audit_failure_rate, "seed": injection_seed}, "mounts": list(mounts)}
@@ -135,6 +136,7 @@ class Job:
         self.lines = lines
         self.tools = tools  # The fingerprint of the workers' programs.
         self.day = day
+        self.priority = priority
         self.reuse_plans = []  # Encoded.
         self.speculation = speculation
         self.manifest = manifest = compiled.manifest

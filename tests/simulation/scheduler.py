@@ -43,7 +43,6 @@ class SchedulerProcess(Process):
         self.core = Scheduler(name, self._incarnation, cluster.scheduler_names, self)
         self.checker = SchedulerChecker(self.core, cluster)
         self.append_delay_s = 0  # Added to the time that an append takes to reach the sink.
-        self.busy_s = 0.0
         self._endpoints = {}  # By peer name, from its first message on.
         self._operations = {}  # Routines by partition key.
         self._timers = []
@@ -227,9 +226,6 @@ class SchedulerProcess(Process):
 
     def get_wall_time(self):
         return self.loop.now + self._wall_clock_offset_s
-
-    def get_busy_time(self):
-        return self.busy_s
 
     def send_to_worker(self, worker, messages):
         self.checker.defer_check(self.checker.check_sent_frame, self._endpoints[worker], list(messages))

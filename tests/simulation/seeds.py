@@ -76,7 +76,9 @@ def _submit_new_jobs(feature_rng, early_rng, cluster, rng, is_slow, interval_s):
     max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
     for index in range(rng.choice([1, 1, 1, 1, 2, 3])):
         delay_s = rng.uniform(0, interval_s) if index else 0
-        draw_submission(cluster, early_rng, draw_job(rng, feature_rng, max_cpus, is_slow), delay_s, interval_s)
+        job = draw_job(rng, feature_rng, max_cpus, is_slow)
+        job.priority = Random(job.manifest.content_digest).choice([0, 0, 1, -1])
+        draw_submission(cluster, early_rng, job, delay_s, interval_s)
 
 
 def _submit_next_night(jobs, cluster, rng, _is_slow, _interval_s):

@@ -84,6 +84,7 @@ class Sink:
             run=1,
             submit_s=0,
             submitted_at=self._loop.now,
+            priority=job.priority,
         )
         self._loop.trace_event(
             "job", key, "is submitted:", [(task, [each.id for each in task.inputs]) for task in job.tasks]

@@ -99,13 +99,10 @@ class PeerHello(Message):
     name: str
 
 
-class Demand(Message):
-    """What the sender could do with slots. All schedulers derive their shares from the same demands."""
+class Progress(Message):
+    """For each partition that the sender owns, one more than the number of tasks that have no output yet."""
 
-    slot_count: int  # Slots that it could fill now.
-    remaining_counts: dict[int, int]  # Job key -> tasks that have no output yet.
-    utilization: float = 0  # The share of its time that it is busy.
-    task_cost_s: float = 0  # Its busy time per task, or 0 if unknown.
+    remaining_counts: list[tuple[PartitionKey, int]]
 
 
 class Offer(Message):
@@ -142,12 +139,14 @@ class PeerPong(Message):
 
 
 class Preempt(Message):
-    """Asks for one slot of the worker that a speculative execution occupies, because an audit is starved there."""
+    """Asks for one speculative execution to be stopped, because an audit or a recomputation cannot start."""
 
-    worker: str
+    workers: list[str]  # Where it could run.
+    priority: int  # Of its job.
+    waited_s: float
 
 
-PeerMessage = Envelope | PeerHello | Demand | Offer | Leaving | HubAliases | StepCosts | Ping | PeerPong | Preempt
+PeerMessage = Envelope | PeerHello | Progress | Offer | Leaving | HubAliases | StepCosts | Ping | PeerPong | Preempt
 
 
 def split_frames(messages: Iterable[PeerMessage]) -> Iterator[list[Raw]]:

@@ -6,6 +6,7 @@ the two sides.
 
 from collections.abc import Iterable
 from enum import IntEnum
+from math import inf
 from typing import Annotated, NamedTuple
 
 from msgspec import Meta, Struct
@@ -20,6 +21,11 @@ PRIMARY = 0
 AUDIT = 1
 RECOMPUTE = 2  # Reproduces the lost output of a verified attempt.
 COMPARE = 3  # Describes how two outputs differ.
+
+# The *horizon* is the work that is queued behind a slot. It covers a round trip, and lets frames carry many records.
+MIN_HORIZON_S = 0.2
+URGENT_HORIZON_S = 0.02  # An urgent execution rather waits for the next free slot of any worker.
+WIDE_INPUT_COUNT = 64  # A task with this many inputs is a *wide join*.
 
 
 class PartitionKey(NamedTuple):
@@ -73,10 +79,99 @@ class Dispatch(Message):
     role: int
     first_execution: int
     entries: list[DispatchEntry]
-    urgent: bool = False
+    urgent: bool = False  # It overtakes the queued executions of its priority, and is reported at once.
     cpus: int = 1
     memory_mb: int = 0
     early_key: int = 0  # Claims that early execution for the only entry, if the two are identical.
+    priority: int = 0  # The job's.
+    duration_s: float = inf  # The mean estimate for an entry. Infinite if it is unknown.
+    horizon_s: float = MIN_HORIZON_S
+
+    @property
+    def weight(self) -> float:
+        """The part of the horizon for which an entry occupies its slots. It is 1 for a *long* execution."""
+        return min(self.duration_s / self.horizon_s, 1.0)
+
+
+class Rank(NamedTuple):
+    """Free capacity serves the lowest rank first."""
+
+    negated_priority: int
+    stage: int  # Hubs and retries, then the remaining executions of open attempts, then new attempts.
+    abundance: int  # The base 2 logarithm, rounded up, of the share of all slots that such executions could use.
+
+
+class DemandKey(NamedTuple):
+    """A class of executions that wait for a worker."""
+
+    rank: Rank
+    partition_key: PartitionKey
+    urgent: bool  # As in Dispatch.
+    cpus: int
+    memory_mb: int
+
+
+class Demand(NamedTuple):
+    key: DemandKey
+    lead: int  # Of a job's partitions, that with the lowest lead is furthest behind without this worker.
+    max_duration_s: float  # An estimate for the first execution.
+    reserves: bool  # While the executions do not fit, later ones may not delay them.
+
+
+class Demands(Message):
+    """Replaces the sender's demands, in its order of preference. A Grant for a demand that is omitted lapses."""
+
+    demands: list[Demand]
+
+
+class Grant(Message):
+    """The capacity that a worker offers a scheduler, until its next Grant. Each side deducts every later Dispatch.
+
+    A credit is what remains of a resource, averaged over the horizon, after the running and queued executions.
+    """
+
+    idle_slots: int
+    slots: int  # This and memory_mb exclude what long executions and reservations hold.
+    memory_mb: int
+    slot_credit: float
+    memory_credit: float
+    memory_mb_per_slot: float
+    max_duration_s: float = inf  # Finite if the capacity is reserved from then on.
+    is_fillable: bool = True  # Otherwise it admits only short executions whose inputs the worker holds.
+    demand: DemandKey | None = None  # Whom it serves. None if no demand fits: every scheduler then gets it.
+    dispatch_count: int = 0  # The connection's Dispatch and StartEarly messages that are already deducted.
+
+    @classmethod
+    def from_capacity(cls, slots: int, memory_mb: int) -> "Grant":
+        return cls(slots, slots, memory_mb, slots, memory_mb, memory_mb / slots)
+
+    def has_space(self, cpus: int, memory_mb: int) -> bool:
+        return cpus <= self.slots and (memory_mb <= self.memory_mb or not memory_mb)
+
+    def count_space(self, cpus: int, memory_mb: int) -> int:
+        """Return how many long executions of that size fit."""
+        return max(min(self.slots // cpus, self.memory_mb // memory_mb if memory_mb else self.slots), 0)
+
+    def compute_credit(self, cpus: int, memory_mb: int) -> float:
+        """Return the total weight of such executions that the resource of which they need most still admits."""
+        if memory_mb > cpus * self.memory_mb_per_slot:
+            return self.memory_credit / memory_mb
+        return self.slot_credit / cpus
+
+    def can_admit(self, cpus: int, memory_mb: int) -> bool:
+        return self.has_space(cpus, memory_mb) and self.compute_credit(cpus, memory_mb) > 0
+
+    def mark_lapsed(self) -> None:
+        self.is_fillable, self.demand = False, None
+
+    def deduct_executions(self, cpus: int, memory_mb: int, weight: float) -> None:
+        """cpus and memory_mb are the executions' totals."""
+        self.idle_slots -= cpus
+        self.slot_credit -= cpus * weight
+        self.memory_credit -= memory_mb * weight
+        if weight >= 1:
+            self.slots -= cpus
+            self.memory_mb -= memory_mb
 
 
 class StartEarly(Message):
@@ -119,12 +214,6 @@ class Cancel(Message):
     executions: list[int]
     partition_key: PartitionKey | None = None
     cause: Cause | None = None
-
-
-class Recall(Message):
-    """Asks for those of the executions that have not started. They come back in Report.returned."""
-
-    executions: list[int]
 
 
 class Discard(Message):
@@ -286,10 +375,9 @@ class Mounts(Message):
 
 
 class Occupancy(Message):
-    """The worker's long-running executions."""
+    """The receiver's long-running executions on the worker."""
 
-    foreign_slots: int  # Slots that other schedulers' executions occupy.
-    elapsed_s: dict[int, float]  # This scheduler's executions.
+    elapsed_s: dict[int, float]
 
 
 class Contained(Message):
@@ -338,7 +426,7 @@ ToWorker = (
     | Dispatch
     | Revoke
     | Cancel
-    | Recall
+    | Demands
     | Discard
     | CacheMessage
     | Ping
@@ -352,6 +440,7 @@ FromWorker = (
     | Replicated
     | Mounts
     | Occupancy
+    | Grant
     | Contained
     | RetainedJobs
     | Draining

@@ -1,34 +1,54 @@
-"""Assigns waiting executions to workers, and launches attempts while workers have capacity."""
+"""Fills the workers' grants with the best waiting executions and new attempts, and asks for capacity for the rest."""
 
+from bisect import bisect_left
 from collections import Counter
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
+from itertools import accumulate, islice, takewhile
+from math import ceil, inf, log2
+from typing import NamedTuple
 
-from forerun.messages.worker import AUDIT, PRIMARY, Dispatch, PartitionKey
-from forerun.partition.reactor import PartitionReactor
+from msgspec.structs import replace
+
+from forerun.messages.worker import (
+    AUDIT,
+    MIN_HORIZON_S,
+    PRIMARY,
+    URGENT_HORIZON_S,
+    DemandKey,
+    Dispatch,
+    Grant,
+    PartitionKey,
+    Rank,
+)
 from forerun.partition.state.attempts import Attempt
-from forerun.placement.affinity import take_local_batches
+from forerun.placement.demands import Backlog, Backlogs
 from forerun.placement.disk import DiskPressure
-from forerun.placement.hubs import find_idle_worker, is_hub
 from forerun.placement.loads import WorkerLoad
-from forerun.placement.selection import Candidates
+from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.placement.waiting import NEW, GroupKey
+from forerun.placement.waiting import NEW, URGENT, GroupKey
 
-# A job that is this small, and this much smaller than the largest, overtakes the executions that are prefetched.
-SMALL_JOB_TASK_COUNT = 10_000
-SMALL_JOB_FRACTION = 0.1
-# How many attempts that wait for a larger worker a partition launches, in search of one that fits a free worker.
-MAX_LOOKAHEAD_COUNT = 1024
-MAX_AUDIT_BACKLOG_WINDOWS = 2
+MAX_UNFIT_COUNT = 1024  # Of a class that no two domains can run. Its open attempts show why the job waits.
+MAX_AUDIT_BACKLOG_HORIZONS = 2
 MAX_UNSENT_WIDE_INPUTS = 16_384
-REPORT_INTERVAL_FRACTION = 0.08  # Of the work that is queued behind a slot.
+MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
+REPORT_INTERVAL_FRACTION = 0.08  # Of the horizon.
+# The workers of a job's other partitions are used only after this many times the duration of the transfer that they
+# would need. Otherwise the first of several references would go to every worker.
+SPREAD_DELAY_FACTOR = 3
+
+
+class _Group(NamedTuple):
+    """Waiting executions or ready tasks, and where they may run."""
+
+    key: GroupKey
+    partition: Partition
+    demand: DemandKey
+    candidates: Candidates
 
 
 class Dispatcher:
-    """Every execution passes through the waiting queue, which is served before anything is launched.
-
-    Idle slots are filled first and prefetch queues second.
-    """
+    """Serves the groups in the order in which workers rank their demands. A task is launched only for a grant."""
 
     def __init__(
         self, tables: PlacementTables, disks: DiskPressure, partitions: Mapping[PartitionKey, Partition]
@@ -41,205 +61,262 @@ class Dispatcher:
         self._waiting = tables.executions.waiting
         self._selector = tables.selector
         self._partitions = partitions
-        self._weights: dict[PartitionKey, float] = {}
-        self._overtaking_jobs: set[int] = set()  # The small ones, and those that outrank another.
-        self._has_priorities = False
         self._wide_input_counts: Counter[str] = Counter()  # By worker, of the wide joins that are still being sent.
+        self._estimates_s: dict[
+            DemandKey, tuple[float, float]
+        ] = {}  # The latest execution's mean and maximum duration.
         # The rest is valid within one call of dispatch_executions.
         self._now = 0.0
+        self._groups: dict[GroupKey, _Group | None] = {}
         self._even_batch_size = 1  # Spreads the present demand over the workers with spare capacity.
-        self._is_saturated = False
-        self._lookahead_counts: dict[GroupKey, int] = {}  # Of the new attempts that wait for capacity.
-        self._audit_backlogs: dict[str, dict[GroupKey, int]] = {}  # By the domain of their primaries.
-        self._congested_domains: set[str] = set()  # Their primaries have outrun every worker that could audit them.
+        self._congested_domains: frozenset[str] = frozenset()  # Their primaries have outrun every possible auditor.
 
-    def update_weights(self, job_remaining_counts: Counter[int], job_weights: dict[int, float]) -> None:
-        """Weigh each partition by its part of its job's remaining tasks, times that job's weight."""
-        self._weights = {
-            key: job_weights.get(key.job_key, 1)
-            * (partition.reactor.count_remaining() + 1)
-            / (job_remaining_counts[key.job_key] + 1)
-            for key, partition in self._partitions.items()
+    def dispatch_executions(self, now: float, is_tick: bool, is_sending: Callable[[str], bool]) -> None:
+        """is_sending tells whether a worker's connection has unsent bytes. Wide joins wait for those to leave."""
+        loads, waiting, selector, progress = self._loads, self._waiting, self._selector, self._tables.progress
+        self._now, self._groups, self._congested_domains = now, {}, frozenset()
+        selector.refresh_pools()
+        for name in [each for each in self._wide_input_counts if not is_sending(each)]:
+            del self._wide_input_counts[name]
+        for name in [each for each in self._wide_input_counts if not loads.by_name[each].worker.is_responsive]:
+            del self._wide_input_counts[name]
+        ready = {
+            key: count for each in self._partitions.values() for key, count in waiting.count_ready(each.reactor).items()
         }
-        limit = min(SMALL_JOB_TASK_COUNT, SMALL_JOB_FRACTION * max(job_remaining_counts.values(), default=0))
-        lowest, highest = min(job_weights.values(), default=1), max(job_weights.values(), default=1)
-        self._overtaking_jobs = {
-            job_key
-            for job_key, weight in job_weights.items()
-            if weight == highest and (weight > lowest or job_remaining_counts[job_key] < limit)
-        }
-        self._has_priorities = lowest < highest
-
-    def dispatch_executions(self, now: float, may_exceed_share: bool, is_sending: Callable[[str], bool]) -> None:
-        """Unless may_exceed_share is set, this stops as soon as this scheduler's own share is full.
-
-        is_sending tells whether a worker's connection has unsent bytes. Wide joins wait for the previous ones to leave.
-        """
-        loads = self._loads
-        if not (loads.spare or may_exceed_share):
-            return
-        self._now = now
-        self._selector.refresh_tiers()
-        if self._wide_input_counts:
-            self._wide_input_counts = Counter(
-                {
-                    name: count
-                    for name, count in self._wide_input_counts.items()
-                    if is_sending(name) and loads.by_name[name].worker.is_responsive
-                }
-            )
-        self._lookahead_counts, self._audit_backlogs, self._congested_domains = {}, {}, set()
-        launchable = {
-            reactor: count
-            for reactor, _ in self._partitions.values()
-            if (count := reactor.count_launchable()) and self._selector.count_domains(reactor.key.job_key, None) > 1
-        }
-        demand = self._waiting.execution_count + 2 * sum(launchable.values())
-        self._even_batch_size = demand // (len(loads.spare) or 1) + 1
-        self._is_saturated = demand > loads.shared_slot_count
-        loads.record_backlog(demand)
-        keys = self._waiting.list_keys()
-        if self._has_priorities:
-            first_keys = [key for key in keys if key.partition_key.job_key in self._overtaking_jobs]
-            first_reactors = [each for each in launchable if each.key.job_key in self._overtaking_jobs]
-            self._fill_workers(first_keys, first_reactors, may_exceed_share)
-        self._fill_workers(keys, list(launchable), may_exceed_share)
+        groups = list(filter(None, map(self._find_group, dict.fromkeys([*waiting.list_keys(), *ready]))))
+        for key in ready:
+            if self._groups[key] is None:
+                self._launch_attempts(key, MAX_UNFIT_COUNT - len(waiting.get_group(key)))
+        groups.sort(key=lambda group: self._rank_group(group, group.key in ready))
+        count = sum([len(waiting.get_group(key)) + 2 * ready.get(key, 0) for key, *_ in groups])
+        slot_count = selector.slot_count * min(sum(progress.shares.values()), 1)
+        backlogged = Counter([group.key.partition_key for group in groups])
+        self._even_batch_size = count // (len(loads.spare) or 1) + 1
+        loads.record_backlog(count, slot_count)
+        selector.set_backlog(backlogged, count > slot_count)
+        for group in groups:
+            if not loads.spare:
+                break
+            self._serve_group(group)
+            if group.key in ready:
+                ready[group.key] = self._launch_group(group, ready[group.key])
+            if not (ready.get(group.key) or waiting.get_group(group.key)):
+                backlogged[partition_key := group.key.partition_key] -= 1
+                if not backlogged[partition_key]:
+                    del backlogged[partition_key]
+        self._tables.demands.send_demands(self._list_backlogs(groups, ready), is_tick, now)
+        if is_tick:
+            self._estimates_s = {
+                key: each for key, each in self._estimates_s.items() if key.partition_key in self._partitions
+            }
         # A partition without a backlog waits for each result.
-        may_wait = len(launchable) == len(self._partitions) and not self._overtaking_jobs
-        self.report_interval_s = REPORT_INTERVAL_FRACTION * loads.estimate_queued_time() if may_wait else 0.0
+        may_wait = len({key.partition_key for key in ready if ready[key]}) == len(self._partitions)
+        may_wait &= loads.horizon_s > MIN_HORIZON_S and not (progress.urgent_jobs or loads.idle or loads.has_transfers)
+        self.report_interval_s = REPORT_INTERVAL_FRACTION * loads.estimate_queued_s() if may_wait else 0.0
 
-    def _fill_workers(self, keys: list[GroupKey], reactors: list[PartitionReactor], may_exceed_share: bool) -> None:
-        loads = self._loads
+    def _find_group(self, key: GroupKey) -> _Group | None:
+        """Return None if no worker could run the group's executions."""
+        if key in self._groups:
+            return self._groups[key]
+        selector, partition_key, group = self._selector, key.partition_key, None
+        is_pair_needed = key.role <= AUDIT and not key.excluded_domain
+        candidates = selector.find_candidates(partition_key, key.size, key.excluded_domain, key.avoided)
+        if candidates and not (is_pair_needed and selector.count_domains(partition_key, key.size) < 2):
+            partition = self._partitions[partition_key]
+            size = self._waiting.get_largest(key)
+            abundance = ceil(log2(max(candidates.pool.count_usable_slots(*size), 1) / selector.slot_count))
+            rank = Rank(-partition.reactor.claim.job.priority, key.stage, abundance)
+            is_urgent = key.stage == URGENT or partition_key.job_key in self._tables.progress.urgent_jobs
+            demand = DemandKey(rank, partition_key, is_urgent, *size)
+            group = _Group(key, partition, demand, candidates)
+        self._groups[key] = group
+        return group
+
+    def _rank_group(self, group: _Group, has_ready_tasks: bool) -> tuple[Rank, float, int, float]:
+        """The job that uses the fewest slots goes first. The sort is stable, so audits keep their order."""
+        reactor = group.partition.reactor
+        usage = reactor.running_count / self._tables.progress.shares[reactor.key]
+        is_launched = not has_ready_tasks or self._waiting.get_group(group.key)
+        return group.demand.rank, usage, reactor.key.job_key, -inf if is_launched else reactor.get_best_rank(group.key)
+
+    def _list_backlogs(self, ranked: list[_Group], ready: dict[GroupKey, int]) -> Backlogs:
+        """A recent audit needs no demand of its own while its class has ready tasks, because it takes their grants."""
+        waiting, backlogs = self._waiting, Backlogs()
+        launching = {(key.partition_key, key.size) for key, count in ready.items() if count}
+        keys = dict.fromkeys([*(group.key for group in ranked), *waiting.list_keys()])
         for key in keys:
-            if not (loads.spare or may_exceed_share):
-                return
-            self._serve_group(key)
-        while reactors and (self._launch_batches(loads.idle, reactors) or self._launch_batches(loads.spare, reactors)):
-            pass
-
-    def force_placement(self, is_selected: Callable[[Attempt, int], bool], now: float) -> None:
-        """Put each selected (attempt, role) that has no worker at the head of a worker's queue, however busy."""
-        self._now = now
-        self._selector.refresh_tiers()
-        for key in self._waiting.list_keys():
-            if key.priority != NEW and (candidates := self._find_candidates(key)):
-                for attempt in self._waiting.take_group(key):
-                    if is_selected(attempt, key.role):
-                        load = max(candidates.list_loads(), key=lambda each: each.free_slots)
-                        self._assign_executions(load, key, [attempt], is_urgent=True)
-                    else:
-                        self._executions.request_executions([attempt], key.role)
-
-    def _launch_batches(self, loads: Iterable[WorkerLoad], reactors: list[PartitionReactor]) -> bool:
-        """Launch one batch for each of loads, and remove the exhausted reactors. Returns whether any was asked."""
-        has_progress = False
-        for load in list(loads):
-            if load not in self._loads.spare or load.worker.site.domain in self._congested_domains:
-                continue
-            if load.is_disk_full and (self._waiting.execution_count or not self._disks.is_quiescent()):
-                continue
-            usable = [each for each in reactors if self._may_launch(each.key, load)]
-            if not usable:
-                continue
-            reactor = usable[0] if len(usable) == 1 else min(usable, key=self._compute_usage)
-            count = self._get_batch_size(load)
-            attempts = reactor.launch_attempts(count, self._now)
-            has_progress = True
-            if attempts:
-                for key in self._waiting.add_executions(attempts, PRIMARY, ""):
-                    self._serve_group(key)
-            if len(attempts) < count and not reactor.count_launchable():
-                reactors.remove(reactor)
-                if not reactors:
-                    break
-        return has_progress
-
-    def _may_launch(self, key: PartitionKey, load: WorkerLoad) -> bool:
-        shared, _, eligible = self._selector.get_tiers(key.job_key, None)
-        if load not in eligible.loads and shared.loads:
-            return False
-        counts = self._lookahead_counts
-        return not counts or sum([counts[each] for each in counts if each.partition_key == key]) < MAX_LOOKAHEAD_COUNT
-
-    def _compute_usage(self, reactor: PartitionReactor) -> float:
-        # Counts the next attempt, so that the weights also decide between partitions that run nothing.
-        return (reactor.running_count + 1) / self._weights.get(reactor.key, 1)
-
-    def _get_batch_size(self, load: WorkerLoad) -> int:
-        capacity = load.window - load.cpus
-        count = self._even_batch_size
-        if count < capacity and load in self._loads.idle:
-            count = min(load.share - load.cpus, load.free_slots)
-        return max(min(capacity, max(count, load.min_batch_count)), 1)
-
-    def _find_candidates(self, key: GroupKey) -> Candidates | None:
-        job_key = key.partition_key.job_key
-        if key.role <= AUDIT and not key.excluded_domain and self._selector.count_domains(job_key, key.size) < 2:
-            return None
-        return self._selector.find_candidates(job_key, key.size, key.excluded_domain, key.avoided)
-
-    def _serve_group(self, key: GroupKey) -> None:
-        """Assign the group's executions until none of its candidates has capacity."""
-        waiting = self._waiting
-        first = waiting.find_first(key)
-        if first is None or (candidates := self._find_candidates(key)) is None:
-            return
-        partition = self._partitions[key.partition_key]
-        while first is not None:
-            if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
-                return self._record_backlog(key, candidates) if key.priority == NEW else None
-            if key.priority == NEW and self._congested_domains:
-                candidates = candidates._replace(blocked_domains=self._congested_domains)
-            requirements, inputs = first.requirements, self._tables.locate_inputs(partition, first)
-            if inputs and self._is_saturated and self._assign_local_batches(key, candidates):
-                first = waiting.find_first(key)
-                continue
-            load = self._selector.choose_worker(
-                candidates, requirements.cpus, requirements.memory_mb, inputs, self._is_saturated
-            )
-            if load is None:
-                return self._record_backlog(key, candidates)
-            if inputs and is_hub(partition, first):
-                load = find_idle_worker(self._loads, candidates, first, inputs, load) or load
-            elif inputs:
-                self._tables.record_missing_inputs(load, inputs, self._now)
-            attempts = waiting.take_attempts(key, 1 if inputs else self._get_batch_size(load))
-            self._assign_executions(load, key, attempts, requirements.urgent)
             first = waiting.find_first(key)
+            is_recent = first and self._now - first.launched_at < self._loads.horizon_s
+            if is_recent and key.stage != NEW and key not in ready and (key.partition_key, key.size) in launching:
+                continue
+            count = len(waiting.get_group(key)) + ready.get(key, 0)
+            if count and (group := self._find_group(key)):
+                pool, blocked, _ = group.candidates
+                backlog = backlogs.setdefault(
+                    (group.demand, pool), Backlog(0, blocked, self._get_estimates_s(group.demand)[1])
+                )
+                backlog.add_executions(2 * count if key.role == PRIMARY and not key.excluded_domain else count, blocked)
+        return dict(sorted(backlogs.items(), key=lambda item: item[0][0].rank))
 
-    def _assign_local_batches(self, key: GroupKey, candidates: Candidates) -> bool:
-        batches = take_local_batches(self._tables, self._partitions[key.partition_key], key, candidates, self._now)
-        for load, attempts in batches.items():
-            self._assign_executions(load, key, attempts, is_urgent=False)
-        return bool(batches)
+    def _get_estimates_s(self, demand: DemandKey) -> tuple[float, float]:
+        return self._estimates_s.get(demand, (self._loads.mean_duration_s or inf, inf))
 
-    def _record_backlog(self, key: GroupKey, candidates: Candidates) -> None:
-        if key.priority == NEW:
-            self._lookahead_counts[key] = len(self._waiting.get_group(key))
-        elif key.role == AUDIT and (domain := key.excluded_domain) and self._loads.spare:
-            backlog = self._audit_backlogs.setdefault(domain, {})
-            backlog[key] = len(self._waiting.get_group(key))
-            window = next(iter(self._loads.spare)).window * max(candidates.tier.domain_sizes[domain], 1)
-            if sum(backlog.values()) > MAX_AUDIT_BACKLOG_WINDOWS * window:
-                self._congested_domains.add(domain)
+    def _get_horizon_s(self, group: _Group) -> float:
+        return URGENT_HORIZON_S if group.demand.urgent else self._loads.horizon_s
 
-    def _assign_executions(self, load: WorkerLoad, key: GroupKey, attempts: list[Attempt], is_urgent: bool) -> None:
-        """Send attempts with equal requirements to a worker, and then place the audits of primaries."""
-        reactor, site, role = self._partitions[key.partition_key].reactor, load.worker.site, key.role
-        attempts = self._executions.select_current(key, attempts)
-        built = reactor.build_entries(attempts, role, site.worker)
+    def _estimate_durations_s(self, group: _Group, attempts: list[Attempt]) -> list[float]:
+        """At most one execution is queued behind one of an unknown step."""
+        unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
+        estimates = map(group.partition.reactor.parts.costs.estimate_duration_s, [each.vertex for each in attempts])
+        return [unknown_s if each is None else each for each in estimates]
+
+    # Launches
+
+    def _launch_group(self, group: _Group, ready_count: int) -> int:
+        """Launch ready tasks while a grant admits them. Returns how many remain."""
+        key, (reactor, _), demand, candidates = group
+        request = Request(demand.cpus, demand.memory_mb, max_duration_s=0.0)
+        while ready_count and not self._waiting.get_group(key):
+            load = self._selector.choose_worker(demand, self._exclude_congested(key, candidates), request)
+            if load is None or (
+                load.is_disk_full and (self._waiting.execution_count or not self._disks.is_quiescent())
+            ):
+                break
+            count = self._get_batch_size(group, load, request, self._get_estimates_s(demand)[0])
+            for launched in filter(None, map(self._find_group, self._launch_attempts(key, count))):
+                self._serve_group(launched)
+            ready_count = self._waiting.count_ready(reactor).get(key, 0)
+        return ready_count
+
+    def _launch_attempts(self, key: GroupKey, count: int) -> dict[GroupKey, None]:
+        reactor = self._partitions[key.partition_key].reactor
+        return self._waiting.add_executions(
+            reactor.launch_attempts(count, self._now, key) if count > 0 else [], PRIMARY, ""
+        )
+
+    def _exclude_congested(self, key: GroupKey, candidates: Candidates) -> Candidates:
+        is_restricted = self._congested_domains and key.stage == NEW
+        return candidates._replace(blocked_domains=self._congested_domains) if is_restricted else candidates
+
+    def _check_congestion(self, group: _Group) -> None:
+        domain, loads = group.key.excluded_domain, self._loads
+        depth = 1 + loads.estimate_queued_s() / (loads.mean_duration_s or inf)
+        limit = MAX_AUDIT_BACKLOG_HORIZONS * depth * max(group.candidates.pool.domain_slots[domain], 1)
+        if len(self._waiting.get_group(group.key)) > limit:
+            self._congested_domains |= {domain}
+
+    def _get_batch_size(self, group: _Group, load: WorkerLoad, request: Request, duration_s: float) -> int:
+        """Idle slots are filled before any queue, unless there is enough work for all of both."""
+        loads, grant, count = self._loads, load.grant, self._even_batch_size
+        horizon_s = self._get_horizon_s(group)
+        weight = min(max(duration_s, loads.get_min_duration_s(load, horizon_s)) / horizon_s, 1)
+        capacity = ceil(grant.compute_credit(request.cpus, request.memory_mb) / weight)
+        if weight == 1:
+            capacity = min(capacity, grant.count_space(request.cpus, request.memory_mb))
+        if count < capacity and grant.idle_slots > 0:
+            count = grant.idle_slots // request.cpus
+        return max(min(capacity, max(count, int(MIN_FRAME_WORK_S / (duration_s or 1e-6)))), 1)
+
+    # Assignment
+
+    def _serve_group(self, group: _Group) -> None:
+        """Assign the group's waiting executions until no grant admits the first."""
+        key, _, demand, candidates = group
+        while first := self._waiting.find_first(key):
+            if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
+                return
+            candidates = self._exclude_congested(key, candidates)
+            duration_s, request = self._build_request(group, first)
+            if (load := self._selector.choose_worker(demand, candidates, request)) is None:
+                return self._check_congestion(group) if key.role == AUDIT else None
+            if request.inputs and request.is_short:
+                batches = self._take_local_batches(group, candidates, load, duration_s)
+            else:
+                batches = {load: self._take_batch(group, load, request, duration_s)}
+            audit_keys = [each for load, batch in batches.items() for each in self._assign_batch(group, load, batch)]
+            for audits in filter(None, map(self._find_group, audit_keys)):
+                self._serve_group(audits)
+
+    def _build_request(self, group: _Group, attempt: Attempt) -> tuple[float, Request]:
+        """Returns the estimated duration too."""
+        tables, costs, requirements = self._tables, group.partition.reactor.parts.costs, attempt.requirements
+        (duration_s,) = self._estimate_durations_s(group, [attempt])
+        max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
+        self._estimates_s[group.demand] = duration_s, max_duration_s
+        inputs, pool, limit = tables.locate_inputs(group.partition, attempt), group.candidates.pool, inf
+        if inputs and not requirements.urgent:
+            delay_s = SPREAD_DELAY_FACTOR * max([each.size for each in inputs]) / TRANSFER_BYTES_PER_S
+            if delay_s > self._loads.horizon_s + tables.demands.get_waited_s(group.demand, pool, self._now):
+                limit = pool.slot_count * tables.progress.shares[group.key.partition_key]
+        memory_mb = self._waiting.size_classes.grant_memory(requirements)
+        is_short = duration_s < self._get_horizon_s(group)
+        return duration_s, Request(requirements.cpus, memory_mb, max_duration_s, is_short, inputs, limit)
+
+    def _take_batch(self, group: _Group, load: WorkerLoad, request: Request, duration_s: float) -> dict[Attempt, float]:
+        """Take the leading attempts that the worker's grant admits, all short or all long, with their durations."""
+        grant, horizon_s = load.grant, self._get_horizon_s(group)
+        is_single = request.inputs or grant.max_duration_s < inf
+        count = 1 if is_single else self._get_batch_size(group, load, request, duration_s)
+        min_duration_s = self._loads.get_min_duration_s(load, horizon_s)
+        estimates_s = [duration_s, *self._estimate_durations_s(group, self._waiting.list_leading(group.key, count)[1:])]
+        durations_s = [each if each > min_duration_s else min_duration_s for each in estimates_s]
+        if not request.is_short or max(durations_s) >= horizon_s:
+            durations_s = list(takewhile(lambda each: (each < horizon_s) == request.is_short, durations_s))
+        if request.is_short:
+            credit_s = horizon_s * grant.compute_credit(request.cpus, request.memory_mb)
+            del durations_s[bisect_left(list(accumulate(durations_s)), credit_s) + 1 :]
+        return dict(zip(self._waiting.take_attempts(group.key, len(durations_s)), durations_s, strict=True))
+
+    def _take_local_batches(
+        self, group: _Group, candidates: Candidates, first_load: WorkerLoad, duration_s: float
+    ) -> dict[WorkerLoad, dict[Attempt, float]]:
+        """Take the leading short attempts, each for its best worker, so that a worker gets one Dispatch for many."""
+        loads, attempts = self._loads, self._waiting.get_group(group.key)
+        first, horizon_s = next(iter(attempts)), self._get_horizon_s(group)
+        batches, count, load = {first_load: {first: duration_s}}, 1, first_load
+        grants: dict[WorkerLoad, Grant] = {}
+        for attempt in takewhile(lambda each: each.requirements is first.requirements, islice(attempts, 1, None)):
+            if load not in grants:
+                grants[load] = replace(load.grant)
+            loads.deduct_executions(load, 1, 0, max(duration_s, loads.get_min_duration_s(load, horizon_s)) / horizon_s)
+            duration_s, request = self._build_request(group, attempt)
+            chosen = self._selector.choose_worker(group.demand, candidates, request) if request.is_short else None
+            if chosen is None:
+                break
+            batches.setdefault(load := chosen, {})[attempt] = duration_s
+            count += 1
+        for load, grant in grants.items():  # Each Dispatch is deducted when it is sent.
+            loads.restore_grant(load, grant)
+        self._waiting.take_attempts(group.key, count)
+        return batches
+
+    def _assign_batch(self, group: _Group, load: WorkerLoad, durations_s: dict[Attempt, float]) -> dict[GroupKey, None]:
+        """Send attempts with equal requirements to a worker. Returns the groups of the audits that this makes due."""
+        key, (reactor, _), demand, _ = group
+        attempts, site = self._executions.select_current(key, list(durations_s)), load.worker.site
+        built = reactor.build_entries(attempts, key.role, site.worker)
         entries = list(filter(None, built))
         if len(entries) < len(built):
             attempts = [attempt for attempt, entry in zip(attempts, built, strict=True) if entry]
         if not attempts:
-            return
-        requirements = attempts[0].requirements
-        cpus, memory_mb = requirements.cpus, self._waiting.size_classes.grant_memory(requirements)
-        is_urgent = is_urgent or reactor.key.job_key in self._overtaking_jobs
-        dispatch = Dispatch(reactor.key, role, self._executions.next_id, entries, is_urgent, cpus, memory_mb)
+            return {}
+        requirements, horizon_s = attempts[0].requirements, self._get_horizon_s(group)
+        mean_duration_s = sum(durations_s.values()) / len(durations_s)
+        dispatch = Dispatch(
+            reactor.key,
+            key.role,
+            self._executions.next_id,
+            entries,
+            demand.urgent,
+            requirements.cpus,
+            self._waiting.size_classes.grant_memory(requirements),
+            priority=reactor.claim.job.priority,
+            duration_s=max(mean_duration_s, self._loads.get_min_duration_s(load, horizon_s)),
+            horizon_s=horizon_s,
+        )
         self._tables.send_dispatch(reactor, load, attempts, dispatch, self._now)
+        self._estimates_s[demand] = dispatch.duration_s, self._estimates_s[demand][1]
+        self._tables.demands.record_service(demand, load)
         if key.is_wide:
             self._wide_input_counts[site.worker] += len(entries[0].inputs)
-        if role == PRIMARY:
-            for audit_key in self._waiting.add_executions(attempts, AUDIT, site.domain):
-                self._serve_group(audit_key)
+        return self._waiting.add_executions(attempts, AUDIT, site.domain) if key.role == PRIMARY else {}

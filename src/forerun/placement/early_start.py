@@ -5,11 +5,27 @@ Both steps are hints. A claim is an ordinary Dispatch, which the worker runs ane
 
 from forerun.job.format.spec import SourceTask
 from forerun.messages.early_start import StartSources
-from forerun.messages.worker import AUDIT, PRIMARY, Dispatch, EarlyOffer, RenewEarly, StartEarly
+from forerun.messages.worker import (
+    AUDIT,
+    PRIMARY,
+    DemandKey,
+    Dispatch,
+    EarlyOffer,
+    PartitionKey,
+    Rank,
+    RenewEarly,
+    StartEarly,
+)
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
+from forerun.placement.loads import WorkerLoad
 from forerun.placement.registry import Size, Worker
+from forerun.placement.selection import Request
 from forerun.placement.tables import PlacementTables
+from forerun.placement.waiting import NEW
+
+_NO_PARTITION = PartitionKey(-1, 0)
+_LAST_RANK = Rank(1 << 62, NEW, 0)
 
 
 class EarlyStarter:
@@ -34,13 +50,22 @@ class EarlyStarter:
         """Start both executions of each task for which two failure domains have capacity. No job may be running."""
         if self.renew_leases(request.job_id):
             return
-        free_sizes = {each: each.size for each in self._tables.registry.list_healthy() if each.name not in self.offers}
+        tables = self._tables
+        tables.selector.refresh_pools()
         for task in request.tasks:
-            for role, worker in zip((PRIMARY, AUDIT), _find_pair(free_sizes, task), strict=False):
-                free = free_sizes.pop(worker)
-                if free.slots > task.cpus:
-                    free_sizes[worker] = Size(free.slots - task.cpus, free.memory_mb - task.memory_mb)
-                self._tables.outbox.queue_message(worker.name, StartEarly(request.job_id, request.settings, role, task))
+            first = self._choose_worker(task, "")
+            if first and (second := self._choose_worker(task, first.worker.site.domain)):
+                for role, load in (PRIMARY, first), (AUDIT, second):
+                    tables.loads.record_dispatch(load, task.cpus, task.memory_mb, weight=1)
+                    tables.outbox.queue_message(
+                        load.worker.name, StartEarly(request.job_id, request.settings, role, task)
+                    )
+
+    def _choose_worker(self, task: SourceTask, excluded_domain: str) -> WorkerLoad | None:
+        selector, size = self._tables.selector, (task.cpus, task.memory_mb)
+        candidates = selector.find_candidates(_NO_PARTITION, Size(*size), excluded_domain)
+        demand = DemandKey(_LAST_RANK, _NO_PARTITION, False, *size)
+        return selector.choose_worker(demand, candidates, Request(*size)) if candidates else None
 
     def claim_executions(self, reactor: PartitionReactor, now: float) -> None:
         """Launch those tasks of a newly loaded partition for which both executions are offered."""
@@ -77,12 +102,6 @@ class EarlyStarter:
             requirements.cpus,
             requirements.memory_mb,
             early_key,
+            reactor.claim.job.priority,
         )
         tables.send_dispatch(reactor, tables.loads.by_name[worker.name], [attempt], dispatch, now)
-
-
-def _find_pair(free_sizes: dict[Worker, Size], task: SourceTask) -> tuple[Worker, ...]:
-    """Return the first two workers of different failure domains that have capacity for task, or none."""
-    fitting = (each for each, free in free_sizes.items() if free.can_fit(task.cpus, task.memory_mb))
-    first = next(fitting, None)
-    return next(((first, each) for each in fitting if first and each.site.domain != first.site.domain), ())

@@ -26,7 +26,7 @@ from forerun.messages.worker import (
 )
 from forerun.partition.failures.retries import Site
 from forerun.partition.state.attempts import PHASE_BITS, Attempt
-from forerun.placement.loads import LoadTable, WorkerLoad
+from forerun.placement.loads import WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.waiting import GroupKey, WaitingQueue
 
@@ -40,17 +40,15 @@ class Execution(Struct, gc=False, eq=False):
     role: int
     site: Site
     cpus: int  # 0 once it is delayed.
-    memory_mb: int
     changed_at: float  # When it was assigned or delayed.
     original: "Execution | None" = None  # The execution that this one duplicates.
     is_suspect: bool = False
 
 
 class ExecutionTable:
-    def __init__(self, incarnation: int, loads: LoadTable, outbox: WorkerOutbox) -> None:
+    def __init__(self, incarnation: int, outbox: WorkerOutbox) -> None:
         self.waiting = WaitingQueue()
         self.by_worker: dict[str, dict[int, Execution]] = {}
-        self._loads = loads
         self._outbox = outbox
         # The latest assigned execution of each attempt: [True] for its audit, [False] for any other role.
         self._latest: tuple[dict[Attempt, Execution], ...] = ({}, {})
@@ -108,35 +106,29 @@ class ExecutionTable:
 
     def assign_executions(self, load: WorkerLoad, attempts: list[Attempt], dispatch: Dispatch, now: float) -> None:
         """dispatch.first_execution must be next_id."""
-        role, cpus, memory_mb = dispatch.role, dispatch.cpus, dispatch.memory_mb
+        role, cpus = dispatch.role, dispatch.cpus
         site, latest = load.worker.site, self._latest[role == AUDIT]
         assigned = self.by_worker.setdefault(site.worker, {})
         for execution_id, attempt in enumerate(attempts, self.next_id):
             assigned[execution_id] = latest[attempt] = Execution(
-                execution_id, attempt, role, site, cpus, memory_mb, now, latest.get(attempt)
+                execution_id, attempt, role, site, cpus, now, latest.get(attempt)
             )
         self.next_id += len(attempts)
-        self._loads.add_load(load, cpus * len(attempts), memory_mb * len(attempts), now)
 
     def attach_execution(self, load: WorkerLoad, attempt: Attempt, entry: InventoryEntry, now: float) -> None:
         site, latest = load.worker.site, self._latest[entry.role == AUDIT]
         changed_at = now - entry.age_s if entry.cpus else now
         self.by_worker.setdefault(site.worker, {})[entry.execution] = latest[attempt] = Execution(
-            entry.execution, attempt, entry.role, site, entry.cpus, entry.memory_mb, changed_at, latest.get(attempt)
+            entry.execution, attempt, entry.role, site, entry.cpus, changed_at, latest.get(attempt)
         )
-        self._loads.add_load(load, entry.cpus, entry.memory_mb, now)
         if latest[attempt].original:
             self._cancel_younger_duplicates(latest[attempt], entry.age_s, now)
 
     # Reports
 
     def delay_executions(self, worker: str, execution_ids: list[int], now: float) -> None:
-        cpus = memory_mb = 0
         for execution in filter(None, map(self.by_worker.get(worker, {}).get, execution_ids)):
-            cpus += execution.cpus
-            memory_mb += execution.memory_mb
-            execution.cpus, execution.memory_mb, execution.changed_at = 0, 0, now
-        self._loads.remove_load(worker, cpus, memory_mb)
+            execution.cpus, execution.changed_at = 0, now
 
     def end_executions(
         self, worker: str, key: PartitionKey, outcomes: list[Result] | list[Failure]
@@ -148,7 +140,6 @@ class ExecutionTable:
         """
         assigned, (others, audits) = self.by_worker.get(worker, {}), self._latest
         ended: list[Execution | None] = []
-        cpus = memory_mb = 0
         for outcome in outcomes:
             execution = assigned.get(outcome.execution)
             if (
@@ -162,13 +153,10 @@ class ExecutionTable:
             same_role = audits if execution.role == AUDIT else others
             if execution.original is None and same_role[attempt] is execution:
                 del assigned[execution.id], same_role[attempt]
-                cpus += execution.cpus
-                memory_mb += execution.memory_mb
             else:
                 self._remove_execution(execution)
                 if isinstance(outcome, Result):
                     self._cancel_executions(list(iterate_duplicates(same_role.get(attempt))))
-        self._loads.remove_load(worker, cpus, memory_mb)
         return ended
 
     def reissue_executions(self, worker: str, execution_ids: Iterable[int]) -> None:
@@ -187,17 +175,12 @@ class ExecutionTable:
                     if execution.cpus:
                         running.setdefault(execution.site.worker, []).append(execution)
                     execution = execution.original
-        for worker, executions in running.items():
-            cpus, memory_mb = sum([each.cpus for each in executions]), sum([each.memory_mb for each in executions])
-            self._loads.remove_load(worker, cpus, memory_mb)
         return running
 
     def drop_partition(self, key: PartitionKey) -> None:
         """Forget a partition's executions without stopping them."""
         self.withdraw_executions([each for latest in self._latest for each in latest if each.partition_key == key])
-        for group_key in self.waiting.list_keys():
-            if group_key.partition_key == key:
-                self.waiting.take_group(group_key)
+        self.waiting.drop_partition(key)
 
     # Absent workers
 
@@ -252,7 +235,7 @@ class ExecutionTable:
         self._cancel_executions([each for each in running if now - each.changed_at < progress_s or not execution.cpus])
 
     def compact_tables(self) -> None:
-        """Free the tables of the workers that have left the share. A dict does not shrink when keys are deleted."""
+        """Free the tables of the workers without executions. A dict does not shrink when keys are deleted."""
         for assigned in self.by_worker.values():
             if not assigned:
                 assigned.clear()
@@ -274,7 +257,6 @@ class ExecutionTable:
                 duplicate.original = latest.get(execution.attempt)
                 latest[execution.attempt] = duplicate
         del self.by_worker[execution.site.worker][execution.id]
-        self._loads.remove_load(execution.site.worker, execution.cpus, execution.memory_mb)
 
 
 def iterate_duplicates(latest: Execution | None) -> Iterator[Execution]:

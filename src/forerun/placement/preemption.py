@@ -1,84 +1,104 @@
-"""Takes slots from speculative executions for the audits that would decide their inputs.
+"""Takes slots from speculative executions for the audits that would decide their inputs (journal/preemption.md).
 
 A task may hang on a corrupted input. If such tasks fill every slot that the input's audit could use, nothing else
 ever frees one.
 """
 
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterator, Mapping
 
+from forerun.messages.peer import Preempt
 from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
 from forerun.partition.state.attempts import AWAITS_BOTH, Attempt
-from forerun.placement.dispatcher import Dispatcher
-from forerun.placement.loads import WorkerLoad
+from forerun.placement.executions import Execution
+from forerun.placement.registry import LIVENESS_INTERVAL_S, MAX_TIMEOUT_CHECKS
+from forerun.placement.stragglers import STRAGGLER_FACTOR
 from forerun.placement.tables import Partition, PlacementTables
+from forerun.placement.waiting import GroupKey
 
-# A partition is stalled once it has ended no execution for this long, and for a multiple of its longest one.
-STARVATION_TIMEOUT_S = 5.0
-STARVATION_FACTOR = 4
-PREEMPTION_INTERVAL_S = 1.0  # Longer than a worker takes to report a start.
+MIN_WAIT_S = 5.0  # Longer than it takes to notice a silent node, whose slots may only seem to be occupied.
+BRIEF_SILENCE_S = MAX_TIMEOUT_CHECKS * LIVENESS_INTERVAL_S
+PREEMPTION_INTERVAL_S = 1.0  # Longer than it takes to use the freed slots.
 
 
 class Preemptor:
-    def __init__(
-        self, tables: PlacementTables, dispatcher: Dispatcher, partitions: Mapping[PartitionKey, Partition]
-    ) -> None:
+    def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
         self._tables = tables
-        self._dispatcher = dispatcher
         self._partitions = partitions
-        self._progress: dict[PartitionKey, tuple[float, float]] = {}  # (time of the last end, longest duration)
+        self._starved: dict[GroupKey, tuple[Attempt, float]] = {}  # Each group's first one, and since when it is.
+        self._repetition_counts: Counter[PartitionKey] = Counter()
         self._next_check_at = 0.0
 
-    def record_progress(self, key: PartitionKey, duration_s: float, now: float) -> None:
-        _, longest_s = self._progress.get(key) or (now, self._find_oldest_age(key, now))
-        self._progress[key] = now, max(longest_s, duration_s)
-
-    def _find_oldest_age(self, key: PartitionKey, now: float) -> float:
-        """A new owner knows no durations, but the adopted attempts show how long a task can take."""
-        attempts = self._partitions[key].reactor.parts.attempts.live.values() if key in self._partitions else ()
-        return max((now - attempt.launched_at for attempt in attempts), default=0.0)
-
-    def queue_starved_executions(self, now: float) -> list[str]:
-        """Queue each starved execution on a worker, however busy. Returns the workers where one waits."""
+    def find_request(self, now: float) -> Preempt | None:
+        """Return the request of the execution that has been starved the longest, of those of the highest priority."""
         if now < self._next_check_at:
-            return []
+            return None
         self._next_check_at = now + PREEMPTION_INTERVAL_S
-        self._progress = {
-            key: self._progress.get(key) or (now, self._find_oldest_age(key, now)) for key in self._partitions
-        }
-        stalled_keys = {
-            key
-            for key, (ended_at, longest_s) in self._progress.items()
-            if now - ended_at >= max(STARVATION_TIMEOUT_S, STARVATION_FACTOR * longest_s)
-        }
-        if not stalled_keys:
-            return []
+        for partition_key in self._repetition_counts.keys() - self._partitions.keys():
+            del self._repetition_counts[partition_key]
+        waiting, previous, self._starved = self._tables.executions.waiting, self._starved, {}
+        for key in waiting.list_keys():
+            if attempt := next(
+                (each for each in waiting.get_group(key) if self._is_decisive(each, key.role, now)), None
+            ):
+                # The workers of an adopted attempt may be only briefly silent too.
+                since = now + BRIEF_SILENCE_S * self._partitions[key.partition_key].reactor.is_adopted(attempt)
+                self._starved[key] = (
+                    previous[key] if key in previous and previous[key][0] is attempt else (attempt, since)
+                )
+        waits = {key: now - since for key, (_, since) in self._starved.items() if now - since >= MIN_WAIT_S}
+        keys = sorted(waits, key=lambda key: (self._get_priority(key), waits[key]), reverse=True)
+        return next((request for key in keys if (request := self._build_request(key, waits[key])).workers), None)
 
-        def is_starved(attempt: Attempt, role: int) -> bool:
-            if attempt.partition_key not in stalled_keys or not attempt.awaits_result(role):
+    def _get_priority(self, key: GroupKey) -> int:
+        return self._partitions[key.partition_key].reactor.claim.job.priority
+
+    def _is_decisive(self, attempt: Attempt, role: int, now: float) -> bool:
+        """Return whether a speculative execution may be unable to end before this one has run."""
+        if not attempt.awaits_result(role):
+            return False
+        if original := self._tables.executions.find_latest(attempt, role):
+            worker = self._tables.registry.workers[original.site.worker]
+            if not original.is_suspect or (not worker.is_responsive and now < worker.absent_since + BRIEF_SILENCE_S):
                 return False
-            reactor = self._partitions[attempt.partition_key].reactor
-            has_consumers = (role == AUDIT and attempt.worker) or (role == PRIMARY and reactor.is_adopted(attempt))
-            return role == RECOMPUTE or (bool(has_consumers) and not reactor.is_speculative(attempt))
+        reactor = self._partitions[attempt.partition_key].reactor
+        has_consumers = (role == AUDIT and attempt.worker) or (role == PRIMARY and reactor.is_adopted(attempt))
+        return role == RECOMPUTE or (bool(has_consumers) and not reactor.is_speculative(attempt))
 
-        def has_starved_execution(load: WorkerLoad) -> bool:
-            running = self._tables.executions.list_running(load.worker.name)
-            return any(is_starved(each.attempt, each.role) for each in running if each.id not in load.long_running)
+    def _build_request(self, key: GroupKey, waited_s: float) -> Preempt:
+        """A wide execution gains only from the workers that reserve for it."""
+        tables = self._tables
+        tables.selector.refresh_pools()
+        candidates = tables.selector.find_candidates(key.partition_key, key.size, key.excluded_domain, key.avoided)
+        loads = candidates.list_loads() if candidates else []
+        reserving = tables.demands.list_reserving(key.partition_key, *tables.executions.waiting.get_largest(key))
+        names = [load.worker.name for load in [each for each in loads if each in reserving] or loads]
+        return Preempt(names, self._get_priority(key), waited_s)
 
-        loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
-        blocked = set(filter(has_starved_execution, loads))
-        self._dispatcher.force_placement(is_starved, now)
-        # An execution that was just queued counts at once if it cannot start, because a recall may take it back.
-        return [
-            load.worker.name
-            for load in loads
-            if load in blocked or (load.is_overcommitted and has_starved_execution(load))
-        ]
+    def preempt_execution(self, request: Preempt) -> bool:
+        """Roll back the own attempt that has run the shortest of those that request justifies, if there is one."""
+        victims = dict(self._iterate_victims(request))
+        if victims:
+            victim = min(victims, key=victims.__getitem__)
+            self._repetition_counts[victim.attempt.partition_key] += 1
+            self._partitions[victim.attempt.partition_key].reactor.preempt_attempt(victim.attempt, victim.site)
+        return bool(victims)
 
-    def preempt_execution(self, worker: str) -> None:
-        """Roll back the latest started of the worker's long-running speculative attempts that have no result."""
-        load, assigned = self._tables.loads.by_name.get(worker), self._tables.executions.by_worker.get(worker, {})
-        for execution in filter(None, map(assigned.get, reversed(load.long_running) if load else ())):
-            attempt = execution.attempt
-            reactor = self._partitions[attempt.partition_key].reactor
-            if attempt.phase == AWAITS_BOTH and reactor.is_speculative(attempt):
-                return reactor.preempt_attempt(attempt, execution.site)
+    def _iterate_victims(self, request: Preempt) -> Iterator[tuple[Execution, float]]:
+        for load in filter(None, map(self._tables.loads.by_name.get, request.workers)):
+            assigned = self._tables.executions.by_worker.get(load.worker.name, {})
+            for execution_id, elapsed_s in load.long_running.items():
+                if (execution := assigned.get(execution_id)) and self._is_justified(execution, elapsed_s, request):
+                    yield execution, elapsed_s
+
+    def _is_justified(self, victim: Execution, elapsed_s: float, request: Preempt) -> bool:
+        attempt, reactor = victim.attempt, self._partitions[victim.attempt.partition_key].reactor
+        if not (victim.cpus and attempt.phase == AWAITS_BOTH and reactor.is_speculative(attempt)):
+            return False
+        if reactor.claim.job.priority > request.priority:
+            return False
+        if longest_s := reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1):
+            return elapsed_s > STRAGGLER_FACTOR * longest_s
+        return request.waited_s >= max(elapsed_s - request.waited_s, MIN_WAIT_S) * (
+            1 + self._repetition_counts[reactor.key]
+        )

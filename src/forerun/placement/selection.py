@@ -1,15 +1,18 @@
 """Chooses the worker for an execution: the one with the least waiting plus transfer time (journal/locality.md)."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
-from itertools import chain, islice
+from collections.abc import Collection, Container, Iterator
+from dataclasses import dataclass
+from itertools import accumulate, chain, islice, pairwise
+from math import inf
 from typing import NamedTuple
 
+from forerun.messages.worker import DemandKey, PartitionKey
 from forerun.partition.failures.retries import Site
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.registry import Size, WorkerRegistry
 from forerun.placement.sizes import SizeClasses
-from forerun.placement.waiting import WaitingQueue
+from forerun.placement.waiting import URGENT, WaitingQueue
 
 SAMPLE_SIZE = 8
 TRANSFER_BYTES_PER_S = 50e6
@@ -17,6 +20,7 @@ TRANSFER_LATENCY_S = 0.002
 # While there is more work than capacity, waiting in a queue wastes no slot. An execution then waits this much longer to
 # avoid a transfer.
 SATURATED_WAIT_S = 0.4
+MAX_OVERDRAFT_HORIZONS = 2  # How far the executions whose inputs a worker holds may exceed its grant.
 
 
 class InputLocation(NamedTuple):
@@ -24,124 +28,185 @@ class InputLocation(NamedTuple):
     workers: Collection[str]
 
 
-class Tier(NamedTuple):
-    """Eligible workers that are equally preferable."""
+@dataclass(eq=False)
+class Pool:
+    """Eligible workers, in a partition's order of preference."""
 
-    loads: dict[WorkerLoad, None]
-    domain_sizes: Counter[str]
-    is_share: bool  # Otherwise they are used only because no worker of this scheduler's share can be.
+    loads: dict[WorkerLoad, int]  # With the slots of the workers that precede each.
+    domain_slots: Counter[str]
+    slot_count: int
+    size_counts: Counter[Size]
+
+    def count_usable_slots(self, cpus: int, memory_mb: int) -> int:
+        """Return the slots that executions of that size can occupy at once."""
+        return cpus * sum(
+            min(size.slots // cpus, size.memory_mb // memory_mb if memory_mb else size.slots) * count
+            for size, count in self.size_counts.items()
+        )
 
 
 class Candidates(NamedTuple):
-    """The workers that may run an execution, busy or not: those of tier outside blocked_domains."""
+    """The workers that may run an execution, busy or not: those of pool outside blocked_domains."""
 
-    tier: Tier
-    healthy: Tier  # A worker of this tier qualifies too if it holds an input.
-    blocked_domains: Collection[str]
+    pool: Pool
+    blocked_domains: frozenset[str]
     avoided: tuple[Site, ...]
 
     def list_loads(self) -> list[WorkerLoad]:
-        return [load for load in self.tier.loads if load.worker.site.domain not in self.blocked_domains]
+        return [load for load in self.pool.loads if load.worker.site.domain not in self.blocked_domains]
+
+
+class Request(NamedTuple):
+    """One execution of a demand."""
+
+    cpus: int
+    memory_mb: int
+    max_duration_s: float = inf
+    is_short: bool = False
+    inputs: Collection[InputLocation] = ()
+    max_preceding_slots: float = inf  # Workers that are later in the pool are declined unless they hold an input.
+
+
+def order_workers(loads: Collection[WorkerLoad], position: float) -> Pool:
+    """Lay the workers' slots on a circle of length 1 with their domains interleaved, and start at position.
+
+    A job's partitions have evenly spaced positions, so each keeps its files on its own workers under any owner.
+    """
+    sizes, counts, keys = Counter([load.worker.site.domain for load in loads]), Counter[str](), {}
+    for load in sorted(loads, key=lambda each: each.worker.name):
+        counts[domain := load.worker.site.domain] += 1
+        keys[load] = (counts[domain] - 0.5) / sizes[domain], domain
+    circle = sorted(loads, key=keys.__getitem__)
+    bounds = [0, *accumulate([load.worker.size.slots for load in circle])]
+    offsets = [abs((start + stop) / 2 / bounds[-1] - position) for start, stop in pairwise(bounds)]
+    ordered = [circle[index] for index in sorted(range(len(circle)), key=lambda i: min(offsets[i], 1 - offsets[i]))]
+    domain_slots = Counter[str]()
+    for load in ordered:
+        domain_slots[load.worker.site.domain] += load.worker.size.slots
+    preceding = [0, 0, *islice(accumulate([load.worker.size.slots for load in ordered]), 1, None)]  # It needs two.
+    return Pool(
+        dict(zip(ordered, preceding, strict=False)),
+        domain_slots,
+        bounds[-1],
+        Counter([load.worker.size for load in loads]),
+    )
 
 
 class WorkerSelector:
-    """Caches the eligible workers of each job and size class in three tiers: in the share, healthy, and all."""
+    """Caches the eligible workers of each partition and size class in two pools: the healthy ones, and all."""
 
-    def __init__(
-        self, registry: WorkerRegistry, loads: LoadTable, waiting: WaitingQueue, get_time: Callable[[], float]
-    ) -> None:
-        self._get_time = get_time
+    def __init__(self, registry: WorkerRegistry, loads: LoadTable, waiting: WaitingQueue) -> None:
+        self.slot_count = 0
         self._registry = registry
         self._loads = loads
         self._waiting = waiting
-        self._tiers: dict[tuple[int, Size | None], list[Tier]] = {}
-        self._versions = (-1, -1)
+        self._positions: dict[PartitionKey, float] = {}
+        self._pools: dict[tuple[PartitionKey, Size | None], list[Pool]] = {}
+        self._orders: dict[tuple[tuple[WorkerLoad, ...], float], Pool] = {}
+        self._version = -1
+        self._backlogged: Container[PartitionKey] = ()
+        self._is_saturated = False
 
-    def refresh_tiers(self) -> None:
-        """Call before selecting, whenever membership or shares may have changed."""
-        versions = self._registry.version, self._loads.share_version
-        if versions[0] != self._versions[0]:
-            self._waiting.set_size_classes(SizeClasses.from_workers(self._registry.list_eligible()))
-        if versions != self._versions:
-            self._versions = versions
-            self._tiers.clear()
+    def set_positions(self, positions: dict[PartitionKey, float]) -> None:
+        self._pools = {
+            key: pools
+            for key, pools in self._pools.items()
+            if key[0] in positions and positions[key[0]] == self._positions.get(key[0])
+        }
+        self._positions = positions
 
-    def get_tiers(self, job_key: int, size: Size | None) -> list[Tier]:
-        tiers = self._tiers.get((job_key, size))
-        if tiers is None:
-            eligible = [self._loads.by_name[worker.name] for worker in self._registry.list_eligible(job_key, size)]
+    def set_backlog(self, backlogged: Container[PartitionKey], is_saturated: bool) -> None:
+        self._backlogged, self._is_saturated = backlogged, is_saturated
+
+    def refresh_pools(self) -> None:
+        """Call before selecting, whenever membership may have changed."""
+        if self._version != self._registry.version:
+            self._version, eligible = self._registry.version, self._registry.list_eligible()
+            self.slot_count = sum([worker.size.slots for worker in eligible])
+            self._waiting.set_size_classes(SizeClasses.from_workers(eligible))
+            self._pools, self._orders = {}, {}
+
+    def get_pools(self, key: PartitionKey, size: Size | None) -> list[Pool]:
+        if (pools := self._pools.get((key, size))) is None:
+            eligible = [self._loads.by_name[each.name] for each in self._registry.list_eligible(key.job_key, size)]
             healthy = [load for load in eligible if load.worker.name not in self._registry.health.quarantined]
-            shared = [load for load in healthy if load.share]
-            tiers = self._tiers[job_key, size] = [
-                Tier(dict.fromkeys(loads), Counter([load.worker.site.domain for load in loads]), loads is shared)
-                for loads in (shared, healthy, eligible)
+            order_keys = [(tuple(loads), self._positions.get(key, 0.0)) for loads in (healthy, eligible)]
+            pools = self._pools[key, size] = [
+                self._orders.get(each) or self._orders.setdefault(each, order_workers(*each)) for each in order_keys
             ]
-        return tiers
+        return pools
 
-    def count_domains(self, job_key: int, size: Size | None) -> int:
-        return len(self.get_tiers(job_key, size)[-1].domain_sizes)
+    def count_domains(self, key: PartitionKey, size: Size | None) -> int:
+        return len(self.get_pools(key, size)[-1].domain_slots)
 
     def find_candidates(
-        self, job_key: int, size: Size, excluded_domain: str, avoided: tuple[Site, ...]
+        self, key: PartitionKey, size: Size, excluded_domain: str, avoided: tuple[Site, ...] = ()
     ) -> Candidates | None:
         """excluded_domain is never used. Avoided ones are, the least recent first, if no other is healthy."""
-        shared, healthy, eligible = self.get_tiers(job_key, size)
-        for tiers in (shared, healthy), (eligible,):
+        for pool in self.get_pools(key, size):
             for blocked in self._relax_blocked_domains(excluded_domain, avoided):
-                for tier in tiers:
-                    if not tier.domain_sizes.keys() <= blocked:
-                        return Candidates(tier, healthy, blocked, avoided)
+                if not pool.domain_slots.keys() <= blocked:
+                    return Candidates(pool, blocked, avoided)
         return None
 
-    def _relax_blocked_domains(self, excluded_domain: str, avoided: tuple[Site, ...]) -> Iterator[set[str]]:
+    def _relax_blocked_domains(self, excluded_domain: str, avoided: tuple[Site, ...]) -> Iterator[frozenset[str]]:
         domains = [site.domain for site in avoided]
         if domains:
             # A host that fails quickly is always idle, and would otherwise get every retry.
-            yield {excluded_domain, *domains, *self._registry.last_error_domains}
-        for start in range(len(domains)):
-            yield {excluded_domain, *domains[start:]}
-        yield {excluded_domain}
+            yield frozenset([excluded_domain, *domains, *self._registry.last_error_domains])
+        for start in range(len(domains) + 1):
+            yield frozenset([excluded_domain, *domains[start:]])
 
-    def choose_worker(
-        self, candidates: Candidates, cpus: int, memory_mb: int, inputs: list[InputLocation], is_saturated: bool
-    ) -> WorkerLoad | None:
-        """Return the best of the inputs' holders and a few candidates with capacity, or None if all are full."""
-        tier, healthy, blocked, avoided = candidates
-        members = tier.loads
-        available = chain(self._loads.idle, self._loads.spare) if tier.is_share else filter(_can_queue, members)
-        allowed = (load for load in available if load in members and load.worker.site.domain not in blocked)
-        best = next(allowed, None)
-        if best is None:
+    def can_fill(self, load: WorkerLoad, demand: DemandKey) -> bool:
+        """Return whether the worker would serve demand no later than the one for which it has made its grant."""
+        granted = load.grant.demand
+        is_queueing = load.grant.idle_slots < demand.cpus and not (granted and granted.urgent)
+        if is_queueing and demand.urgent and demand.rank.stage != URGENT:
+            return False  # An urgent job would wait behind a running execution at each of its levels.
+        if granted is None or demand.rank.negated_priority < granted.rank.negated_priority:
+            return load.grant.is_fillable
+        is_vacant = granted.partition_key == demand.partition_key or granted.partition_key not in self._backlogged
+        return is_vacant and demand.rank <= granted.rank and demand.urgent >= granted.urgent
+
+    def choose_worker(self, demand: DemandKey, candidates: Candidates, request: Request) -> WorkerLoad | None:
+        """Return the best of the inputs' holders and a few candidates with a grant, or None to wait for one."""
+        (pool, blocked, avoided), (cpus, memory_mb, max_duration_s, is_short, inputs, limit) = candidates, request
+        members, idle = pool.loads, self._loads.idle
+
+        def is_usable(load: WorkerLoad, may_overdraw: bool = False) -> bool:
+            grant = load.grant
+            if load not in members or not grant.has_space(cpus, memory_mb) or load.worker.site.domain in blocked:
+                return False
+            if max_duration_s > grant.max_duration_s:
+                return False
+            if may_overdraw:
+                return grant.slot_credit > -MAX_OVERDRAFT_HORIZONS * grant.slots
+            return grant.compute_credit(cpus, memory_mb) > 0 and self.can_fill(load, demand)
+
+        available: Iterator[WorkerLoad] = chain(filter(idle.__contains__, members) if idle else (), self._loads.spare)
+        if limit < inf:
+            available = (load for load in available if members.get(load, inf) <= limit)
+        usable = filter(is_usable, available)
+        if (best := next(usable, None)) is None:
             return None
         sample = [best]
-        if (
-            avoided
-            or best.is_disk_full
-            or not tier.is_share
-            or ((memory_mb or cpus > 1) and not best.can_start(cpus, memory_mb))
-        ):
-            sample += islice(allowed, SAMPLE_SIZE if tier.is_share else None)
+        if avoided or best.is_disk_full or 0 < best.grant.idle_slots < cpus:
+            sample += islice(usable, SAMPLE_SIZE)
         for _, workers in inputs:
             holders = map(self._loads.by_name.get, islice(workers, 2 * SAMPLE_SIZE // len(inputs) + 1))
-            sample += [
-                each for each in holders if each and each in healthy.loads and each.worker.site.domain not in blocked
-            ]
+            sample += [each for each in holders if each and each not in sample and is_usable(each, is_short)]
         if len(sample) == 1:
             return best
 
-        fixed_s = TRANSFER_LATENCY_S + is_saturated * SATURATED_WAIT_S / (len(inputs) or 1)
-        transfers = [(fixed_s + size / TRANSFER_BYTES_PER_S, workers) for size, workers in inputs]
-        now, estimate_wait = self._get_time(), self._loads.estimate_wait
+        fixed_s = TRANSFER_LATENCY_S + self._is_saturated * SATURATED_WAIT_S / (len(inputs) or 1)
+        mean_duration_s = self._loads.mean_duration_s
 
         def compute_rank(load: WorkerLoad) -> tuple[bool, float, float]:
-            delay_s, worker = estimate_wait(load, cpus, memory_mb, now), load.worker
-            for transfer_s, workers in transfers:
+            grant, worker = load.grant, load.worker
+            delay_s = max(cpus - grant.idle_slots, 0) / grant.slots * mean_duration_s
+            for size, workers in inputs:
                 if worker.name not in workers:
-                    delay_s += transfer_s
-            return worker.site in avoided, delay_s, load.cpus / worker.size.slots
+                    delay_s += fixed_s + size / TRANSFER_BYTES_PER_S
+            return worker.site in avoided, load.is_disk_full and load.disk_usage, delay_s
 
-        return min(dict.fromkeys(sample), key=compute_rank)
-
-
-def _can_queue(load: WorkerLoad) -> bool:
-    return load.can_queue
+        return min(sample, key=compute_rank)

@@ -10,7 +10,7 @@ _LARGER_THAN_ANY_WORKER = 1 << 62
 
 
 class SizeClasses(NamedTuple):
-    """Rounds requirements up to the sizes that workers have, so that any number of distinct ones form few classes."""
+    """Rounds requirements up to two significant bits or a worker's size, so that they form few classes."""
 
     slot_counts: list[int]
     memory_sizes_mb: list[int]
@@ -33,8 +33,14 @@ class SizeClasses(NamedTuple):
         return max(requirements.memory_mb, min(requirements.preferred_memory_mb, limit_mb))
 
     def find_class(self, requirements: Requirements) -> Size:
-        slots = _round_up(requirements.cpus, self.slot_counts)
-        return Size(slots, _round_up(self.grant_memory(requirements), self.memory_sizes_mb), requirements.mounts)
+        slots = _round_to_class(requirements.cpus, self.slot_counts)
+        return Size(slots, _round_to_class(self.grant_memory(requirements), self.memory_sizes_mb), requirements.mounts)
+
+
+def _round_to_class(value: int, worker_sizes: list[int]) -> int:
+    """The result fits the same workers as value."""
+    shift = max(value.bit_length() - 2, 0)
+    return min(-(-value >> shift) << shift, _round_up(value, worker_sizes))
 
 
 def _round_up(value: int, thresholds: list[int]) -> int:

@@ -10,12 +10,14 @@ from forerun.partition.introspection import find_live_attempt
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
 from forerun.partition.state.outputs import BlobOutput
+from forerun.placement.demands import DemandTable
 from forerun.placement.executions import ExecutionTable
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
+from forerun.placement.progress import JobProgress
 from forerun.placement.registry import WorkerRegistry
 from forerun.placement.replicas import ReplicaIndex
-from forerun.placement.selection import SAMPLE_SIZE, TRANSFER_BYTES_PER_S, InputLocation, WorkerSelector
+from forerun.placement.selection import SAMPLE_SIZE, InputLocation, WorkerSelector
 
 
 class Partition(NamedTuple):
@@ -34,14 +36,18 @@ class PlacementTables:
         self.outbox = WorkerOutbox(send_frame)
         self.registry = WorkerRegistry(self.outbox, get_time, get_wall_time)
         self.loads = LoadTable()
-        self.executions = ExecutionTable(incarnation, self.loads, self.outbox)
-        self.selector = WorkerSelector(self.registry, self.loads, self.executions.waiting, get_time)
+        self.executions = ExecutionTable(incarnation, self.outbox)
+        self.selector = WorkerSelector(self.registry, self.loads, self.executions.waiting)
+        self.progress = JobProgress()
+        self.demands = DemandTable(self.loads, self.selector, self.progress, self.outbox)
 
     def send_dispatch(
         self, reactor: PartitionReactor, load: WorkerLoad, attempts: list[Attempt], dispatch: Dispatch, now: float
     ) -> None:
         """Assign the executions of attempts to load's worker, and queue dispatch for it."""
         self.executions.assign_executions(load, attempts, dispatch, now)
+        count = len(dispatch.entries)
+        self.loads.record_dispatch(load, count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
         self.outbox.define_partition(load.worker.name, reactor.get_definition())
         self.outbox.queue_message(load.worker.name, dispatch)
 
@@ -54,11 +60,6 @@ class PlacementTables:
         if len(fields) > SAMPLE_SIZE:
             fields = nlargest(SAMPLE_SIZE, fields, key=itemgetter(2))
         return [InputLocation(size, self.locate_output(partition, task, digest)) for task, digest, size in fields]
-
-    def record_missing_inputs(self, load: WorkerLoad, inputs: list[InputLocation], now: float) -> None:
-        """Call this when an execution with these inputs is assigned to load's worker."""
-        if missing_bytes := sum([size for size, workers in inputs if load.worker.name not in workers]):
-            self.loads.record_planned_transfer(load, missing_bytes / TRANSFER_BYTES_PER_S, now)
 
     def locate_output(self, partition: Partition, task: int, digest: bytes) -> Collection[str]:
         workers = partition.replicas.get_workers(task, digest)

@@ -2,17 +2,19 @@
 
 from collections import deque
 from collections.abc import Collection
+from functools import partial
 from itertools import chain, groupby, islice
 from operator import attrgetter
 from typing import NamedTuple
 
 from forerun.messages.worker import PRIMARY, PartitionKey
 from forerun.partition.failures.retries import Site
-from forerun.partition.state.attempts import Attempt
+from forerun.partition.reactor import PartitionReactor
+from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.placement.registry import Size
 from forerun.placement.sizes import SizeClasses
 
-URGENT, CONTINUING, NEW = PRIORITIES = range(3)
+URGENT, CONTINUING, NEW = STAGES = range(3)
 
 _get_requirements = attrgetter("requirements")
 
@@ -20,7 +22,7 @@ _get_requirements = attrgetter("requirements")
 class GroupKey(NamedTuple):
     """Everything that decides which workers may run an execution."""
 
-    priority: int
+    stage: int
     partition_key: PartitionKey
     role: int
     excluded_domain: str  # Of the attempt's other execution, or "".
@@ -35,52 +37,64 @@ class WaitingQueue:
     def __init__(self) -> None:
         self.execution_count = 0
         self.size_classes = SizeClasses.from_workers([])
-        self._groups: list[dict[GroupKey, deque[Attempt]]] = [{} for _ in PRIORITIES]
+        self._groups: list[dict[GroupKey, deque[Attempt]]] = [{} for _ in STAGES]
+        self._largest: dict[PartitionKey, dict[Size, tuple[int, int]]] = {}
+        self._classified: set[PartitionKey] = set()  # Their ready tasks are grouped by the present size_classes.
 
     def list_keys(self) -> list[GroupKey]:
-        """Return the groups in order of priority, and then least recently served first."""
+        """Return the groups in order of stage, and then least recently served first."""
         return list(chain(*self._groups))
 
     def get_group(self, key: GroupKey) -> Collection[Attempt]:
-        return self._groups[key.priority].get(key, ())
+        return self._groups[key.stage].get(key, ())
+
+    def get_largest(self, key: GroupKey) -> tuple[int, int]:
+        """Return the most cpus and memory_mb that a task of the partition in the group's size class needs."""
+        return self._largest[key.partition_key][key.size]
+
+    def count_ready(self, reactor: PartitionReactor) -> dict[GroupKey, int]:
+        """Count the partition's launchable tasks by the group that their first attempt joins."""
+        if reactor.key not in self._classified:
+            self._classified.add(reactor.key)
+            reactor.set_size_classifier(partial(self._find_key, reactor.key, PRIMARY, ""))
+        return reactor.count_launchable_by_size()
+
+    def _find_key(self, partition_key: PartitionKey, role: int, domain: str, requirements: Requirements) -> GroupKey:
+        size, largest = self.size_classes.find_class(requirements), self._largest.setdefault(partition_key, {})
+        cpus, memory_mb = largest.get(size, (0, 0))
+        largest[size] = max(cpus, requirements.cpus), max(memory_mb, self.size_classes.grant_memory(requirements))
+        stage = URGENT if requirements.urgent else CONTINUING if domain or role != PRIMARY else NEW
+        return GroupKey(stage, partition_key, role, domain, size, requirements.avoided, requirements.is_wide)
 
     def add_executions(self, attempts: list[Attempt], role: int, excluded_domain: str) -> dict[GroupKey, None]:
         """Queue one execution for each of attempts, which are of one partition. Returns their groups."""
         keys: dict[GroupKey, None] = {}
-        usual_priority = CONTINUING if excluded_domain or role != PRIMARY else NEW
         for requirements, run in groupby(attempts, _get_requirements):
-            priority = URGENT if requirements.urgent else usual_priority
-            size = self.size_classes.find_class(requirements)
-            key = GroupKey(
-                priority,
-                attempts[0].partition_key,
-                role,
-                excluded_domain,
-                size,
-                requirements.avoided,
-                requirements.is_wide,
-            )
-            self._groups[priority].setdefault(key, deque()).extend(run)
+            key = self._find_key(attempts[0].partition_key, role, excluded_domain, requirements)
+            self._groups[key.stage].setdefault(key, deque()).extend(run)
             keys[key] = None
         self.execution_count += len(attempts)
         return keys
 
     def find_first(self, key: GroupKey) -> Attempt | None:
         """Return the group's first attempt that still awaits the execution."""
-        group = self._groups[key.priority].get(key)
+        group = self._groups[key.stage].get(key)
         while group:
             if group[0].awaits_result(key.role):
                 return group[0]
             group.popleft()
             self.execution_count -= 1
-        self._groups[key.priority].pop(key, None)
+        self._groups[key.stage].pop(key, None)
         return None
 
+    def list_leading(self, key: GroupKey, count: int) -> list[Attempt]:
+        """Return up to count attempts with the same requirements from the start of a group."""
+        return list(next(groupby(islice(self.get_group(key), count), _get_requirements))[1])
+
     def take_attempts(self, key: GroupKey, count: int) -> list[Attempt]:
-        """Remove up to count attempts with the same requirements from the start of a group."""
-        groups = self._groups[key.priority]
+        """Remove and return list_leading."""
+        groups, taken = self._groups[key.stage], self.list_leading(key, count)
         group = groups.pop(key)
-        taken = list(next(groupby(islice(group, count), _get_requirements))[1])
         if len(taken) < len(group):
             for _ in taken:
                 group.popleft()
@@ -89,12 +103,20 @@ class WaitingQueue:
         return taken
 
     def take_group(self, key: GroupKey) -> list[Attempt]:
-        attempts = list(self._groups[key.priority].pop(key, ()))
+        attempts = list(self._groups[key.stage].pop(key, ()))
         self.execution_count -= len(attempts)
         return attempts
+
+    def drop_partition(self, partition_key: PartitionKey) -> None:
+        for key in self.list_keys():
+            if key.partition_key == partition_key:
+                self.take_group(key)
+        self._largest.pop(partition_key, None)
+        self._classified.discard(partition_key)
 
     def set_size_classes(self, size_classes: SizeClasses) -> None:
         if size_classes != self.size_classes:
             self.size_classes = size_classes
+            self._classified.clear()
             for key, attempts in [(key, self.take_group(key)) for key in self.list_keys()]:
                 self.add_executions(attempts, key.role, key.excluded_domain)

@@ -4,8 +4,8 @@ The caller delivers any number of events, then calls run_step. It also calls run
 there are running jobs.
 """
 
-from collections import Counter
 from collections.abc import Sequence
+from itertools import count
 from math import inf
 
 from msgspec.structs import replace
@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from forerun.messages.checkpoints import HeldCheckpoints
 from forerun.messages.early_start import StartSources
 from forerun.messages.peer import (
-    Demand,
     Envelope,
     HubAliases,
     Leaving,
@@ -22,6 +21,7 @@ from forerun.messages.peer import (
     PeerMessage,
     PeerPong,
     Preempt,
+    Progress,
     StepCosts,
     Subscribe,
     Superseded,
@@ -33,6 +33,7 @@ from forerun.messages.worker import (
     EarlyOffers,
     EndedJobs,
     FromWorker,
+    Grant,
     Hello,
     Inventory,
     Mounts,
@@ -52,10 +53,9 @@ from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.early_start import EarlyStarter
 from forerun.placement.preemption import Preemptor
-from forerun.placement.rebalancing import Rebalancer
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.replication import Replicator
-from forerun.placement.shares import ShareAllocator, is_significant_change, sum_remaining_counts
+from forerun.placement.stragglers import Duplicator
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.costs import CostExchange
 from forerun.scheduler.effects import SchedulerEffects
@@ -86,12 +86,13 @@ class Scheduler:
         self._active = active = self.partitions.active
         self._disks = DiskPressure(tables, active)
         self._dispatcher = Dispatcher(tables, self._disks, active)
-        self._shares = ShareAllocator(name, tables.registry, tables.loads, effects.get_time)
-        self._rebalancer = Rebalancer(tables, active)
+        self._duplicator = Duplicator(tables, active)
         self._replicator = Replicator(tables, active)
-        self._preemptor = Preemptor(tables, self._dispatcher, active)
+        self._preemptor = Preemptor(tables, active)
         self._early_starter = EarlyStarter(tables)
-        self._handover = HandoverPlanner(name)
+        self._handover = HandoverPlanner()
+        self._position = sorted(scheduler_names).index(name) / len(scheduler_names)
+        self._peer_rotation = count()
         self._costs = CostExchange(self._peers, active)
         self._peer_clocks: dict[str, RemoteClock] = {}
         self._pending_claims: set[PartitionKey] = set()
@@ -108,6 +109,8 @@ class Scheduler:
         return self._dispatcher.report_interval_s
 
     def add_worker(self, hello: Hello) -> None:
+        if load := self.tables.loads.by_name.get(hello.name):
+            self.tables.demands.forget_worker(load)
         self.tables.loads.add_worker(self.tables.registry.connect_worker(hello))
         self._replicator.reset_worker(hello.name)
         self.partitions.request_inventories(hello.name)
@@ -115,6 +118,7 @@ class Scheduler:
     def remove_worker(self, name: str) -> None:
         self.tables.registry.disconnect_worker(self.tables.registry.workers[name])
         self.tables.executions.mark_unconfirmed(name)
+        self.tables.demands.forget_worker(self.tables.loads.by_name[name])
         self._early_starter.record_offers(name, [])
         self._replicator.reset_worker(name)
         for takeover in self.partitions.takeovers.values():
@@ -131,6 +135,8 @@ class Scheduler:
             match message:
                 case Report():
                     self._accept_report(worker, message, now)
+                case Grant():
+                    self.tables.demands.record_grant(self.tables.loads.by_name[name], message)
                 case Pong():
                     registry.record_pong(worker, message)
                     self.tables.loads.record_disk_usage(name, message.disk_usage)
@@ -167,8 +173,7 @@ class Scheduler:
         self.tables.loads.record_disk_usage(worker.name, report.disk_usage)
         if report.ended_count:
             loads = self.tables.loads
-            loads.record_durations(loads.by_name[worker.name], report.ended_count, report.busy_s, now)
-            self._preemptor.record_progress(report.partition_key, report.busy_s / report.ended_count, now)
+            loads.record_durations(loads.by_name[worker.name], report.ended_count, report.busy_s)
 
     def _accept_inventory(self, worker: Worker, inventory: Inventory, now: float) -> None:
         key, claim = inventory.partition_key, self.partitions.claims.get(inventory.partition_key)
@@ -182,8 +187,8 @@ class Scheduler:
 
     def _accept_occupancy(self, worker: Worker, occupancy: Occupancy) -> None:
         load = self.tables.loads.by_name[worker.name]
-        self.tables.loads.record_occupancy(load, occupancy)
-        self._rebalancer.duplicate_stragglers(load)
+        self.tables.loads.record_occupancy(load, occupancy.elapsed_s)
+        self._duplicator.duplicate_stragglers(load)
         # These descend from a hub whose revocation has not reached the worker.
         unknown = [
             each for each in occupancy.elapsed_s if each not in self.tables.executions.by_worker.get(worker.name, ())
@@ -211,7 +216,7 @@ class Scheduler:
     def remove_peer(self, scheduler: str) -> None:
         self._peers.remove_peer(scheduler)
         self._ownership.record_contact(scheduler, connected=False)
-        self._shares.remove_demand(scheduler)
+        self.tables.progress.remove_counts(scheduler)
         for partition in self._active.values():
             partition.reactor.remove_peer(scheduler)
 
@@ -222,8 +227,8 @@ class Scheduler:
             match message:
                 case Envelope():
                     self._deliver_envelope(scheduler, message)
-                case Demand():
-                    self._shares.set_demand(scheduler, message)
+                case Progress(remaining_counts):
+                    self.tables.progress.set_counts(scheduler, dict(remaining_counts))
                 case HubAliases(job_key, aliases):
                     for key, (reactor, _) in self._active.items():
                         if key.job_key == job_key:
@@ -234,13 +239,13 @@ class Scheduler:
                     self._peers.queue_message(scheduler, PeerPong(sent_at, self.effects.get_time()))
                 case PeerPong(sent_at, peer_time):
                     self._peer_clocks[scheduler].record_round_trip(sent_at, peer_time, self.effects.get_time())
-                case Preempt(worker):
-                    self._preemptor.preempt_execution(worker)
+                case Preempt():
+                    self._preemptor.preempt_execution(message)
                 case Offer():
                     self._accept_offer(scheduler, message)
                 case Leaving(incarnation):
                     self._ownership.record_departure(scheduler, incarnation)
-                    self._shares.remove_demand(scheduler)
+                    self.tables.progress.remove_counts(scheduler)
                     self._claim_partitions()
 
     def announce_departure(self) -> None:
@@ -278,7 +283,7 @@ class Scheduler:
     def apply_heartbeats(self, heartbeats: dict[str, Heartbeat]) -> None:
         self._heartbeat_at = self.effects.get_time()
         for scheduler in self._ownership.record_heartbeats(heartbeats):
-            self._shares.remove_demand(scheduler)
+            self.tables.progress.remove_counts(scheduler)
         self._claim_partitions()
 
     def apply_assignments(self, assignments: Assignments) -> None:
@@ -286,10 +291,9 @@ class Scheduler:
             self.partitions.apply_assignments(assignments)
             self._ownership.record_assignments(assignments)
             self._costs.remove_ended_jobs(assignments)
-            self._shares.set_jobs([assignment.job for assignment in assignments.jobs])
             self._claim_partitions()
             self._update_quarantines()
-            self._update_demand(force=False)
+            self._update_shares()
 
     def predict_claims(self) -> list[Claim]:
         return self._ownership.predict_claims(self.partitions.assignments)
@@ -315,7 +319,7 @@ class Scheduler:
         if self._active.get(partition.reactor.key) is partition:
             self._early_starter.claim_executions(partition.reactor, self.effects.get_time())
             self.tables.outbox.flush_messages()
-        self._update_demand(force=False)
+        self._update_shares()
 
     def confirm_commit(self, claim: Claim) -> None:
         if reactor := self.partitions.find_reactor(claim):
@@ -341,7 +345,6 @@ class Scheduler:
         self.complete_takeovers()
         while local_messages := self._peers.flush_messages():
             self.receive_from_peer(self.name, local_messages)
-        self._shares.refresh_membership()
         self._dispatcher.dispatch_executions(now, self._has_ticked, self.effects.is_sending)
         self._has_ticked = False
         self.tables.outbox.flush_messages()
@@ -351,7 +354,7 @@ class Scheduler:
         if takeover_count := len(self.partitions.takeovers):
             self.stale_result_count += self.partitions.complete_takeovers(self.effects.get_time())
             if len(self.partitions.takeovers) < takeover_count:
-                self._update_demand(force=False)
+                self._update_shares()
 
     def _write_to_sink(self, now: float) -> None:
         free_count, due = MAX_APPENDS_IN_FLIGHT, []
@@ -361,7 +364,7 @@ class Scheduler:
                 free_count -= 1
             elif reactor.is_entry_due(now):
                 due.append(reactor)
-        for reactor in sorted(due, key=lambda each: each.appended_at)[:free_count]:
+        for reactor in sorted(due, key=lambda each: (-each.claim.job.priority, each.appended_at))[:free_count]:
             reactor.append_entry(now)
 
     def run_tick(self) -> None:
@@ -371,7 +374,7 @@ class Scheduler:
             self._next_check_at = now + LIVENESS_INTERVAL_S
             self._costs.exchange_samples()
             self._check_workers(now)
-            self._offer_partition(now)
+            self._exchange_progress(now)
         if now >= self._next_ping_at:
             self._next_ping_at = now + PEER_PING_INTERVAL_S
             self._peers.broadcast_message(Ping(now))
@@ -381,9 +384,7 @@ class Scheduler:
                 self.effects.pin_mounts(reactor.claim, fingerprints)
         if is_check_due or self.tables.registry.health.has_new_evidence:
             self._update_quarantines()
-        self._update_demand(force=is_check_due)
-        self._rebalancer.duplicate_absent()
-        self._rebalancer.recall_queued(now)
+        self._duplicator.duplicate_absent()
 
     def _check_workers(self, now: float) -> None:
         tables = self.tables
@@ -399,17 +400,17 @@ class Scheduler:
         for takeover in self.partitions.takeovers.values():
             takeover.count_check()
         self._replicator.copy_outputs(now)
-        for name in self._preemptor.queue_starved_executions(now):
-            self._preemptor.preempt_execution(name)
-            self._peers.broadcast_message(Preempt(name))
+        request = self._preemptor.find_request(now)
+        peers = [name for name, counts in tables.progress.by_scheduler.items() if counts]
+        if request and not self._preemptor.preempt_execution(request) and peers:
+            # One peer at a time, so that a request has one victim.
+            self._peers.queue_message(peers[next(self._peer_rotation) % len(peers)], request)
 
-    def _offer_partition(self, now: float) -> None:
-        remaining_counts = {key: partition.reactor.count_remaining() for key, partition in self._active.items()}
-        busy_s, slot_busy_s = self.effects.get_busy_time(), self.tables.loads.slot_busy_s
-        launchable_count = sum(reactor.count_launchable() for reactor, _ in self._active.values())
-        has_backlog = launchable_count > self.tables.loads.shared_slot_count
-        self._handover.record_progress(remaining_counts, busy_s, slot_busy_s, has_backlog, now)
-        if move := self._handover.plan_move(self._shares.demands, now):
+    def _exchange_progress(self, now: float) -> None:
+        remaining_counts = self._update_shares()
+        self._peers.broadcast_message(Progress(list(remaining_counts.items())))
+        self._handover.record_progress(remaining_counts, now)
+        if move := self._handover.plan_move(self.tables.progress.by_scheduler, now):
             self._peers.queue_message(move[0], Offer(move[1]))
 
     def _update_quarantines(self) -> None:
@@ -418,19 +419,20 @@ class Scheduler:
         ).items():
             self.effects.put_worker_record(worker, record)
 
-    def _update_demand(self, force: bool) -> None:
-        slot_count = self.tables.executions.waiting.execution_count
-        slot_count += sum([load.cpus for load in self.tables.loads.by_name.values()])
-        remaining_counts: Counter[int] = Counter()
-        for key, (reactor, _) in self._active.items():
-            slot_count += 2 * reactor.count_launchable()
-            remaining_counts[key.job_key] += reactor.count_remaining() + 1  # Even a finished one may have to recompute.
-        demand = Demand(min(slot_count, self._shares.slot_count), dict(remaining_counts), *self._handover.load)
-        if force or is_significant_change(self._shares.demands.get(self.name), demand):
-            self._shares.set_demand(self.name, demand)
-            self._peers.broadcast_message(demand)
-            self._dispatcher.update_weights(sum_remaining_counts(self._shares.demands), self._shares.job_weights)
-        self._shares.update_shares()
+    def _update_shares(self) -> dict[PartitionKey, int]:
+        """Returns Progress.remaining_counts."""
+        tables, reactors = self.tables, [reactor for reactor, _ in self._active.values()]
+        remaining_counts = {reactor.key: reactor.count_remaining() + 1 for reactor in reactors}
+        has_changed = remaining_counts.keys() != tables.progress.shares.keys()
+        tables.progress.update_shares(remaining_counts, [each.job for each in self.partitions.assignments.jobs])
+        if has_changed:
+            counts = {reactor.key: reactor.claim.job.partition_count for reactor in reactors}
+            tables.selector.set_positions(
+                {key: key.partition / n if n > 1 else self._position for key, n in counts.items()}
+            )
+            tables.demands.drop_ended()
+            tables.loads.set_has_transfers(tables.loads.has_transfers and bool(reactors))
+        return remaining_counts
 
 
 def _find_ended_jobs(assignments: Assignments, job_keys: list[int]) -> EndedJobs:

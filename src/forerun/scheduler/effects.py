@@ -18,9 +18,6 @@ class SchedulerEffects(Protocol):
     def get_wall_time(self) -> float:
         """Return Unix time. It is used for records and the length of quarantines only."""
 
-    def get_busy_time(self) -> float:
-        """Return the seconds that the process has spent on events, or waiting for a CPU to handle them."""
-
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
         """Write one frame at once and return its size."""
 

@@ -27,7 +27,7 @@ MAX_EXPLAINED_ATTEMPTS = 100_000  # Per request, so that an explanation cannot s
 
 def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     tables, now = scheduler.tables, scheduler.effects.get_time()
-    tables.selector.refresh_tiers()
+    tables.selector.refresh_pools()
     partitions = [
         build_partition_status(
             reactor, list(dict.fromkeys(_list_wait_reasons(tables, key))), request.include_levels, now
@@ -74,12 +74,12 @@ def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[s
         yield from mounts.describe_differences()
     for worker in [each for each in registry.list_connected() if each.fault][:MAX_NAMED_WORKERS]:
         yield f"{worker.name} is not used for a while because {worker.fault}."
-    if (domain_count := selector.count_domains(key.job_key, None)) < 2:
+    if (domain_count := selector.count_domains(key, None)) < 2:
         yield f"An attempt needs usable workers in two failure domains, not {domain_count}."
         return
     for group_key in waiting.list_keys():
         if group_key.partition_key == key and (attempt := waiting.find_first(group_key)):
-            domain_count = selector.count_domains(key.job_key, group_key.size)
+            domain_count = selector.count_domains(key, group_key.size)
             if domain_count < (2 if group_key.role <= AUDIT else 1):
                 requirements = attempt.requirements
                 mounted = "".join(f" and the mount {path}" for path in requirements.mounts)

@@ -33,7 +33,7 @@ def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, 
     reactor.count_executions(report.started_count, stale_count)
     if report.transferred_bytes:
         reactor.parts.statistics.add_counts(transferred_bytes=report.transferred_bytes)
-        tables.loads.record_transfer()
+        tables.loads.set_has_transfers(True)
     return stale_count
 
 

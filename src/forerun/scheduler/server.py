@@ -9,7 +9,6 @@ from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
-from pathlib import Path
 from typing import ParamSpec
 
 from msgspec import msgpack
@@ -53,7 +52,6 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 RETRY_INTERVAL_S = 0.2
-SCHEDSTAT_PATH = Path("/proc/thread-self/schedstat")
 # Reports after the last job has ended, so that its history does not show this scheduler as lost.
 FINAL_STATUS_COUNT = 5
 
@@ -205,13 +203,6 @@ class SchedulerServer:
 
     get_time = staticmethod(time.monotonic)
     get_wall_time = staticmethod(time.time)
-
-    def get_busy_time(self) -> float:
-        try:
-            running_ns, waiting_ns, _ = SCHEDSTAT_PATH.read_text().split()
-        except FileNotFoundError:  # The kernel was built without CONFIG_SCHED_INFO.
-            return time.thread_time()
-        return (int(running_ns) + int(waiting_ns)) / 1e9
 
     def send_to_worker(self, worker: str, messages: Sequence[ToWorker]) -> int:
         return self._workers.by_name[worker].send(messages)

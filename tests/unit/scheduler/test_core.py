@@ -11,6 +11,7 @@ from forerun.messages.worker import (
     EndedJobs,
     ErrorKind,
     Failure,
+    Grant,
     Hello,
     PartitionKey,
     Pong,
@@ -51,7 +52,10 @@ class SchedulerHarness:
         core.run_step()
 
     def send_message(self, worker_name, message):
-        self.core.receive_from_worker(worker_name, [message])
+        """The worker is idle afterwards."""
+        dispatch_count = sum(isinstance(each, Dispatch) for each in self.sent[worker_name])
+        grant = replace(Grant.from_capacity(1, 1000), dispatch_count=dispatch_count)
+        self.core.receive_from_worker(worker_name, [message, grant])
         self.core.run_step()
 
     def report_result(self, worker_name, sender=None, **changes):
@@ -62,7 +66,8 @@ class SchedulerHarness:
 
     def confirm_supersession(self):
         self.effects.get_time.return_value += 1
-        self.core.run_step()
+        for name in WORKER_NAMES:
+            self.send_message(name, Report(PartitionKey(JOB.key, 0)))  # Of a cancelled execution.
         claim, append = self.effects.append_batch.call_args.args
         assert append.batch.superseded and not append.batch.tasks
         self.core.confirm_commit(claim)

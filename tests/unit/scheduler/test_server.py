@@ -13,7 +13,6 @@ from forerun.config import NodeConfig, load_cluster_config
 from forerun.net.tls import Role
 from forerun.scheduler import server
 from forerun.scheduler.core import Scheduler
-from forerun.scheduler.handover import HandoverPlanner
 from forerun.worker.server import run_worker
 
 TIMEOUT_S = 60
@@ -67,21 +66,3 @@ def test_two_workers_with_one_name_are_reported(cluster, caplog):
 
     uvloop.run(wait_for_warnings())
     assert {record.levelname for record in caplog.records} == {"WARNING"}
-
-
-def test_scheduler_runs_on_a_kernel_without_schedstat(cluster, monkeypatch, caplog):
-    busy_times_s = []
-
-    async def wait_for_measurement():
-        async with run_nodes(cluster, ["a", "b"]):
-            while not (busy_times_s or "internal error" in caplog.text):
-                await asyncio.sleep(0.01)
-
-    monkeypatch.setattr(server, "SCHEDSTAT_PATH", cluster.directory / "missing")
-    monkeypatch.setattr(server, "IDLE_INTERVAL_S", 0.01)
-    monkeypatch.setattr(
-        HandoverPlanner, "record_progress", lambda _, counts, busy_s, *rest: busy_times_s.append(busy_s)
-    )
-    uvloop.run(wait_for_measurement())
-    assert "internal error" not in caplog.text
-    assert busy_times_s[0] > 0

@@ -21,7 +21,6 @@ from forerun.messages.worker import (
     Inventory,
     Occupancy,
     PartitionKey,
-    Recall,
     Report,
     Revoke,
 )
@@ -35,6 +34,8 @@ from forerun.worker.synthetic.outputs import compute_output
 PARTITION_KEY = PartitionKey(1, 0)
 HUB_ID = make_attempt_id(7, 1)
 REVOKE = Revoke(PARTITION_KEY, 1, Cause(HUB_ID, verdict_at=0, revoked_hubs=encode_hub(HUB_ID)))
+
+SHORT = {"duration_s": 1, "horizon_s": 100}  # With these, any number of executions may be queued.
 
 
 class WorkerHarness:
@@ -81,7 +82,7 @@ class WorkerHarness:
         )
         partition_key = PartitionKey(job_key, "ab".index(scheduler))
         self.define_partition(scheduler, partition_key)
-        self.send_message(Dispatch(partition_key, role, execution_id, [execution], **options), scheduler)
+        self.send_message(Dispatch(partition_key, role, execution_id, [execution], **SHORT | options), scheduler)
 
     def run_until(self, deadline):
         """Advance the clock, and return the execution ids of all results so far."""
@@ -121,11 +122,11 @@ def test_urgent_execution_starts_before_the_queued_ones():
 
 
 @pytest.mark.parametrize("resources", [{"cpus": 2}, {"memory_mb": 1000}])
-def test_small_execution_does_not_overtake_a_large_one(resources):
+def test_small_execution_does_not_overtake_a_large_one_that_it_would_delay(resources):
     worker = WorkerHarness(slots=2)
     worker.dispatch_execution(1, memory_mb=1)
     worker.dispatch_execution(2, **resources)
-    worker.dispatch_execution(3, memory_mb=1)
+    worker.dispatch_execution(3, memory_mb=1, duration_s=1.1)
     assert [worker.run_until(deadline) for deadline in (1.5, 2.5, 3.5)] == [[1], [1, 2], [1, 2, 3]]
 
 
@@ -190,11 +191,13 @@ def test_worker_is_idle_after_its_only_execution_is_cancelled():
     assert worker.slots.is_idle
 
 
-def test_recall_returns_only_executions_that_have_not_started():
+def test_execution_is_returned_once_the_running_one_has_outlasted_its_horizon():
     worker = WorkerHarness()
-    worker.dispatch_execution(1)
-    worker.dispatch_execution(2)
-    worker.send_message(Recall([1, 2]))
+    for execution_id in 1, 2:
+        worker.dispatch_execution(execution_id, duration_s=0.01, horizon_s=0.4)
+    worker.run_until(0.3)
+    assert worker.list_reported("returned") == []
+    worker.run_until(0.7)
     assert worker.list_reported("returned") == [2]
     assert worker.run_until(3) == [1]
 
@@ -297,22 +300,22 @@ def test_execution_is_aborted_in_every_phase(message):
     assert worker.slots.is_idle
 
 
-def test_transfer_for_a_free_slot_is_not_recalled_but_reported_when_long():
+def test_transfer_for_a_free_slot_is_not_returned_but_reported_when_long():
     worker = WorkerHarness()
-    worker.dispatch_commands(2)
-    worker.send_message(Recall([1, 2]))
+    worker.dispatch_commands(2, duration_s=0.01, horizon_s=0.4)
+    worker.run_until(0.7)
     assert worker.list_reported("returned") == worker.list_called("abort_execution") == [2]
     worker.run_until(LONG_TRANSFER_S - 1)
     assert not any(isinstance(message, Occupancy) for message in worker.sent)
     worker.run_until(LONG_TRANSFER_S + 1)
-    assert worker.sent[-1].elapsed_s.keys() == {1}
+    assert [each for each in worker.sent if isinstance(each, Occupancy)][-1].elapsed_s.keys() == {1}
 
 
 def test_prepared_execution_runs_while_urgent_ones_wait_for_its_disk_space():
     worker = WorkerHarness()
     (execution,) = worker.dispatch_commands(1)
     entries = [execution.entry] * 2 * EXTRA_PREPARING_COUNT
-    worker.send_message(Dispatch(PARTITION_KEY, PRIMARY, 2, entries, urgent=True))
+    worker.send_message(Dispatch(PARTITION_KEY, PRIMARY, 2, entries, urgent=True, **SHORT))
     worker.slots.end_preparation(execution)
     assert worker.list_called("run_prepared") == [1]
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from forerun.job.format.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tasks import copy_to_narrow_array
-from forerun.partition.state.attempts import WIDE_INPUT_COUNT
+from forerun.messages.worker import WIDE_INPUT_COUNT
 
 
 class _SizeQueue:

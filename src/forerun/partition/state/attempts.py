@@ -19,7 +19,7 @@ from msgspec import Struct
 from forerun.job.format.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tags import TASK_BITS
 from forerun.lineage.tasks import TaskTable, copy_to_narrow_array
-from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey, Result
+from forerun.messages.worker import AUDIT, PRIMARY, WIDE_INPUT_COUNT, PartitionKey, Result
 from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.failures.retries import Site, TaskHistory
 from forerun.sink.records import CommandRecord
@@ -30,7 +30,6 @@ AWAITS_PRIMARY = 1
 AWAITS_AUDIT = 2
 AWAITS_BOTH = 3
 CLOSED = 4
-WIDE_INPUT_COUNT = 64
 PHASE_BITS = (AWAITS_PRIMARY, AWAITS_AUDIT, AWAITS_PRIMARY, AWAITS_PRIMARY)  # By role.
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from hashlib import sha256
+from math import inf
 from typing import Any
 
 from msgspec import Struct, structs
@@ -46,9 +47,15 @@ class AcceptedExecution(Struct, gc=False, eq=False):
     ended_at: float = 0  # When it left its slot.
     is_dropped: bool = False
     outcome: Result | Failure | None = None
+    queued_at: float = 0
 
     def matches(self, is_selected: Selector) -> bool:
         return is_selected(self.partition, self.id, self.entry.hubs)
+
+    def estimate_remaining_s(self, now: float) -> float:
+        """An execution that has no estimate, or has outlasted it, is expected to run for as long again."""
+        elapsed_s, duration_s = now - (self.started_at or now), self.dispatch.duration_s
+        return duration_s - elapsed_s if elapsed_s < duration_s < inf else elapsed_s
 
     def assume_identity(self, other: "AcceptedExecution") -> None:
         """Continue, and be reported, as other, which is the same work."""

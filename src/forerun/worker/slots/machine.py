@@ -16,9 +16,11 @@ from forerun.job.format.spec import SyntheticSpec, TaskSpec
 from forerun.lineage.tags import create_hub_matcher, encode_hub
 from forerun.messages.worker import (
     COMPARE,
+    WIDE_INPUT_COUNT,
     Cancel,
     Contained,
     DefinePartition,
+    Demands,
     Discard,
     Dispatch,
     EndedJobs,
@@ -29,7 +31,6 @@ from forerun.messages.worker import (
     PartitionKey,
     Ping,
     Pong,
-    Recall,
     Release,
     RenewEarly,
     Replicate,
@@ -44,12 +45,14 @@ from forerun.worker.request import ExecutionError
 from forerun.worker.slots.early_start import EarlyExecutions
 from forerun.worker.slots.effects import WorkerEffects
 from forerun.worker.slots.execution import AcceptedExecution, Selector, is_small_task
+from forerun.worker.slots.grants import GrantTable, plan_reservation
 from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
-from forerun.worker.slots.queue import ExecutionQueue
+from forerun.worker.slots.queue import ExecutionQueue, get_level
 from forerun.worker.slots.results import ResultTable
 
 LONG_RUNNING_S = 0.2
 LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
+MAX_QUEUED_HORIZONS = 5  # An execution that is overtaken for this long is returned.
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
 # Revoked results that wait out an audit delay use no slot. Finding them at once would delay the host's other workers.
@@ -63,7 +66,7 @@ _decode_spec = msgpack.Decoder(TaskSpec).decode
 
 
 class WorkerSlots:
-    """Starts prepared executions in order of arrival, urgent ones first. The first of them waits until it fits.
+    """Starts prepared executions by priority, urgency and arrival. Later ones backfill while the first does not fit.
 
     An execution is queued while its inputs are fetched and staged, running while it has a slot, and finishing while its
     outputs are hashed.
@@ -80,7 +83,6 @@ class WorkerSlots:
     ) -> None:
         self._effects = effects
         self._partitions = PartitionTable(corrupt_rate, rng)
-        self._foreign_slots: dict[str, int] = {}  # As last reported to each connected scheduler.
         self._free_slots = slots
         self._free_memory_mb = memory_mb
         self._slowdown = slowdown
@@ -90,7 +92,8 @@ class WorkerSlots:
         self._aborting: set[AcceptedExecution] = set()  # Dropped after their start, and perhaps not yet dead.
         self._unconfirmed: list[tuple[str, Revoke | Cancel, Selector]] = []  # Each waits for one of those.
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
-        self._results = ResultTable(effects)
+        self._grants = GrantTable(slots, memory_mb, self._running, self._queue, effects.get_time)
+        self._results = ResultTable(effects, self._grants.add_grants)
         self._early = EarlyExecutions(effects, self._results)
         self._sequence = count()
         self._occupancy_at = inf
@@ -111,17 +114,17 @@ class WorkerSlots:
         return set(self._partitions.by_key)
 
     def add_scheduler(self, scheduler: str) -> None:
-        self._foreign_slots[scheduler] = 0
+        self._grants.add_scheduler(scheduler)
         self._occupancy_at = -inf
 
     def remove_scheduler(self, scheduler: str) -> None:
         """The scheduler's executions continue, for its next connection or its successor."""
-        del self._foreign_slots[scheduler]
+        self._grants.remove_scheduler(scheduler)
         self._partitions.detach_owner(scheduler)
         self._results.drop_messages(scheduler)
 
     def send_message(self, scheduler: str, message: FromWorker) -> None:
-        if scheduler in self._foreign_slots:
+        if scheduler in self._grants.accounts:
             self._results.add_message(scheduler, message)
 
     def receive_messages(self, scheduler: str, messages: Sequence[ToWorker]) -> None:
@@ -129,10 +132,13 @@ class WorkerSlots:
         for message in messages:
             match message:
                 case Dispatch():
+                    self._grants.record_dispatch(scheduler, message)
                     if partition := find_owned(message.partition_key, scheduler):
                         self._accept_dispatch(partition, message)
+                case Demands(demands):
+                    self._grants.set_demands(scheduler, demands)
                 case StartEarly():
-                    self._start_early(message)
+                    self._start_early(scheduler, message)
                 case RenewEarly(job_id):
                     self._early.renew_leases(job_id)
                 case Discard(executions):
@@ -145,8 +151,6 @@ class WorkerSlots:
                     self._revoke_hub(scheduler, message)
                 case Cancel():
                     self._cancel_executions(scheduler, message)
-                case Recall(executions):
-                    self._return_queued(scheduler, set(executions))
                 case Ping(sent_at):
                     self._answer_ping(scheduler, sent_at)
                 case Release(key) if key not in self._partitions.by_key:  # Its run has ended.
@@ -200,29 +204,38 @@ class WorkerSlots:
             if replicas := list_replicas(self._results.drop_partition(self._partitions.by_key[key])):
                 self._effects.handle_cache_message("", Release(key, replicas))
             self._partitions.remove_partition(key)
+            self._grants.release_hold(key.job_key)
 
-    def _start_early(self, start: StartEarly) -> None:
+    def _start_early(self, scheduler: str, start: StartEarly) -> None:
         definition, dispatch = self._early.build_messages(start)
         accepted = self._build_executions(self._partitions.create_partition(definition), dispatch)
         self._early.add_execution(accepted[0], start.job_id)
-        self._queue.add_executions(accepted, dispatch.urgent)
+        self._grants.record_dispatch(scheduler, dispatch)
+        self._queue.add_executions(accepted)
 
     def _check_early(self, now: float) -> None:
         if expired_keys := self._early.take_expired(now):
             self._drop_executions(lambda partition, _id, _hubs: partition.key.job_key in expired_keys)
-        for scheduler in self._foreign_slots:
+        for scheduler in self._grants.accounts:
             self._results.add_message(scheduler, self._early.build_offers())
 
     def _accept_dispatch(self, partition: WorkerPartition, dispatch: Dispatch) -> None:
         accepted = self._build_executions(partition, dispatch)
-        if not (dispatch.early_key and accepted and self._early.claim_execution(accepted[0])):
-            self._queue.add_executions(accepted, dispatch.urgent)
+        if not accepted or (dispatch.early_key and self._early.claim_execution(accepted[0])):
+            return
+        # Schedulers collide on capacity that no demand has claimed.
+        admitted_count = self._grants.count_admissible(dispatch, get_level(accepted[0]))
+        for execution in accepted[admitted_count:]:
+            self._results.add_returned(partition, execution.id)
+        if admitted_count:
+            self._queue.add_executions(accepted[:admitted_count])
+            self._occupancy_at = min(self._occupancy_at, accepted[0].queued_at + LONG_RUNNING_S)
 
     def _build_executions(self, partition: WorkerPartition, dispatch: Dispatch) -> list[AcceptedExecution]:
         shared_inputs, partitions = partition.definition.shared_inputs, self._partitions
         hub_lists = {entry.hubs for entry in dispatch.entries} if partitions.has_revocations else ()
         revoked = {hubs: hub for hubs in hub_lists if (hub := partitions.find_revoked_hub(partition.key.job_key, hubs))}
-        accepted = []
+        accepted, now = [], self._effects.get_time()
         for execution_id, entry in enumerate(dispatch.entries, dispatch.first_execution):
             if entry.hubs in revoked:
                 partitions.record_revoked_execution(partition, execution_id, revoked[entry.hubs])
@@ -240,7 +253,17 @@ class WorkerSlots:
                 sleep_s, cpu_s = spec.sleep_ms * self._slowdown / 1000, spec.cpu_ms * self._slowdown / 1000
             accepted.append(
                 AcceptedExecution(
-                    partition, dispatch, execution_id, entry, spec, inputs, is_inline, sleep_s, cpu_s, is_small
+                    partition,
+                    dispatch,
+                    execution_id,
+                    entry,
+                    spec,
+                    inputs,
+                    is_inline,
+                    sleep_s,
+                    cpu_s,
+                    is_small,
+                    queued_at=now,
                 )
             )
         return accepted
@@ -307,12 +330,23 @@ class WorkerSlots:
                 self._early.remove_execution(execution)
         return selected
 
-    def _return_queued(self, scheduler: str, ids: set[int]) -> None:
-        """An execution that has a free slot stays, because its transfer would only start again elsewhere."""
-        ids -= {execution.id for execution in self._queue.list_transfer_waits(self._free_slots)}
-        for execution in self._dequeue_executions(
-            lambda partition, each, _: each in ids and partition.owner == scheduler
-        ):
+    def _return_blocked(self, now: float) -> None:
+        """Return the queued executions that long ones block, or that others keep overtaking.
+
+        A transfer would only start again elsewhere, so it continues if it has a free slot or others wait for it.
+        """
+        space, waits = self._grants.measure_space(now), self._queue.list_transfer_waits(self._free_slots)
+        ids = set()
+        for execution in self._queue.executions:
+            dispatch, waited_s = execution.dispatch, now - execution.queued_at
+            timeout_s = MAX_QUEUED_HORIZONS * max(dispatch.horizon_s, LONG_RUNNING_S)
+            if waited_s < timeout_s and space.has_space(dispatch.cpus, dispatch.memory_mb):
+                continue
+            is_awaited = dispatch.urgent or len(execution.inputs) >= WIDE_INPUT_COUNT
+            is_fetching = is_awaited and waited_s < LONG_TRANSFER_S and not self._queue.is_prepared(execution)
+            if not (is_fetching or execution in waits or execution.partition.owner is None):
+                ids.add(execution.id)
+        for execution in self._dequeue_executions(lambda _partition, each, _hubs: each in ids) if ids else ():
             self._results.add_returned(execution.partition, execution.id)
 
     def run_step(self) -> float:
@@ -330,14 +364,21 @@ class WorkerSlots:
         if queue.unprepared and self._prepare_queued(now) and self._free_slots:
             has_startable = True
         if self._occupancy_at <= now:
+            self._return_blocked(now)
             self._report_occupancy(now)
         # Reporting when half of the prefetched work is done lets the refill arrive before the queue is empty.
-        if has_startable or results.flush_at <= now or len(results.ended) > len(queue.executions):
+        if (
+            has_startable
+            or results.flush_at <= now
+            or len(results.ended) > len(queue.executions)
+            or self._grants.is_update_due(now, results.ended)
+        ):
             results.flush_reports()
         if has_startable:
             return now
         wake_at = min(sleeping[0][0], self._result_scan_at) if sleeping else self._result_scan_at
-        return min(self._occupancy_at + OCCUPANCY_SLACK_S, results.flush_at, self._early.check_at, wake_at)
+        check_at = min(self._occupancy_at, self._grants.check_at) + OCCUPANCY_SLACK_S
+        return min(check_at, results.flush_at, self._early.check_at, wake_at)
 
     def _prepare_queued(self, now: float) -> bool:
         """Returns whether an execution has begun its preparation."""
@@ -356,22 +397,50 @@ class WorkerSlots:
         while self._free_slots and (execution := queue.find_next()):
             dispatch = execution.dispatch
             if dispatch.cpus > self._free_slots or dispatch.memory_mb > self._free_memory_mb:
+                self._backfill_slots(dispatch, now)
+                break
+            if self._grants.has_urgent_claims and self._is_withheld(dispatch, now):
                 break
             if start_count >= MAX_STARTS_PER_STEP or self._step_hashing_s >= max_hashing_s:
                 return True
-            queue.remove_execution(execution)
-            execution.started_at = now
             start_count += 1
-            self._free_slots -= dispatch.cpus
-            self._free_memory_mb -= dispatch.memory_mb
-            self._running[execution] = None
-            if self._occupancy_at == inf:
-                self._occupancy_at = now + LONG_RUNNING_S
-            if execution.sleep_s:
-                heappush(self._sleeping, (now + execution.sleep_s, next(self._sequence), execution))
-            else:
-                self._advance_execution(execution, now)
+            self._start_execution(execution, now)
         return False
+
+    def _is_withheld(self, dispatch: Dispatch, now: float) -> bool:
+        return self._grants.withhold_capacity(dispatch, self._free_slots, self._free_memory_mb, now)
+
+    def _backfill_slots(self, blocked: Dispatch, now: float) -> None:
+        """Start the queued executions that do not delay blocked. Estimates are not trusted across priorities."""
+        reservation = None
+        for execution in self._queue.iterate_prepared():
+            dispatch = execution.dispatch
+            if dispatch.cpus > self._free_slots or dispatch.memory_mb > self._free_memory_mb:
+                continue
+            if self._grants.has_urgent_claims and self._is_withheld(dispatch, now):
+                return
+            reservation = reservation or plan_reservation(
+                self._free_slots - blocked.cpus, self._free_memory_mb - blocked.memory_mb, self._running, now
+            )
+            if dispatch.duration_s > reservation.delay_s or dispatch.priority < blocked.priority:
+                if dispatch.cpus > reservation.spare_slots or dispatch.memory_mb > reservation.spare_memory_mb:
+                    continue
+                reservation.spare_slots -= dispatch.cpus
+                reservation.spare_memory_mb -= dispatch.memory_mb
+            self._start_execution(execution, now)
+
+    def _start_execution(self, execution: AcceptedExecution, now: float) -> None:
+        self._queue.remove_execution(execution)
+        execution.started_at = now
+        self._free_slots -= execution.dispatch.cpus
+        self._free_memory_mb -= execution.dispatch.memory_mb
+        self._running[execution] = None
+        if self._occupancy_at == inf:
+            self._occupancy_at = now + LONG_RUNNING_S
+        if execution.sleep_s:
+            heappush(self._sleeping, (now + execution.sleep_s, next(self._sequence), execution))
+        else:
+            self._advance_execution(execution, now)
 
     def _advance_execution(self, execution: AcceptedExecution, now: float) -> None:
         """Begin the phase that follows the sleep or the CPU burn."""
@@ -437,18 +506,21 @@ class WorkerSlots:
         self._free_slots += execution.dispatch.cpus
         self._free_memory_mb += execution.dispatch.memory_mb
         execution.ended_at = now
+        if execution.dispatch.urgent:
+            self._grants.hold_capacity(execution.dispatch, now)
         if now - execution.started_at >= LONG_RUNNING_S:
+            self._grants.record_long_execution(execution.dispatch, now - execution.started_at)
             self._occupancy_at = min(self._occupancy_at, now + OCCUPANCY_DELAY_PER_EXECUTION_S * len(self._running))
 
     def _report_occupancy(self, now: float) -> None:
         waits = self._queue.list_transfer_waits(self._free_slots)
-        self._occupancy_at = now + LONG_RUNNING_S if self._running or waits else inf
+        self._occupancy_at = now + LONG_RUNNING_S if self._running or self._queue.executions else inf
         long_running = list(takewhile(lambda execution: now - execution.started_at >= LONG_RUNNING_S, self._running))
         start_times = {execution: execution.started_at for execution in long_running}
         start_times |= {execution: since for execution, since in waits.items() if now - since >= LONG_TRANSFER_S}
-        for scheduler, reported_slots in self._foreign_slots.items():
-            elapsed_s = {each.id: now - start_times[each] for each in start_times if each.partition.owner == scheduler}
-            foreign_slots = sum([each.dispatch.cpus for each in long_running if each.partition.owner != scheduler])
-            if elapsed_s or foreign_slots != reported_slots:
-                self._foreign_slots[scheduler] = foreign_slots
-                self._results.add_message(scheduler, Occupancy(foreign_slots, elapsed_s))
+        by_owner: dict[str, dict[int, float]] = {}
+        for execution, started_at in start_times.items():
+            if execution.partition.owner is not None:
+                by_owner.setdefault(execution.partition.owner, {})[execution.id] = now - started_at
+        for scheduler, elapsed_s in by_owner.items():
+            self._results.add_message(scheduler, Occupancy(elapsed_s))

@@ -1,6 +1,9 @@
 """The executions that wait for a slot, and the order in which they are prepared and started."""
 
+from bisect import bisect_right
 from collections import deque
+from collections.abc import Iterator
+from itertools import islice
 
 from forerun.worker.slots.execution import AcceptedExecution, Selector
 
@@ -8,6 +11,12 @@ from forerun.worker.slots.execution import AcceptedExecution, Selector
 EXTRA_PREPARED_COUNT = 3
 EXTRA_PREPARING_COUNT = 7
 SMALL_EXECUTIONS_PER_UNIT = 32  # This many small executions count as one, so that their inputs travel in batches.
+MAX_BACKFILL_DEPTH = 64
+
+
+def get_level(execution: AcceptedExecution) -> tuple[int, bool]:
+    """Return the key by which the queue is sorted."""
+    return -execution.dispatch.priority, not execution.dispatch.urgent
 
 
 class ExecutionQueue:
@@ -23,12 +32,18 @@ class ExecutionQueue:
         self.unprepared: set[AcceptedExecution] = set()
         self._preparing: dict[AcceptedExecution, float] = {}  # Since when.
 
-    def add_executions(self, executions: list[AcceptedExecution], is_urgent: bool) -> None:
+    def add_executions(self, executions: list[AcceptedExecution]) -> None:
+        """Queue the executions of one Dispatch behind those of the same level."""
         self.unprepared.update([execution for execution in executions if not execution.is_inline])
-        if is_urgent:
-            self.executions.extendleft(executions)
-        else:
-            self.executions.extend(executions)
+        overtaken_count = len(self.executions) - self.count_ahead(get_level(executions[0]))
+        self.executions.rotate(overtaken_count)
+        self.executions.extend(executions)
+        self.executions.rotate(-overtaken_count)
+
+    def count_ahead(self, level: tuple[int, bool]) -> int:
+        if not self.executions or get_level(self.executions[-1]) <= level:
+            return len(self.executions)
+        return bisect_right(self.executions, level, key=get_level)
 
     def begin_preparations(self, now: float) -> list[AcceptedExecution]:
         """Return the executions that the caller must prepare now."""
@@ -64,6 +79,14 @@ class ExecutionQueue:
             elif execution not in self._preparing:
                 return execution
         return None
+
+    def iterate_prepared(self) -> Iterator[AcceptedExecution]:
+        for execution in list(islice(self.executions, MAX_BACKFILL_DEPTH)):
+            if self.is_prepared(execution):
+                yield execution
+
+    def is_prepared(self, execution: AcceptedExecution) -> bool:
+        return execution not in self.unprepared and execution not in self._preparing
 
     def list_transfer_waits(self, free_slots: int) -> dict[AcceptedExecution, float]:
         """Return the executions that would run in free_slots if they were prepared, and since when each waits."""

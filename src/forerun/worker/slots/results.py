@@ -1,6 +1,7 @@
 """Turns ended executions into reports, and keeps each result until the log has its attempt."""
 
 from collections import deque
+from collections.abc import Callable
 from heapq import heapify, heappop, heappush
 from itertools import chain, groupby, takewhile
 from math import inf
@@ -19,6 +20,7 @@ MAX_REPORT_DELAY_S = 0.1
 # so results and verdicts wait longer for one frame. See journal/worker-overhead.md.
 LONG_QUEUE_COUNT = 16
 LONG_QUEUE_REPORT_DELAY_S = 0.22
+PROMPT_REPORT_WEIGHT = 0.25  # Few executions are queued behind one of this weight, so its end is reported at once.
 VERDICT_DELAY_FRACTION = 0.02  # A verdict may wait this fraction of its audit delay for a frame to share.
 RETAINED_END_COUNT = 1024
 MAX_INVENTORY_RESULT_BYTES = 64 << 20
@@ -52,10 +54,12 @@ class _RetainedResult(Struct, gc=False):
 class ResultTable:
     """Works in batches, so that a slot starts its next execution first and the reporting code runs on warm caches."""
 
-    def __init__(self, effects: WorkerEffects) -> None:
+    def __init__(self, effects: WorkerEffects, add_grants: Callable[[dict[str, list[FromWorker]]], None]) -> None:
+        """add_grants completes the frames of each flush, which it gets by scheduler."""
         self.ended: list[AcceptedExecution] = []
         self.flush_at = inf
         self._effects = effects
+        self._add_grants = add_grants
         self._retained: dict[int, _RetainedResult] = {}  # By execution id.
         # Heap of the audit results that wait out their delay: (due time, execution id, latest send time, result).
         self._delayed: list[tuple[float, int, float, _RetainedResult]] = []
@@ -73,7 +77,8 @@ class ResultTable:
         return any(partition.owner == scheduler for partition in partitions)
 
     def add_ended(self, execution: AcceptedExecution, queued_count: int) -> None:
-        if execution.dispatch.urgent:
+        dispatch = execution.dispatch
+        if dispatch.urgent or dispatch.duration_s >= PROMPT_REPORT_WEIGHT * dispatch.horizon_s:
             self.flush_at = -inf
         elif not self.ended and self.flush_at != -inf:
             if queued_count < LONG_QUEUE_COUNT:
@@ -159,6 +164,7 @@ class ResultTable:
                 report.disk_usage = self._effects.get_disk_usage()
                 frames.setdefault(partition.owner, []).append(report)
         self._reports.clear()
+        self._add_grants(frames)
         for scheduler, messages in frames.items():
             self._effects.send_to_scheduler(scheduler, messages)
 

@@ -12,7 +12,7 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.transfer.swarm import Holder, SwarmDownload
 
 MIN_SWARM_BYTES = CHUNK_BYTES + 1
-# A recalled execution is often followed by another with the same reference. After a rollback, a download that
+# A returned execution is often followed by another with the same reference. After a rollback, a download that
 # continues only slows the retry.
 ABANDON_DELAY_S = 0.3
 

@@ -1,0 +1,79 @@
+"""An audit takes the slot of a speculative execution only when waiting has cost as much as stopping it."""
+
+import pytest
+
+from tests.simulation.jobs import Behavior, Program, make_command, make_synthetic
+from tests.simulation.scenarios import (
+    count_attempts,
+    finish_job,
+    make_tasks,
+    make_workers,
+    start_cluster,
+    wait_for_dispatch,
+)
+
+
+def submit_long_step(cluster, partition_count):
+    """Every slot runs a task of 50 s, whose input's audit result is due after 30 s."""
+    long_tasks = [make_synthetic(f"long-{n}", [f"short-{n}"], 50_000) for n in range(8)]
+    lines = make_tasks("short", 8, sleep_ms=100, audit_delay_ms=30_000) + long_tasks
+    return cluster.submit_job(lines, partition_count=partition_count)
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+@pytest.mark.parametrize("pause_s", [5, 15])
+def test_brief_pause_of_a_worker_preempts_nothing(scheduler_count, pause_s):
+    cluster = start_cluster(make_workers(8), scheduler_count=scheduler_count, tick_interval_s=0.1)
+    job = submit_long_step(cluster, scheduler_count)
+    cluster.run_for(6)
+    cluster.nodes["worker-0"].pause()
+    cluster.loop.call_later(pause_s, cluster.nodes["worker-0"].resume)
+
+    assert finish_job(cluster, job) < 51 + pause_s
+    assert set(count_attempts(job).values()) == {1}
+
+
+def start_starved_audit(cluster, consumer_program, earlier_lines=()):
+    """Returns a job whose consumers fill two slots while the audit of their input has lost the third."""
+    consumers = [make_command(f"b-{n}", ["a"], consumer_program, step="b") for n in range(2)]
+    inputs = [line["id"] for line in earlier_lines]
+    is_corrupt = consumer_program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
+    lines = [
+        *earlier_lines,
+        make_synthetic("a", inputs, corrupt_attempts=int(is_corrupt), audit_delay_ms=60_000),
+        *consumers,
+    ]
+    job = cluster.submit_job(lines, hub_reach=1000)
+    _, auditor = wait_for_dispatch(cluster, job["a"])
+    cluster.run_for(10)
+    cluster.kill_node(auditor)
+    return job
+
+
+def test_execution_of_an_unknown_step_outlasts_a_wait_that_is_shorter_than_it_had_run():
+    cluster = start_cluster(make_workers(3, slots=1), tick_interval_s=0.1)
+    start_starved_audit(cluster, Program(Behavior.HANGS_ON_CORRUPT_INPUT))
+
+    cluster.run_for(20 + 28)  # The wait begins when the auditor has been absent for 20 s.
+    assert cluster.counts["preemptions"] == 0
+    cluster.run_for(6)
+    assert cluster.counts["preemptions"] == 1
+
+
+def test_execution_that_has_outrun_its_step_is_preempted_sooner():
+    cluster = start_cluster(make_workers(3, slots=1), tick_interval_s=0.1)
+    sample = make_command("sample", [], Program(duration_s=1), step="b")
+    start_starved_audit(cluster, Program(Behavior.HANGS_ON_CORRUPT_INPUT), [sample])
+
+    cluster.run_for(20 + 8)
+    assert cluster.counts["preemptions"] == 1
+
+
+def test_execution_within_the_durations_of_its_step_is_never_preempted():
+    cluster = start_cluster(make_workers(3, slots=1), tick_interval_s=0.25)
+    program = Program(duration_s=100)
+    job = start_starved_audit(cluster, program, [make_command("sample", [], program, step="b")])
+
+    finish_job(cluster, job)
+
+    assert set(count_attempts(job).values()) == {1}

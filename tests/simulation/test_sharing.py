@@ -1,0 +1,108 @@
+"""Jobs of different priorities and sizes on unequal workers. Durations are in simulated seconds."""
+
+from random import Random
+
+import pytest
+
+from tests.simulation.jobs import make_synthetic
+from tests.simulation.scenarios import make_tasks, make_workers, start_cluster
+from tests.simulation.worker import WorkerOptions
+
+
+def time_job(cluster, lines, **options):
+    """Unlike finish_job, this leaves the other jobs running."""
+    job = cluster.submit_job(lines, **options)
+    cluster.run_until(lambda: not job.is_running)
+    assert job.record.state == "succeeded"
+    return cluster.loop.now - job.record.submitted_at
+
+
+def make_chain(widths, sleep_ms):
+    return [
+        make_synthetic(f"chain-{index}", [f"chain-{index - 1}"] * bool(index), sleep_ms, cpus=cpus)
+        for index, cpus in enumerate(widths)
+    ]
+
+
+def make_heavy_tailed_night(task_count):
+    """5% of the tasks take 5 to 10 s, and the others 0.1 to 0.3 s."""
+    rng = Random(1)
+    durations_ms = [rng.uniform(5000, 10_000) if n % 20 == 7 else rng.uniform(100, 300) for n in range(task_count)]
+    return [make_synthetic(f"night-{n}", sleep_ms=each) for n, each in enumerate(durations_ms)]
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 3])
+@pytest.mark.parametrize(("memory_mb", "used_slot_count"), [(7000, 2), (70_000, 0)])
+def test_priority_job_that_fits_few_workers_costs_only_its_slots(scheduler_count, memory_mb, used_slot_count):
+    workers = [*make_workers(4, slots=4), WorkerOptions("large-0", 4, 8000), WorkerOptions("large-1", 4, 8000)]
+    cluster = start_cluster(workers, scheduler_count=scheduler_count)
+    guest = cluster.submit_job(make_tasks("guest", 100, sleep_ms=1000, memory_mb=memory_mb), priority=1)
+
+    night_s = time_job(cluster, make_tasks("night", 300, sleep_ms=200, memory_mb=100), partition_count=scheduler_count)
+
+    assert night_s < 1.1 * 2 * 300 * 0.2 / (24 - used_slot_count)
+    assert sum(bool(task.committed_attempt) for task in guest.tasks) == int(night_s) * used_slot_count // 2
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 4])
+def test_urgent_chain_is_hardly_delayed_by_a_night_with_long_tasks(scheduler_count):
+    cluster = start_cluster(make_workers(24, slots=1), scheduler_count=scheduler_count)
+    night = cluster.submit_job(make_heavy_tailed_night(600), partition_count=scheduler_count)
+    cluster.run_for(5)
+
+    assert max(time_job(cluster, make_chain([1] * 20, 100), priority=1) for _ in range(5)) < 1.3 * 2
+    assert night.is_running
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 4])
+def test_urgent_chain_waits_only_once_for_whole_workers(scheduler_count):
+    cluster = start_cluster(make_workers(4, slots=8), scheduler_count=scheduler_count)
+    cluster.submit_job(make_heavy_tailed_night(1200), partition_count=scheduler_count)
+    cluster.run_for(5)
+
+    assert time_job(cluster, make_chain([8, 1, 1, 1] * 5, 100), priority=1) < 10 + 1.3 * 2
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+def test_small_tasks_use_the_slots_that_a_memory_bound_step_leaves(scheduler_count):
+    cluster = start_cluster(make_workers(4, slots=8), scheduler_count=scheduler_count)
+    lines = make_tasks("small", 120, sleep_ms=500, memory_mb=10) + make_tasks("large", 40, sleep_ms=500, memory_mb=400)
+
+    assert (
+        time_job(cluster, lines, partition_count=scheduler_count) < 1.25 * 5
+    )  # One after the other, they take 8.75 s.
+
+
+def test_short_tasks_backfill_the_workers_that_a_wide_task_has_reserved():
+    cluster = start_cluster(make_workers(2, slots=4))
+    cluster.submit_job([make_synthetic("long", sleep_ms=20_000)])
+    cluster.run_for(2)
+    short = cluster.submit_job(make_tasks("short", 150, sleep_ms=200))
+    cluster.run_for(1)
+
+    assert time_job(cluster, [make_synthetic("wide", cpus=4)]) < 17.5
+    assert not short.is_running
+
+
+def test_grant_that_a_paused_scheduler_leaves_unanswered_serves_another_job():
+    cluster = start_cluster(make_workers(2, slots=1), scheduler_count=2)
+    first = cluster.submit_job(make_tasks("first", 100, sleep_ms=300), priority=1)
+    second = cluster.submit_job(make_tasks("second", 100, sleep_ms=300))
+    cluster.run_for(2)
+    (owner,) = {first.owners[0].scheduler} - {second.owners[0].scheduler}
+    launched_count = len(second.attempts)
+    cluster.sink.is_available = False  # So that the paused scheduler is not replaced.
+    cluster.nodes[owner].pause()
+    cluster.run_for(4)
+
+    assert len(second.attempts) >= launched_count + 10
+
+
+def test_commits_of_a_priority_job_overtake_those_of_many_small_jobs():
+    cluster = start_cluster(sink_delay_s=0.1)
+    for _ in range(100):
+        cluster.submit_job([make_synthetic("small")])
+    cluster.run_for(1)
+
+    assert time_job(cluster, [make_synthetic("urgent")], priority=1) < 2
+    assert sum(job.is_running for job in cluster.sink.jobs.values()) > 40
