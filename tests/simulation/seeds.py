@@ -132,9 +132,10 @@ def _run_to_completion(cluster, has_faults):
             job.get_failures(),
         )
     if not (has_faults or cluster.counts["job retries"]):
-        redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations")}
+        redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations", "checkpoints")}
         redone["takeovers"] -= cluster.counts["spread partitions"]
         if min(each.max_blob_count for each in cluster.options.workers) < inf:
+            del redone["checkpoints"]
             redone["recomputations"] *= max(cluster.options.checkpoint_capacities) > 2 * BLOB_BYTES  # Else evicted.
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
 

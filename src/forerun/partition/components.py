@@ -86,7 +86,9 @@ class Components:
             tasks, attempts, outputs, holds, exports, commits, statistics, instructions
         )
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
-        absent = AbsentOutputs(claim.job.partition_count, tasks, outputs, table, redo_costs, replicas, instructions)
+        absent = AbsentOutputs(
+            claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
+        )
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.failures = failures = FailureHandler(

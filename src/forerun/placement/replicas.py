@@ -170,7 +170,8 @@ class ReplicaIndex:
     def forget_content(self, worker: str, is_empty: bool) -> None:
         """Keep the worker's pins, but offer none of them until an inventory or a result shows it."""
         pins = self.list_pins(worker)
-        self._emptied_count += is_empty and any(self._find_states(*pin)[worker] & _COMPLETE for pin in pins)
+        if is_empty and self._registry.workers[worker].returned_at > self._created_at:
+            self._emptied_count += any(self._find_states(*pin)[worker] & _COMPLETE for pin in pins)
         for task, digest in pins:
             self.remove_holders(task, digest, [worker])
 

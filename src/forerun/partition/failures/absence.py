@@ -7,6 +7,7 @@ from forerun.lineage.tasks import TaskTable
 from forerun.partition.checkpoints.redo import RedoCost, RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
 from forerun.partition.interfaces import Instructions, Replicas
+from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.state.outputs import OutputTable
 
 
@@ -18,6 +19,7 @@ class AbsentOutputs:
         partition_count: int,
         tasks: TaskTable,
         outputs: OutputTable,
+        queue: ReadyQueue,
         checkpoints: CheckpointTable,
         redo_costs: RedoCosts,
         replicas: Replicas,
@@ -27,11 +29,13 @@ class AbsentOutputs:
         self._partition_count = partition_count
         self._tasks = tasks
         self._outputs = outputs
+        self._queue = queue
         self._checkpoints = checkpoints
         self._redo_costs = redo_costs
         self._replicas = replicas
         self._instructions = instructions
         self._total_work_s = 0.0
+        self._return_chance = 1.0  # Halved by each wait in vain, because replaced workers never return.
         self._returned_at = -inf  # When an awaited output last came back. Others are then likely to follow.
         self._lost_until = -inf  # Holders that have been absent since this time have already cost one full wait.
         self._failure_times: dict[int, float] = {}  # By vertex: when a worker first failed to read its checkpoint.
@@ -42,16 +46,18 @@ class AbsentOutputs:
         self._add_costs(
             [each for each, since in absence_times.items() if since > -inf and each not in self.awaited], now
         )
-        idle_slot_count = self._instructions.count_idle_slots() // self._partition_count
-        lost = []
+        idle_slot_count = self._count_idle_slots()
+        lost, is_in_vain = [], False
         for vertex, since in absence_times.items():
             if since > -inf:
-                work_s = self._total_work_s if since > self._lost_until else 0
+                work_s = self._return_chance * self._total_work_s if since > self._lost_until else 0
                 max_wait_s = compute_max_wait_s(work_s, self.awaited[vertex].path_s, idle_slot_count)
                 if now <= max(since, self._returned_at) + max_wait_s:
                     continue
-                self._lost_until = max(self._lost_until, since)
+                if since > self._lost_until:
+                    self._lost_until, is_in_vain = since, True
             lost.append(vertex)
+        self._return_chance /= 1 + is_in_vain
         for vertex in lost:
             self.end_wait(vertex, has_returned=False)
         return lost
@@ -60,7 +66,7 @@ class AbsentOutputs:
         if cost := self.awaited.pop(vertex, None):
             self._total_work_s -= cost.work_s
             if has_returned:
-                self._returned_at = self._instructions.get_time()
+                self._returned_at, self._return_chance = self._instructions.get_time(), 1
 
     def record_failed_checkpoint(self, vertex: int) -> None:
         """A checkpoint that its store lists, but that workers cannot read, is given up like an absent one."""
@@ -70,6 +76,12 @@ class AbsentOutputs:
             self._checkpoints.drop_checkpoints([vertex])
         else:
             self._checkpoints.suspect_checkpoint(vertex)
+
+    def _count_idle_slots(self) -> int:
+        """A partition with nothing to launch leaves its whole share unused, even if others fill that."""
+        is_busy = self._queue.ready_count > 0
+        slot_count = self._instructions.count_idle_slots() if is_busy else self._replicas.measure_fleet().slot_count
+        return slot_count // self._partition_count
 
     def _get_absent_since(self, vertex: int, now: float) -> float:
         if (blob := self._outputs.find_blob(vertex)) is None:

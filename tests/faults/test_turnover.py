@@ -1,0 +1,36 @@
+"""Every worker is drained at once and replaced by an empty one, as at a batch system's time limit."""
+
+from signal import SIGTERM
+
+import pytest
+
+from tests.faults.cluster import SLOT_COUNT
+from tests.faults.jobs import SubmittedJob, create_command
+from tests.harness.support import wait_until
+
+SIZES = [20_000, 30_000, 3_000_000]
+
+
+@pytest.mark.parametrize("fault", ["none", "restart", "corruption"])
+def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluster, fault):
+    tasks = [create_command(f"part-{size}", f"head -c {size} /dev/zero > output") for size in SIZES]
+    inputs = [task["id"] for task in tasks]
+    tasks.append(create_command("join", "cat inputs/*/output | wc -c > output", inputs=inputs, cpus=2 * SLOT_COUNT))
+    with open_cluster(worker_count=2) as cluster:
+
+        def list_checkpoint_files():
+            return [path for path in cluster.directory.glob("**/checkpoints/blobs/*") if path.is_file()]
+
+        job = SubmittedJob(cluster, tasks)
+        job.wait_for_commits(len(SIZES))
+        job.stop_nodes(SIGTERM, *cluster.workers)
+        assert sorted(path.stat().st_size for path in list_checkpoint_files()) == SIZES
+        expected_line = f"turnover: 2 workers left, 0 committed outputs recomputed, {sum(SIZES):,} bytes checkpointed"
+        wait_until(lambda: expected_line in job.run_command("status", job.id))
+        with cluster.keep_killed(*(cluster.stores + cluster.schedulers if fault == "restart" else [])):
+            for path in list_checkpoint_files() if fault == "corruption" else ():
+                path.write_bytes(b"x" * path.stat().st_size)
+        cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+        assert job.run_to_end().recomputed_count == (len(SIZES) if fault == "corruption" else 0)
+        assert job.read_outputs() == {"join": f"{sum(SIZES)}\n"}
+        wait_until(lambda: not list_checkpoint_files())

@@ -1,0 +1,143 @@
+"""A store's checkpoints: what it lists, serves, restores, shares and evicts."""
+
+import asyncio
+from array import array
+from hashlib import sha256
+
+import pytest
+
+from forerun.blobs.directory import BlobDirectory
+from forerun.blobs.files import DiskFullError
+from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S
+from forerun.blobs.reads import run_reads
+from forerun.errors import BlobUnavailableError
+from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.store.checkpoints.service import CheckpointService
+from tests.harness.coroutines import run_async
+
+FIRST, SECOND, THIRD = CONTENTS = [letter * 1000 for letter in (b"a", b"b", b"c")]
+
+
+def get_digest(content):
+    return sha256(content).digest()
+
+
+class FakeWorkers:
+    """Stands in for a BlobClient. Only the worker "holder" has blobs."""
+
+    rank_sources = list
+
+    def __init__(self, contents):
+        self.blobs = {get_digest(content): content for content in contents}
+        self.fills_disk = False
+
+    async def copy_blobs(self, digests, sources, target):
+        blobs = {digest: self.blobs[digest] for digest in digests if sources == ["holder"] and digest in self.blobs}
+        await target.write_blobs(blobs)
+        if self.fills_disk:
+            raise DiskFullError("disk full")
+        if missing := set(digests) - blobs.keys():
+            raise BlobUnavailableError("missing", [], missing)
+
+
+class Store:
+    def __init__(self, directory, contents=CONTENTS, capacity_bytes=1 << 30):
+        self.root, self.workers = directory / "checkpoints", FakeWorkers(contents)
+        self.service = CheckpointService(
+            self.root, BlobDirectory(directory / "sink"), self.workers, lambda: capacity_bytes - self.cache.size_bytes
+        )
+        self.cache = self.service.cache
+
+    async def sync_tasks(self, added=(), dropped=(), job_key=1):
+        """added maps a task index to the contents of its blobs. Returns the listed tasks."""
+        checkpoints = [
+            Checkpoint(task, {get_digest(each): len(each) for each in contents}, ["empty", "holder"])
+            for task, contents in dict(added).items()
+        ]
+        reply = await self.service.sync_checkpoints(SyncCheckpoints(job_key, checkpoints, list(dropped)))
+        return sorted(array("i", reply.tasks))
+
+    async def read_blobs(self, contents=CONTENTS):
+        return await run_reads(lambda: self.service.read_entries(list(map(get_digest, contents))), MAX_READ_S)
+
+    def list_files(self):
+        return [path for path in self.root.rglob("*") if path.is_file()]
+
+
+@run_async
+async def test_shared_blob_stays_until_its_last_checkpoint_is_dropped(tmp_path):
+    store = Store(tmp_path)
+    assert await store.sync_tasks() == [] and not store.root.exists()
+    assert await store.sync_tasks({1: [FIRST, SECOND], 2: [SECOND]}) == [1, 2]
+    assert await store.sync_tasks({7: [SECOND]}, job_key=2) == [7]
+    assert await store.sync_tasks(dropped=[1, 2]) == []
+    assert (await store.read_blobs(), store.cache.size_bytes) == ([None, SECOND, None], 1000)
+    await store.sync_tasks(dropped=[7], job_key=2)
+    assert (store.list_files(), store.cache.size_bytes) == ([], 0)
+
+
+@run_async
+async def test_incomplete_or_refused_checkpoint_leaves_no_file(tmp_path):
+    store = Store(tmp_path, [FIRST, THIRD], capacity_bytes=2500)
+    assert await store.sync_tasks({1: [FIRST, SECOND], 2: [THIRD]}) == []
+    store.workers.fills_disk = True
+    assert await store.sync_tasks({2: [THIRD]}) == []
+    assert store.list_files() == []
+
+
+@pytest.mark.parametrize(("damage", "expected_tasks"), [("none", [1, 2]), ("blob", [2]), ("manifest", [])])
+@run_async
+async def test_restart_restores_the_complete_checkpoints(tmp_path, damage, expected_tasks):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST, SECOND], 2: [THIRD]})
+    if damage == "blob":
+        store.cache.directory.delete_blob(get_digest(FIRST))
+    elif damage == "manifest":
+        next(store.root.glob("*.manifest")).write_bytes(b"")
+    store = Store(tmp_path, [])
+    assert await store.sync_tasks() == expected_tasks
+    await store.sync_tasks(dropped=expected_tasks)
+    assert store.list_files() == []
+
+
+@pytest.mark.parametrize("damage", ["corrupt", "deleted"])
+@run_async
+async def test_damaged_checkpoint_is_unlisted_and_can_be_copied_again(tmp_path, damage):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST], 2: [SECOND]})
+    path = store.cache.directory.get_path(get_digest(FIRST))
+    if damage == "corrupt":
+        path.write_bytes(THIRD)
+        assert not await store.service.verify_blob(get_digest(FIRST))
+    else:
+        path.unlink()
+        await store.read_blobs()
+    assert await store.sync_tasks() == [2]
+    assert await store.sync_tasks({1: [FIRST]}) == [1, 2]
+    assert await store.read_blobs() == [FIRST, SECOND, None]
+
+
+@run_async
+async def test_eviction_spares_running_jobs_as_long_as_it_can(tmp_path):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST], 2: [SECOND]})
+    await store.sync_tasks({1: [THIRD]}, job_key=2)
+    store.cache.set_running_jobs({1})
+    await store.cache.evict_bytes(1500)
+    assert await store.read_blobs() == [None, SECOND, None]
+
+
+@run_async
+async def test_checkpoint_that_is_added_while_it_is_dropped_stays_readable(tmp_path):
+    store = Store(tmp_path)
+    await store.sync_tasks({1: [FIRST]})
+    await asyncio.gather(store.sync_tasks(dropped=[1]), store.sync_tasks({2: [FIRST]}))
+    assert await store.read_blobs([FIRST]) == [FIRST]
+
+
+@run_async
+async def test_reply_with_checkpoints_is_bounded(tmp_path):
+    contents = [bytes([index]) * (CHUNK_BYTES // 2) for index in range(8)]
+    store = Store(tmp_path, contents)
+    await store.sync_tasks({1: contents})
+    assert await store.read_blobs(contents) == contents[:2]
