@@ -75,7 +75,7 @@ class RedoCosts:
         return self._add_inputs(vertex, self._unknown_duration_s if duration_s is None else duration_s)
 
     def estimate_rollbacks(self, vertices: Iterable[int], now: float) -> dict[int, RedoCost]:
-        """Return the cost of executing twice each of these live attempts and its live descendants."""
+        """Return the work of both executions of each of these live attempts, and the path through its descendants."""
         tasks, closure = self._tasks, list(vertices)
         costs = dict.fromkeys(closure, RedoCost(0, 0))
         for vertex in closure:
@@ -85,11 +85,8 @@ class RedoCosts:
                     closure.append(consumer)
         for vertex in sorted(closure, key=self._levels.item, reverse=True):
             duration_s = self._estimate_attempt_duration_s(vertex, now)
-            work_s, path_s = 2 * duration_s * self._cpus.item(vertex), 0.0
-            for consumer in costs.keys() & tasks.get_consumers(vertex):
-                work_s += costs[consumer].work_s / (tasks.input_offsets[consumer + 1] - tasks.input_offsets[consumer])
-                path_s = max(path_s, costs[consumer].path_s)
-            costs[vertex] = RedoCost(work_s, path_s + duration_s)
+            path_s = max([costs[each].path_s for each in tasks.get_consumers(vertex) if each in costs], default=0)
+            costs[vertex] = RedoCost(2 * duration_s * self._cpus.item(vertex), path_s + duration_s)
         return costs
 
     def _estimate_attempt_duration_s(self, vertex: int, now: float) -> float:

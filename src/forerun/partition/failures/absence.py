@@ -3,6 +3,7 @@
 from math import inf
 
 from forerun.costs.waiting import compute_max_wait_s
+from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tasks import TaskTable
 from forerun.partition.checkpoints.redo import RedoCost, RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
@@ -40,8 +41,11 @@ class AbsentOutputs:
         self._lost_until = -inf  # Holders that have been absent since this time have already cost one full wait.
         self._failure_times: dict[int, float] = {}  # By vertex: when a worker first failed to read its checkpoint.
 
-    def select_lost(self, vertices: list[int], now: float) -> list[int]:
-        """Return those of the unavailable outputs of own tasks that are not worth waiting for."""
+    def select_lost(self, vertices: list[int], blocking: set[int], now: float) -> list[int]:
+        """Return those of the unavailable outputs of own tasks that are not worth waiting for.
+
+        A hub, or one of blocking, can leave every slot idle by itself, so only its own cost counts.
+        """
         absence_times = {vertex: self._get_absent_since(vertex, now) for vertex in vertices}
         self._add_costs(
             [each for each, since in absence_times.items() if since > -inf and each not in self.awaited], now
@@ -50,11 +54,13 @@ class AbsentOutputs:
         lost, is_in_vain = [], False
         for vertex, since in absence_times.items():
             if since > -inf:
-                work_s = self._return_chance * self._total_work_s if since > self._lost_until else 0
+                is_blocking = vertex in blocking or self._tasks.flags[vertex] & HUB_FLAG
+                is_pooled = since > self._lost_until and not is_blocking
+                work_s = self._return_chance * self._total_work_s * is_pooled
                 max_wait_s = compute_max_wait_s(work_s, self.awaited[vertex].path_s, idle_slot_count)
                 if now <= max(since, self._returned_at) + max_wait_s:
                     continue
-                if since > self._lost_until:
+                if is_pooled:
                     self._lost_until, is_in_vain = since, True
             lost.append(vertex)
         self._return_chance /= 1 + is_in_vain

@@ -127,7 +127,8 @@ class Recovery:
                 self.absent.end_wait(vertex, has_returned=False)
             else:
                 absent.append(vertex)
-        for vertex in self.absent.select_lost(absent, now) if absent else ():
+        blocking = {vertex for vertex in absent if any(role == RECOMPUTE for _, role in self.missing[vertex])}
+        for vertex in self.absent.select_lost(absent, blocking, now) if absent else ():
             if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
 
