@@ -18,6 +18,7 @@ from forerun.sink import blob_protocol, protocol
 from forerun.sink.blobs import MAX_INLINE_BLOB_BYTES
 from forerun.sink.records import CommitBatch, Heartbeat, Ownership, PartitionSummary
 from forerun.store.ordering.protocol import AdmitMember, ReadSnapshot
+from forerun.store.recovery.protocol import DescribeCopy, OverrideStart
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import compile_job, run_stores, serve_worker_blobs
 
@@ -170,7 +171,8 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.SubmitJob(job, blobs, 0), {Role.CLIENT}),
             (protocol.CancelJob(job), {Role.CLIENT}),
             (protocol.DeleteJob(job), {Role.CLIENT}),
-            (protocol.ExcludeStores(["store-1"]), {Role.CLIENT}),
+            (OverrideStart(["store-1"]), {Role.CLIENT}),
+            (DescribeCopy(), {Role.CLIENT}),
             (AdmitMember("store-1"), {Role.STORE}),
             (ReadSnapshot("store-1", 1, 0), {Role.STORE}),
             (protocol.PinMounts(job, {}), {Role.SCHEDULER}),

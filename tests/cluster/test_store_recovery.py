@@ -215,7 +215,9 @@ async def test_two_of_five_stores_are_no_majority_whatever_etcd_counts(tmp_path)
         cancellation = cluster.call_store(Role.CLIENT, CancelJob(replace(writer.job, run=0)), object)
         await check_unavailable(client.list_jobs(), client.read_logs(writer.job, {0: 0}), cancellation)
 
-        cluster.start_nodes("store-3")
+        cluster.start_nodes("store-3")  # With an old disk, it could have left this generation with the other two.
+        await cluster.wait_for_status("store-3", lambda status: "waiting for store-2, store-4, which" in status.detail)
+        run_forerun("recover", "--cluster", cluster.config_directory, "--without=store-2", "--without=store-4")
         await writer.append_batch()
         await writer.check_log()
 

@@ -15,10 +15,11 @@ from forerun import Client
 from forerun.errors import InvalidInputError
 from forerun.store.etcd.process import find_etcd
 from tests.cluster.fixtures.write_released_stores import SCHEDULER_PORT, STORE_PORTS
-from tests.harness.coroutines import run_async
+from tests.harness.coroutines import run_async, wait_until
 from tests.harness.disk_damage import flip_bits_at
+from tests.harness.faulty_store import build_faulty_module
 from tests.harness.stores import run_stores
-from tests.harness.support import find_violations, read_ledger, start_forerun
+from tests.harness.support import find_violations, read_ledger, run_forerun, start_forerun
 
 FINISHED_ID = "finished/é %2F"
 EXPECTED_JOBS = [
@@ -111,6 +112,51 @@ async def test_interrupted_upgrade_with_a_damaged_store(tmp_path, released_store
 
         await cluster.kill_stores("store-1")
         cluster.start_nodes("store-1", "store-2")
+        await check_upgrade(cluster)
+
+
+async def upgrade_without_the_last_job(cluster, is_interrupted):
+    """Give store-0 or every store the records of an upgrade from before the old release acknowledged job "last"."""
+    originals = (cluster.directory / "data").rename(cluster.directory / "originals")
+    for name in cluster.stores:
+        shutil.copytree(originals / "store-0", cluster.get_data_dir(name))
+        (segment,) = cluster.get_data_dir(name).glob("etcd/1/member/wal/*.wal")
+        content = segment.read_bytes()  # Only the log has that job. etcd takes the zeros for a torn write.
+        segment.write_bytes(content[: content.index(b"jobs/last") // 512 * 512].ljust(len(content), b"\0"))
+    if is_interrupted:
+        cluster.start_nodes("store-0", module=build_faulty_module("write_snapshot"))
+        cluster.start_nodes("store-1", "store-2")
+        await wait_until(lambda: cluster.processes["store-0"].poll())
+    else:
+        cluster.start_nodes(*cluster.stores)
+        await cluster.wait_until_ready()
+        assert await cluster.client.find_job("last") is None
+    await cluster.kill_stores(*cluster.stores)
+    for name in cluster.stores:
+        for path in (cluster.get_data_dir(name) / file_name for file_name in ("records", "generation")):
+            if path.exists():
+                path.rename(originals / name / path.name)
+        cluster.replace_disk(name, originals / name)
+
+
+@run_async
+async def test_job_of_the_old_release_after_an_interrupted_upgrade_survives_the_next(tmp_path, released_stores):
+    async with run_stores(tmp_path, start=False) as cluster:
+        await upgrade_without_the_last_job(cluster, is_interrupted=True)
+        cluster.start_nodes(*cluster.stores)
+        await check_upgrade(cluster)
+        assert not any(tmp_path.glob("data/*/set-aside"))
+
+
+@run_async
+async def test_job_of_the_old_release_is_set_aside_if_the_new_release_has_written_too(tmp_path, released_stores):
+    async with run_stores(tmp_path, start=False) as cluster:
+        await upgrade_without_the_last_job(cluster, is_interrupted=False)
+        cluster.start_nodes(*cluster.stores)
+        await cluster.wait_until_ready()
+        (copy,) = tmp_path.glob("data/store-1/set-aside/*")
+        run_forerun("salvage", copy, tmp_path / "salvaged")
+        run_forerun("restore", tmp_path / "salvaged", "--job=last", "--cluster", cluster.config_directory)
         await check_upgrade(cluster)
 
 

@@ -1,10 +1,11 @@
 """Copies the sink of a running cluster to a directory."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Protocol
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import (
@@ -16,10 +17,26 @@ from forerun.sink.backup_directory import (
     identify_job,
     list_direct_digests,
 )
-from forerun.sink.client import SinkClient
 from forerun.sink.formats import SEGMENT_FORMAT
-from forerun.sink.protocol import SEGMENT_LENGTH, LogEntry, Segment
+from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
+
+
+class _BlobSource(Protocol):
+    async def download_blobs(self, digests: Mapping[Path, bytes]) -> None: ...
+
+
+class BackupSource(Protocol):
+    """The part of SinkClient that a backup uses. It reads a job's log entries before its blobs."""
+
+    @property
+    def blobs(self) -> _BlobSource: ...
+
+    async def list_jobs(self, deleted: bool = False) -> list[JobRecord]: ...
+
+    async def get_job_image(self, job_id: str) -> JobImage: ...
+
+    async def read_log_entries(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]: ...
 
 
 @dataclass
@@ -30,7 +47,7 @@ class BackupSummary:
     copied_bytes: int = 0
 
 
-async def back_up_sink(sink: SinkClient, root: Path) -> BackupSummary:
+async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
     """Add a backup to root, with each job as of one revision. Copies the blobs that root lacks or has damaged."""
     directory = BackupDirectory(root)
     jobs = await sink.list_jobs()
@@ -65,7 +82,7 @@ async def back_up_sink(sink: SinkClient, root: Path) -> BackupSummary:
 
 
 class _BackupWriter:
-    def __init__(self, sink: SinkClient, directory: BackupDirectory, summary: BackupSummary) -> None:
+    def __init__(self, sink: BackupSource, directory: BackupDirectory, summary: BackupSummary) -> None:
         self.summary = summary
         self._sink = sink
         self._directory = directory

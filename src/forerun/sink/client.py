@@ -183,22 +183,6 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
         return await asyncio.gather(*map(get_status, self._pool.links.values()))
 
-    async def exclude_stores(self, names: Sequence[str]) -> None:
-        """Let the stores start without waiting for the named ones. Writes that only those hold are lost."""
-        states = {status.name: status.state for status in await self.get_store_statuses()}
-        for name in names:
-            if name not in states:
-                raise InvalidInputError(f"unknown store {name!r}; the configuration lists {', '.join(states)}")
-            if states[name] != "unreachable":
-                raise InvalidInputError(f"store {name!r} answers, so it cannot be excluded")
-        remaining = [link for name, link in self._pool.links.items() if name not in names]
-        if len(remaining) < self._pool.majority:
-            raise InvalidInputError(
-                f"at least {self._pool.majority} stores must remain; start lost ones with empty data directories"
-            )
-        for link in remaining:
-            await link.call(protocol.ExcludeStores(list(names)), None)
-
     async def read_logs(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[bytes]]:
         """Return each partition's batch digests from its start index on, linearizably and at one revision."""
         logs = await self.read_log_entries(job, start_indices)

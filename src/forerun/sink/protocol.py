@@ -127,12 +127,6 @@ class DeleteJob(Struct, tag=True):
     job: JobRecord
 
 
-class ExcludeStores(Struct, tag=True):
-    """The operator's override: the current start-up stops waiting for these stores."""
-
-    names: list[str]
-
-
 # Requests of schedulers.
 
 

@@ -221,6 +221,7 @@ class StoreStatus(Struct, frozen=True):
     is_leader: bool = False
     etcd_bytes: int = 0
     disk: DiskUsage = DiskUsage()
+    set_aside_paths: list[str] = []  # On the store's machine: the copies that its history does not contain.
 
     @property
     def is_serving(self) -> bool:

@@ -1,4 +1,4 @@
-"""Deletes the blobs of deleted jobs. The absence of a job's record never deletes a blob of that job."""
+"""Deletes the blobs of deleted jobs. The absence of a job's record never deletes the last link to a blob."""
 
 import asyncio
 import logging
@@ -19,7 +19,7 @@ ABANDONED_UPLOAD_TIMEOUT_S = 6 * 3600.0
 
 
 class Collector:
-    """A result group is deleted when its job has a tombstone.
+    """A result group is deleted when its job has a tombstone, or belongs only to a history that was set aside.
 
     A store creates the result group of every job that it sees, and a submission group outlives its result groups. One
     that has neither a result group nor a tombstone holds an upload that is not a job. It stays while its client
@@ -77,6 +77,8 @@ class Collector:
         groups = set(await self._storage.list_groups())
         result_groups = {group for group in groups if group != get_parent_group(group)}
         garbage = result_groups & self._tombstone_times.keys()
+        if set_aside := result_groups & await self._storage.list_set_aside_groups():
+            garbage |= set_aside - set(map(get_result_group, await self._catalog.list_jobs()))
         self._unreferenced_groups = groups - result_groups - set(map(get_parent_group, result_groups - garbage))
         if expired := set(filter(self._has_expired, self._unreferenced_groups)):
             expired -= {get_submission_group(job.id, job.group_key) for job in await self._catalog.list_jobs()}

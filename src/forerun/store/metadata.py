@@ -20,6 +20,7 @@ from forerun.store.file_pins import export_pin_sets, mark_lost_pin_sets
 from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
+from forerun.store.references import BlobLoader
 
 T = TypeVar("T")
 
@@ -30,23 +31,23 @@ class UnknownJobError(InvalidInputError):
     """The job was never submitted, or it was deleted."""
 
 
-class Metadata:
-    """Reads are linearizable, and a write returns once it is durable. Repeating a write has no further effect."""
+class JobReader:
+    """Reads jobs and their logs from the records that read_records returns."""
 
-    def __init__(self, records: ReplicatedRecords, read_blobs: Callable[[list[bytes]], Awaitable[list[bytes]]]) -> None:
-        self._records = records
+    def __init__(self, read_records: Callable[[], Awaitable[RecordReader]], read_blobs: BlobLoader) -> None:
+        self._read_records = read_records
         self._read_blobs = read_blobs
         self._keys_by_name = defaultdict[str, list[int]](list)  # Of jobs, ascending. Some may be deleted.
         self._last_indexed_key = ""
 
     async def list_jobs(self) -> list[JobRecord]:
-        return [assignment.job for assignment in (await self._records.read_records()).read_table(tables.JOBS).values()]
+        return [assignment.job for assignment in (await self._read_records()).read_table(tables.JOBS).values()]
 
     async def list_tombstones(self) -> list[JobRecord]:
-        return list((await self._records.read_records()).read_table(tables.TOMBSTONES).values())
+        return list((await self._read_records()).read_table(tables.TOMBSTONES).values())
 
     async def read_job_page(self, after_key: int, deleted: bool) -> tuple[list[JobRecord], bool]:
-        records = await self._records.read_records()
+        records = await self._read_records()
         keys = records.list_keys(tables.TOMBSTONES if deleted else tables.JOBS)
         del keys[: bisect_right(keys, tables.format_job_key(after_key))]
         if deleted:
@@ -54,7 +55,7 @@ class Metadata:
         return take_page(records.require_record(tables.JOBS, key).job for key in keys)
 
     async def find_previous_job(self, request: FindPreviousJob) -> JobProgress | None:
-        records = await self._records.read_records()
+        records = await self._read_records()
         keys = records.list_keys(tables.JOBS)
         for key in keys[bisect_right(keys, self._last_indexed_key) :]:
             self._keys_by_name[records.require_record(tables.JOBS, key).job.name].append(int(key))
@@ -71,12 +72,12 @@ class Metadata:
         follower = JobFollower()
 
         async def read_changes() -> dict[int, RetainedJob | None]:
-            return follower.read_changes(await self._records.read_records())
+            return follower.read_changes(await self._read_records())
 
         return read_changes
 
     async def get_job_image(self, job_id: str, has_pin_sets: bool = False) -> JobImage:
-        records = await self._records.read_records()
+        records = await self._read_records()
         if (assignment := tables.find_assignment(records, job_id)) is None:
             raise UnknownJobError(f"no job has the id {job_id!r}")
         logs = tables.list_log_states(records, assignment.job)
@@ -92,7 +93,7 @@ class Metadata:
         self, job: JobRecord, start_indices: Mapping[int, int], max_count: int = MAX_PAGE_ENTRIES
     ) -> tuple[dict[int, list[LogEntry]], dict[int, int]]:
         """Return at most max_count entries from start_indices on, and the lengths of those logs."""
-        records = await self._records.read_records()
+        records = await self._read_records()
         if (current := tables.get_assignment(records, job.key)) is None:
             raise UnknownJobError(f"job {job.id!r} was deleted")
         lengths, parts, remaining_count = {}, {}, max_count
@@ -109,6 +110,14 @@ class Metadata:
             partition: [entry for digest, part in slices for entry in SEGMENT_FORMAT.decode(blobs[digest])[part]] + tail
             for partition, (slices, tail) in parts.items()
         }, lengths
+
+
+class Metadata(JobReader):
+    """Reads are linearizable, and a write returns once it is durable. Repeating a write has no further effect."""
+
+    def __init__(self, records: ReplicatedRecords, read_blobs: BlobLoader) -> None:
+        super().__init__(records.read_records, read_blobs)
+        self._records = records
 
     async def prepare_submission(self, job_id: str, replaced_key: int) -> JobRecord | int:
         records = await self._records.read_records()

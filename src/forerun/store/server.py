@@ -37,6 +37,7 @@ from forerun.store.file_pins import RecordVotes
 from forerun.store.histories import HistoryService
 from forerun.store.metadata import Metadata
 from forerun.store.ordering.service import OrderingService
+from forerun.store.recovery.service import RecoveryService
 from forerun.store.sealing import seal_continuously
 from forerun.store.upgrade.reader import load_legacy_copy
 
@@ -83,8 +84,10 @@ class _Store:
         self._coordinator = Coordinator(self._blobs, self._metadata)
         self._heartbeats = HeartbeatTable()
         self.histories = HistoryService(config, ordering.records, self._store_index)
+        self._recovery = RecoveryService(node.data_dir, ordering, self._blobs)
         self._is_serving = False
         ordering.register_handlers(self.server)
+        self._recovery.register_handlers(self.server)
         self._blobs.register_handlers(self.server)
         self._register_node_handlers()
         self._register_client_handlers()
@@ -102,12 +105,12 @@ class _Store:
         try:
             incarnation = self._records.get_records().get_record(tables.INCARNATIONS, self._node.name)
             self._ordering.damage_log.check_loaded_revision(incarnation or 0)
-            await asyncio.to_thread(MemberDirectories(self._node.data_dir).retire_legacy_directories)
             await run_until_first(
                 self._blobs.run_maintenance(),
                 seal_continuously(self._records, self._blobs.replicate_blobs, self._store_index),
                 follow_deletions(self._records, self._blobs.request_collection),
                 self.histories.write_continuously(),
+                self._recovery.list_copies_continuously(),
             )
         finally:
             self._is_serving = False
@@ -121,6 +124,7 @@ class _Store:
             Sample("store_append_seconds_total", "Total duration of those commits.", coordinator.append_seconds),
             Sample("store_fenced_appends_total", "Commits refused for an old epoch or run.", coordinator.fenced_count),
             build_expiry_sample(self._get_expiry_time()),
+            Sample("store_set_aside_copies", "Copies of other histories on disk.", len(self._recovery.set_aside_paths)),
             *self._ordering.get_samples(),
             *self._blobs.get_samples(),
         ]
@@ -132,7 +136,6 @@ class _Store:
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
         register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, _CLIENTS)
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
-        register(protocol.ExcludeStores, self._exclude_stores, _CLIENTS)
 
     def _register_client_handlers(self) -> None:
         register, metadata, run_command = self._register_sink_handler, self._metadata, self._records.run_command
@@ -203,11 +206,8 @@ class _Store:
             is_leader,
             etcd_bytes,
             self._blobs.space.get_usage(),
+            self._recovery.set_aside_paths,
         )
-
-    def _exclude_stores(self, request: protocol.ExcludeStores) -> None:
-        if not (self._ordering.has_majority and self._blobs.has_caught_up):  # It applies to the present outage only.
-            self._ordering.exchange.excluded_stores.update(request.names)
 
     async def _get_job(self, request: protocol.GetJob) -> protocol.JobProgress:
         image = await self._metadata.get_job_image(request.job_id)

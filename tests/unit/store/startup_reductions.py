@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from forerun.store.ordering import startup
 from forerun.store.ordering.startup import Join, MemberReport, Propose, StartGeneration, Support, Withdraw
-from tests.unit.store.startup_model import State, Store, create_head, refuse_join
+from tests.unit.store.startup_model import State, Store, create_head, create_write, refuse_join
 
 _OLD_GENERATION, _FINAL_GENERATION = 1, 2
 _OLD_HEAD = create_head(_OLD_GENERATION, b"")
@@ -48,7 +48,8 @@ def reduce_cold_start(state):
 
 
 def _is_stopped(store):
-    return store.report and (store.stopped_report or store.report.phase in ("stopped", "proposing"))
+    is_present = store.report and not store.is_paused
+    return is_present and (store.stopped_report or store.report.phase in ("stopped", "proposing"))
 
 
 @cache
@@ -90,6 +91,8 @@ def _renumber_store(store, last_unused):
         promised_generation=renumber(store.report.promised_generation),
         generation=store.report.generation and renumber(store.report.generation),
         failure_count=0,
+        knows_promises=False,
+        is_current=False,
     )
     decision, *options = map(renumber_decision, (store.decision, *store.options))
     options = tuple(filter(None, [*options, report.phase == "proposing" and Withdraw()]))
@@ -101,8 +104,11 @@ def _renumber_store(store, last_unused):
 def clear_outranked_disks(state):
     """Make the copies and promises alike that an intact disk outranks, unless their generation is still in use.
 
-    With no fault left, a store that has started with an intact disk takes part in every later cold start.
+    With no fault left, a store that has started with an intact disk takes part in every later cold start. In a fork,
+    which needs two writes, outranked copies still vote.
     """
+    if state.remaining_writes + len({write for _, _, writes in state.logs for write in writes}) > 1:
+        return state
     positions, promises, generations = zip(*map(_summarize_store, state.stores), strict=True)
     if not (newest := max(positions)):
         return state
@@ -115,7 +121,7 @@ def _summarize_store(store):
     """Return the position and promise on a started store's intact disk, and the least generation that store uses."""
     items = store.report, store.decision, *store.options
     generation = min(getattr(item, "generation", 0) or math.inf for item in items)
-    if store.is_faulty or store.is_starting:
+    if store.is_faulty or store.is_starting or store.is_paused or not store.head:
         return (), 0, generation
     position, report = store.head.position, store.stopped_report or store.report
     promise = min(store.promise, report.promised_generation) if report.head else store.promise
@@ -126,7 +132,8 @@ def _summarize_store(store):
 def _clear_outranked_disk(store, newest, last_unused):
     def clear_head(head):
         position = (head.position.generation, head.position.revision) if head else (_OLD_GENERATION, 0)
-        return create_head(_OLD_GENERATION, b"") if position < newest and position[0] <= last_unused else head
+        is_outranked = position < newest and position[0] <= last_unused and position[1] <= newest[1]
+        return _OLD_HEAD if is_outranked and (head or store.is_faulty) else head
 
     def clear_report(report):
         if not report or report.phase not in ("stopped", "proposing"):
@@ -146,8 +153,12 @@ def is_converging(state):
     for store in state.stores:
         if not store.report or store.report.phase == "proposing" or store.report.generation not in (0, generation):
             return False
-        promise = state.max_promise if store.is_faulty else store.promise
-        if promise > generation or {store.decision, *store.options} - {None, Join(generation, (), 1)}:
+        promise = max(state.max_promise if store.is_faulty else store.promise, store.report.promised_generation)
+        if (
+            store.is_paused
+            or promise > generation
+            or {store.decision, *store.options} - {None, Join(generation, (), 1)}
+        ):
             return False
     return state.has_quorum(generation)
 
@@ -159,15 +170,19 @@ def clear_history(state):
     is converging too, which proves that no cold start follows.
     """
     generation, _, writes = max(state.logs)
+    writes = b"".join(create_write(_FINAL_GENERATION, write & 15) for write in writes)
     stores = []
     for store in state.stores:
-        report = replace(store.report, generation=_FINAL_GENERATION) if store.report.generation else _OLD_REPORT
-        is_current = store.head and store.head.position.generation == generation
+        is_current = store.report.is_current and store.head and store.head.position.generation == generation
+        is_current = is_current and store.report.phase == "running"
+        report = replace(store.report, generation=_FINAL_GENERATION, is_current=is_current)
         is_member = store.member_generation == generation
         stores.append(
             store._replace(
-                report=report,
-                head=create_head(_FINAL_GENERATION, store.head.position.digest) if is_current else _OLD_HEAD,
+                report=report if store.report.generation else _OLD_REPORT,
+                head=create_head(_FINAL_GENERATION, writes[: store.head.position.revision])
+                if is_current
+                else _OLD_HEAD,
                 promise=0,
                 is_faulty=False,
                 options=store.options and (Join(_FINAL_GENERATION, (), 1),),
@@ -176,4 +191,5 @@ def clear_history(state):
                 member_generation=_FINAL_GENERATION if is_member else 0,
             )
         )
-    return state._replace(stores=tuple(stores), logs=((_FINAL_GENERATION, 0, writes),), max_promise=0)
+    acknowledged = writes[: len(state.acknowledged)]
+    return State(tuple(stores), ((_FINAL_GENERATION, 0, writes),), acknowledged, 0, state.remaining_writes)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tests.unit.store.startup_encoding import StateEncoder, UnknownValueError
-from tests.unit.store.startup_model import Model, ViolationError, is_serving
+from tests.unit.store.startup_model import Model, ViolationError, list_forked_models
 from tests.unit.store.startup_reductions import is_converging, reduce_final_state
 
 logger = logging.getLogger(__name__)
@@ -124,7 +124,7 @@ class Search:
         for sources, _ in self._edges:
             has_step[sources] = True
         for index in np.flatnonzero(~has_step):
-            can_recover[index] = is_serving(self._get_state(index))
+            can_recover[index] = self._model.is_final(self._get_state(index))
         previous_count = 0
         while (count := can_recover.sum()) > previous_count:
             previous_count = count
@@ -158,12 +158,18 @@ def main():
         parser.add_argument(name, type=int)
     parser.add_argument("--exclusion", action="store_true")
     parser.add_argument("--stale-promise", type=int, default=0)
+    parser.add_argument("--stall", action="store_true")
+    parser.add_argument("--forks", action="store_true", help="search every ForkedModel instead, without writes")
     parser.add_argument("--processes", type=int, default=1)
     arguments = vars(parser.parse_args())
     process_count = arguments.pop("processes")
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     gc.disable()  # A collection in a forked process would copy its parent's memory.
-    print(Search(Model(**arguments), process_count).explore_states(), "states")
+    if arguments.pop("forks"):
+        models = list_forked_models(arguments["store_count"], arguments["fault_count"])
+    else:
+        models = [Model(**arguments)]
+    print(sum(Search(model, process_count).explore_states() for model in models), "states")
 
 
 if __name__ == "__main__":

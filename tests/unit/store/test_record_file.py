@@ -23,7 +23,7 @@ def written_file(tmp_path, monkeypatch):
     """A RecordFile, the snapshot after each write to it, and its content without the reserved space."""
     monkeypatch.setattr(files, "_RESERVED_BYTES", 0)
     monkeypatch.setattr(files, "_MIN_COMPACTION_BYTES", 0)
-    file, copy = RecordFile(tmp_path), RecordCopy(Snapshot(Head(1).start_generation(1, 0)))
+    file, copy = RecordFile(tmp_path), RecordCopy(Snapshot(Head(1).start_generation(1, 1)))
     put_record(copy, "a", 1)
     snapshots = [copy.take_applied_snapshot()]
     file.write_snapshot(snapshots[0])
@@ -66,7 +66,7 @@ def test_damaged_memory_never_replaces_the_file(written_file):
 
 
 def test_readers_see_only_durable_commands():
-    copy = RecordCopy(Snapshot(Head(1).start_generation(1, 0)))
+    copy = RecordCopy(Snapshot(Head(1).start_generation(1, 1)))
     for value in (1, None, 3):
         put_record(copy, "a", value)
     for revision, expected in enumerate([{}, {"a": 1}, {}, {"a": 3}], start=1):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from forerun.store.ordering import startup
-from forerun.store.ordering.position import Head, LegacyLog, PositionTracker, select_newest
+from forerun.store.ordering.position import Head, LegacyLog, PositionTracker, rank_heads
 from forerun.store.ordering.startup import (
     MemberReport,
     Propose,
@@ -22,18 +22,19 @@ from forerun.store.ordering.startup import (
 )
 from tests.unit.store import startup_search
 from tests.unit.store.startup_encoding import StateEncoder
-from tests.unit.store.startup_model import Model, ViolationError, create_head
+from tests.unit.store.startup_model import Model, ViolationError, create_head, list_forked_models
 from tests.unit.store.startup_reductions import is_converging, predict_proposals, reduce_cold_start, reduce_final_state
 from tests.unit.store.startup_search import Search
 
+STALL = (3, 1, 1, False, 0, True)
 # Name -> the function, a piece of its source, the replacement, and the arguments of the smallest Model that notices.
 SEEDED_BUGS = {
-    "oldest copy wins": ("_decide_cold_start", "select_newest(", "(lambda x: min(x, key=repr))(", (3, 1, 1)),
+    "oldest copy wins": ("list_reported_tips", "list_tips(", "(lambda x: rank_heads(x)[-1:])(", (3, 1, 1)),
     "a majority starts alone": ("list_required_absent_stores", "if store not in excluded", "if False", (3, 1, 1)),
     "generation ignores promises": (
         "_decide_cold_start",
         "max(report.promised_generation for",
-        "max(_get_copy_generation(report) for",
+        "max(report.head.position.generation if report.head else 0 for",
         (3, 1, 0),
     ),
     "proposer waits for no support": (
@@ -44,9 +45,23 @@ SEEDED_BUGS = {
     ),
     "proposer waits for no flush": ("decide_start", "len(present) - len(failed)", "len(present)", (3, 1, 0)),
     "promise is forgotten": ("apply_inspection", "max(promise,", "max(0,", (3, 1, 0)),
-    "old promise binds for ever": ("_decide_join", "if is_promise_void", "if False", (3, 1, 0, False, 3)),
+    "old promise binds for ever": (
+        "_decide_join",
+        "generation = 0",
+        "generation = own.promised_generation",
+        (3, 1, 0, False, 3),
+    ),
     "member never stops": ("should_stop", "if not can_restart(name, reports, excluded)", "if True", (3, 1, 0)),
     "voter is removed": ("decide_admission", "[*learners, name] if", "list(members) if", (3, 1, 0)),
+    "current majority waits": ("list_required_absent_stores", "if _find_current_majority(reports)", "if False", STALL),
+    "restarted store is current": ("apply_inspection", "is_current=is_current", "is_current=bool(head)", (3, 1, 1)),
+}
+FORK_BUGS = {
+    "empty majority starts": ("_check_disks", "len(damaged) + len(empty) < majority", "len(empty) < len(present)"),
+    "greatest generation wins": ("select_copy", "len(tips) <= 1", "True"),
+    "ancestor votes": ("select_copy", "find_branch(head, tips)", "find_branch(head, tips) or tips[0]"),
+    "every fork needs an operator": ("select_copy", "vote_count >= majority", "False"),
+    "operator is ignored": ("select_copy", ", chosen]", "]"),
 }
 
 
@@ -55,9 +70,14 @@ def clear_predictions():
     predict_proposals.cache_clear()  # They depend on the seeded bug.
 
 
-@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 1, 0, False, 3), (5, 0, 2), (5, 1, 0)])
+@pytest.mark.parametrize("bounds", [(3, 1, 1), (3, 1, 1, True), (3, 1, 0, False, 3), STALL, (5, 0, 2), (5, 1, 0)])
 def test_no_interleaving_loses_a_write_or_stops_the_stores(bounds):
     assert Search(Model(*bounds)).explore_states() > 1_000
+
+
+@pytest.mark.parametrize("store_count", [3, 5])
+def test_stores_with_any_disks_start_from_the_majority_branch_or_wait_for_an_operator(store_count):
+    assert sum(Search(model).explore_states() for model in list_forked_models(store_count, 0)) > 1_000
 
 
 def test_state_count_depends_neither_on_hashing_nor_on_the_process_count():
@@ -106,14 +126,26 @@ def test_options_reach_the_same_states_as_delayed_decisions(monkeypatch):
     assert len(actual ^ collect_states()) == 0
 
 
-@pytest.mark.parametrize("bug", SEEDED_BUGS)
-def test_model_finds_a_seeded_bug(monkeypatch, bug):
-    name, original, replacement, bounds = SEEDED_BUGS[bug]
+def seed_bug(monkeypatch, name, original, replacement):
     source = inspect.getsource(getattr(startup, name))
     assert source.count(original) == 1
     definitions = {}
     exec(source.replace(original, replacement), vars(startup), definitions)
     monkeypatch.setattr(startup, name, definitions[name])
+
+
+@pytest.mark.parametrize("bug", FORK_BUGS)
+def test_forked_models_find_a_seeded_bug(monkeypatch, bug):
+    seed_bug(monkeypatch, *FORK_BUGS[bug])
+    with pytest.raises(ViolationError):
+        for model in list_forked_models(3, 0):
+            Search(model).explore_states()
+
+
+@pytest.mark.parametrize("bug", SEEDED_BUGS)
+def test_model_finds_a_seeded_bug(monkeypatch, bug):
+    *edit, bounds = SEEDED_BUGS[bug]
+    seed_bug(monkeypatch, *edit)
     with pytest.raises(ViolationError):
         Search(Model(*bounds)).explore_states()
 
@@ -126,7 +158,7 @@ def test_model_finds_that_a_majority_of_etcd_voters_is_not_enough():
 
 
 def build_history(length, wrong_index=None):
-    heads = [Head(1).start_generation(1, 0)]
+    heads = [Head(1).start_generation(1, 1)]
     for index in range(length):
         heads.append(heads[-1].advance(bytes([index]), b"wrong" if index == wrong_index else b"", b""))
     return heads
@@ -146,7 +178,7 @@ def test_copies_that_misapplied_an_acknowledged_command_never_win(store_count):
                     *(correct if x in correct else ancestors[x] for x in faulty),
                 ]
                 acknowledged = [head for head in correct if 2 * sum(head in each for each in flushed) > store_count]
-                assert acknowledged[-1] in ancestors[select_newest([*faulty, *intact])]
+                assert acknowledged[-1] in ancestors[rank_heads([*faulty, *intact])[0]]
 
 
 def test_position_is_durable_only_with_the_same_digest_on_a_majority():

@@ -1,5 +1,6 @@
 """A cluster's nodes and jobs, and what is wrong with them. docs/monitoring.md lists the fields."""
 
+import shlex
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
@@ -64,6 +65,7 @@ def build_cluster_status(
             *node_notices,
             *_list_space_notices(stores),
             *describe_certificates(expiry_times),
+            *_list_set_aside_notices(stores),
             *_list_job_notices(jobs or [], now),
         ],
         key=lambda notice: notice.kind not in ("outage", "input-mismatch"),
@@ -112,6 +114,13 @@ def _list_space_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
             for name, disk in disks.items()
         )
         yield Notice("low-space", f"Low disk space: {', '.join(amounts)}", list(disks))
+
+
+def _list_set_aside_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
+    for store in stores:
+        for path in store.set_aside_paths:
+            text = f"{store.name} has set aside writes that this history lacks; on its machine: forerun salvage"
+            yield Notice("set-aside", f"{text} {shlex.quote(path)}", [store.name])
 
 
 def _list_job_notices(jobs: Sequence[Report], now: float) -> Iterator[Notice]:

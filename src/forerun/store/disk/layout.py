@@ -48,6 +48,10 @@ class Layout:
         packs = {int(match["pack"], 16) for match in matches if match["pack"]}
         return packs, {bytes.fromhex(match["digest"]) for match in matches if match["digest"]}
 
+    def list_paths(self, group: str) -> list[Path]:
+        directory = self.get_directory(group)
+        return [directory / name for name in _list_names(directory) if _FILE_NAME_PATTERN.fullmatch(name)]
+
 
 def _list_names(directory: Path) -> list[str]:
     try:

@@ -24,6 +24,7 @@ from forerun.store.disk.packs import Extent
 from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
 from forerun.store.disk.write_queue import WRITE_TIMEOUT_S, DiskError, WriteQueue
 from forerun.store.disk.writer import BlobWriter
+from forerun.store.set_aside import list_set_aside_groups
 from forerun.store.space import DiskSpace
 
 T = TypeVar("T")
@@ -153,6 +154,9 @@ class BlobStorage:
 
     async def list_groups(self) -> list[str]:
         return await self._run_reads(self._layout.list_groups)
+
+    async def list_set_aside_groups(self) -> set[str]:
+        return await self._run_reads(partial(list_set_aside_groups, self._layout.root.parent))
 
     async def delete_group(self, group: str) -> None:
         """The caller starts no write to group meanwhile."""

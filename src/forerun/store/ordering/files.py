@@ -11,14 +11,16 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
 from pathlib import Path
+from typing import BinaryIO
 
 from forerun.formats import StoredFormat
 from forerun.spare_files import replace_file
 from forerun.store.ordering.position import Head, LegacyLog
 from forerun.store.ordering.table import Changes, DamagedRecordsError, Snapshot, apply_changes, verify_head
+from forerun.store.set_aside import set_copy_aside
 
-SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 1, Snapshot)
-_CHANGES_FORMAT = StoredFormat("record-changes", 1, tuple[Head, Changes, dict[str, int]])
+SNAPSHOT_FORMAT = StoredFormat("record-snapshot", 2, Snapshot, oldest_version=1)
+_CHANGES_FORMAT = StoredFormat("record-changes", 2, tuple[Head, Changes, dict[str, int]], oldest_version=1)
 _PROMISE_FORMAT = StoredFormat("promised-generation", 1, int)
 
 _MARKER_BYTES = 8
@@ -39,10 +41,20 @@ class StoredCopy:
     peer_revisions: dict[str, int] = field(default_factory=dict)  # The last that each other store was seen to flush.
     legacy_log: LegacyLog | None = None
 
+    @property
+    def head(self) -> Head | None:
+        return self.snapshot.head if self.snapshot else None
+
+    @property
+    def is_damaged(self) -> bool:
+        """Whether flushed records may follow head, and cannot be read."""
+        return bool(self.damage) and not self.may_be_torn
+
 
 class RecordFile:
     def __init__(self, data_dir: Path) -> None:
         self.path = data_dir / "records"
+        self._flushed_head: Head | None = None
         self._marker = b""
         self._inode = 0
         self._length = 0
@@ -56,6 +68,13 @@ class RecordFile:
     @property
     def is_compaction_due(self) -> bool:
         return self._length > self._compaction_length
+
+    def is_current(self, head: Head | None) -> bool:
+        """Return whether this object has written the file, and head, as loaded from it, includes the last flush."""
+        flushed = self._flushed_head
+        if head is None or flushed is None:
+            return False
+        return head.generation_id == flushed.generation_id and head.position.revision >= flushed.position.revision
 
     def load_copy(self) -> StoredCopy:
         try:
@@ -90,15 +109,20 @@ class RecordFile:
         return StoredCopy(snapshot, damage, may_be_torn, peer_revisions)
 
     def write_snapshot(self, snapshot: Snapshot) -> None:
-        """Verify snapshot, and then replace the file with it. After an error, the previous file remains."""
+        """Verify snapshot, and then replace the file with it. After an error, the previous file remains.
+
+        The file is first set aside unless snapshot contains its changes, whichever disk is mounted by now.
+        """
         self._compaction_length = self._length + _COMPACTION_RETRY_BYTES
         marker = os.urandom(_MARKER_BYTES)
         frame = _build_frame(marker, SNAPSHOT_FORMAT.encode(snapshot))
         snapshot.verify_records()
+        self._preserve_file(snapshot.head)
         compaction_length = _compute_compaction_length(len(frame))
         replace_file(self.path, frame, compaction_length + _RESERVED_BYTES)
         self._marker, self._inode, self._content_hash = marker, self.path.stat().st_ino, sha256(frame)
         self._length, self._compaction_length = len(frame), compaction_length
+        self._flushed_head = snapshot.head
 
     def append_changes(self, head: Head, changes: Changes, peer_revisions: dict[str, int]) -> None:
         """Flush the changes since the last write. After an error, only write_snapshot may follow."""
@@ -106,7 +130,7 @@ class RecordFile:
         frame = _build_frame(self._marker, _CHANGES_FORMAT.encode((head, changes, peer_revisions)))
         with open(self.path, "r+b") as file:
             status = os.fstat(file.fileno())
-            if status.st_ino != self._inode or status.st_size < self._length:
+            if status.st_ino != self._inode or status.st_size < self._length or not self._has_marker(file):
                 raise OSError(f"{self.path} was replaced or truncated")
             file.seek(self._length)
             file.write(frame)
@@ -114,6 +138,7 @@ class RecordFile:
             os.fdatasync(file)
         self._length += len(frame)
         self._content_hash.update(frame)
+        self._flushed_head = head
 
     def verify_content(self) -> None:
         """Raise OSError unless the disk returns what was written."""
@@ -121,6 +146,24 @@ class RecordFile:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             if sha256(file.read(self._length)).digest() != self._content_hash.digest():
                 raise OSError(f"{self.path} differs from what was written")
+
+    def _has_marker(self, file: BinaryIO) -> bool:
+        return os.pread(file.fileno(), _MARKER_BYTES, 0) == self._marker
+
+    def _preserve_file(self, successor: Head) -> None:
+        is_own_file = False
+        with suppress(OSError), open(self.path, "rb") as file:
+            is_own_file = self._has_marker(file)
+        head = self._flushed_head
+        if not is_own_file:
+            copy = self.load_copy()
+            head = copy.head
+            if copy.is_damaged:  # Its unreadable part cannot be compared.
+                with suppress(OSError):
+                    (damaged_path := self.path.with_suffix(".damaged")).unlink(missing_ok=True)
+                    os.link(self.path, damaged_path)
+        if head and not successor.contains_changes(head):
+            set_copy_aside(self.path.parent, head.position, lambda target: os.link(self.path, RecordFile(target).path))
 
 
 def read_promise(data_dir: Path) -> int:

@@ -8,8 +8,9 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from forerun.blobs.files import DiskFullError
-from forerun.blocking import run_blocking
 from forerun.config import Member
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.pool import StoreLink, StorePool
@@ -17,14 +18,17 @@ from forerun.store.etcd.client import EtcdMember
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import get_peer_url
 from forerun.store.ordering import startup
+from forerun.store.ordering.branches import list_tips
 from forerun.store.ordering.damage import RecordDamageLog
 from forerun.store.ordering.files import RecordFile, StoredCopy, read_promise, write_promise
 from forerun.store.ordering.position import Head
 from forerun.store.ordering.protocol import AdmitMember
 from forerun.store.ordering.reports import POLL_INTERVAL_S, ReportExchange
-from forerun.store.ordering.startup import Join, Reports, StartGeneration, Support, Wait
+from forerun.store.ordering.startup import Join, MemberReport, Reports, StartGeneration, Support, Wait
 from forerun.store.ordering.table import Snapshot
 from forerun.store.ordering.transfer import fetch_snapshot
+from forerun.store.ordering.watchdog import DiskWatchdog
+from forerun.store.set_aside import set_copy_aside
 
 logger = logging.getLogger(__name__)
 
@@ -43,21 +47,24 @@ class StartPlanner:
     def __init__(
         self,
         store: Member,
-        data_dir: Path,
+        file: RecordFile,
+        watchdog: DiskWatchdog,
         pool: StorePool,
         exchange: ReportExchange,
         damage_log: RecordDamageLog,
         load_legacy_copy: Callable[[], Awaitable[StoredCopy]],
     ) -> None:
         self._store = store
-        self._data_dir = data_dir
+        self._data_dir = file.path.parent
         self._pool = pool
         self._exchange = exchange
         self._damage_log = damage_log
         self._load_legacy_copy = load_legacy_copy
-        self._file = RecordFile(data_dir)
-        self._directories = MemberDirectories(data_dir)
+        self._file = file
+        self._access_disk = watchdog.run_operation
+        self._directories = MemberDirectories(self._data_dir)
         self._snapshot: Snapshot | None = None  # From the disk, while the member is stopped.
+        self._legacy_snapshot: Snapshot | None = None  # Until its directories are retired.
 
     def get_stopped_snapshot(self) -> Snapshot:
         if self._snapshot is None:
@@ -70,7 +77,7 @@ class StartPlanner:
         try:
             while True:
                 reports = await self._exchange.collect_reports()
-                if plan := await self._take_step(reports):
+                if plan := await self._take_step(reports, reports == previous_reports):
                     return plan
                 if reports != previous_reports:
                     previous_reports, changed_at = reports, time.monotonic()
@@ -78,25 +85,51 @@ class StartPlanner:
         finally:
             self._snapshot = None
 
+    async def inspect_copy(self) -> tuple[MemberReport, Snapshot | None]:
+        """Return the report and the records with which this store would take part in a cold start."""
+        while self._exchange.report.phase == "inspecting":
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if self._exchange.report.phase in ("stopped", "proposing"):
+            return self._exchange.report, self._snapshot
+        copy = await self._access_disk(self._file.load_copy)
+        return self._build_report(copy, 0), copy.snapshot
+
+    async def retire_legacy_copy(self, successor: Head) -> None:
+        """Move the legacy directories out of use. A majority has flushed successor."""
+        if (snapshot := self._legacy_snapshot) and not successor.contains_changes(snapshot.head):
+            await self._access_disk(
+                set_copy_aside,
+                self._data_dir,
+                snapshot.head.position,
+                lambda directory: RecordFile(directory).write_snapshot(snapshot),
+            )
+        await self._access_disk(self._directories.retire_legacy_directories)
+        self._legacy_snapshot = None
+
     async def _inspect_disk(self) -> None:
-        copy = await run_blocking(self._file.load_copy)
-        if copy == StoredCopy():
-            copy = await self._load_legacy_copy()
-        self._snapshot = copy.snapshot
-        head = copy.snapshot.head if copy.snapshot else None
-        self._damage_log.record_loaded_revisions(head.position.revision if head else 0, copy.peer_revisions)
+        copy = await self._access_disk(self._file.load_copy)
+        # The earlier release may have run again after an interrupted upgrade.
+        legacy_copy = await self._load_legacy_copy()
+        self._legacy_snapshot = legacy_copy.snapshot
+        heads = list(filter(None, [copy.head, legacy_copy.head]))
+        if copy == StoredCopy() or (not copy.is_damaged and list_tips(heads) == [legacy_copy.head]):
+            copy = legacy_copy
+        self._damage_log.record_loaded_revisions(copy.head.position.revision if copy.head else 0, copy.peer_revisions)
         if copy.damage:
             self._damage_log.record_damage(copy.damage)
-        promised_generation = await run_blocking(read_promise, self._data_dir)
-        is_damaged = bool(copy.damage) and not copy.may_be_torn
-        self._exchange.update_report(legacy_log=copy.legacy_log)
-        self._exchange.set_report(
-            startup.apply_inspection(self._exchange.report, head, is_damaged, promised_generation)
-        )
+        promise = await self._access_disk(read_promise, self._data_dir)
+        self._snapshot = copy.snapshot
+        self._exchange.set_report(self._build_report(copy, max([promise, *(x.position.generation for x in heads)])))
 
-    async def _take_step(self, reports: Reports) -> StartPlan | None:
+    def _build_report(self, copy: StoredCopy, promise: int) -> MemberReport:
+        report = replace(self._exchange.report, legacy_log=copy.legacy_log)
+        return startup.apply_inspection(report, copy.head, copy.is_damaged, promise, self._file.is_current(copy.head))
+
+    async def _take_step(self, reports: Reports, are_reports_stable: bool) -> StartPlan | None:
         exchange, stopped_report = self._exchange, self._exchange.report
-        decision = startup.decide_start(self._store.name, reports, exchange.excluded_stores)
+        decision = startup.decide_start(self._store.name, reports, exchange.excluded_stores, exchange.chosen_head)
+        if isinstance(decision, StartGeneration) and not are_reports_stable:
+            return None  # Only two equal collections show that the stores supported the proposal at one instant.
         exchange.set_report(startup.apply_decision(stopped_report, decision, _create_id()))
         match decision:
             case Join(_, serving_stores):
@@ -109,8 +142,8 @@ class StartPlanner:
                 return await self._plan_generation(decision)
             case Support(generation):
                 try:
-                    await run_blocking(write_promise, self._data_dir, generation)
-                    exchange.update_report(promised_generation=generation)
+                    await self._access_disk(write_promise, self._data_dir, generation)
+                    exchange.set_report(startup.apply_promise(exchange.report, generation))
                 except OSError as error:
                     exchange.set_wait_reason(f"cannot promise generation {generation}: {error}")
             case Wait(reason):
@@ -130,16 +163,16 @@ class StartPlanner:
                 raise ClusterUnavailableError(f"the records of {decision.source} have changed")
         # Revisions grow without the clock. It keeps a new sink, or one that lost most disks, from reusing job keys.
         snapshot = Snapshot(
-            snapshot.head.start_generation(decision.generation, time.time_ns() // 1000), snapshot.tables
+            snapshot.head.start_generation(decision.generation, _create_id(), time.time_ns() // 1000), snapshot.tables
         )
-        directory = await run_blocking(self._directories.allocate_directory)
-        await run_blocking(self._file.write_snapshot, snapshot)
+        directory = await self._access_disk(self._directories.allocate_directory)
+        await self._access_disk(self._file.write_snapshot, snapshot)
         self._exchange.update_report(sink_id=snapshot.head.sink_id)
         flags = self._build_flags(directory, "new", []) | {"initial-cluster-token": secrets.token_hex(16)}
         return StartPlan(flags, snapshot)
 
     async def _plan_join(self, admitting_store: StoreLink) -> StartPlan:
-        directory = await run_blocking(self._directories.allocate_directory)
+        directory = await self._access_disk(self._directories.allocate_directory)
         members: list[EtcdMember] = await admitting_store.call(AdmitMember(self._store.name), list[EtcdMember])
         self._exchange.set_wait_reason(f"joining the cluster through {admitting_store.name}")
         (learner,) = (member for member in members if get_peer_url(self._store) in member.peer_urls)

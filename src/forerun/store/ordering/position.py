@@ -5,15 +5,16 @@ from collections.abc import Collection, Mapping
 from hashlib import sha256
 
 from msgspec import Struct, msgpack
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from forerun.sink.quorum import compute_majority
 
 HISTORY_LENGTH = 256
+MAX_ANCESTRY_LENGTH = 64  # A copy from before that many generations with changes counts as another branch.
 _PREFIX_BYTES = 4
 
 
-class Position(Struct, frozen=True, array_like=True):
+class Position(Struct, frozen=True, order=True, array_like=True):
     """Two copies with equal positions have applied the same commands, with the same results."""
 
     generation: int  # Each cold start creates a new etcd cluster, under a greater generation.
@@ -31,6 +32,10 @@ class Head(Struct, frozen=True):
     etcd_revision: int = 1  # Of the last command's entry. An empty etcd has revision 1.
     entry_checksum: bytes = b""  # Of that entry.
     checksum: bytes = b""  # Of the other fields.
+    # Random, because two branches can reach the same generation. Format version 1 has neither of these fields.
+    generation_id: int = 0
+    # For each generation in which a command changed the records: its id, and the revision of the last such command.
+    ancestry: tuple[tuple[int, int], ...] = ()
 
     @property
     def is_intact(self) -> bool:
@@ -46,15 +51,31 @@ class Head(Struct, frozen=True):
         digest = sha256(self.position.digest + entry_checksum + records_hash + result).digest()
         position = Position(self.position.generation, self.position.revision + 1, digest)
         history = (self.history + digest[:_PREFIX_BYTES])[-HISTORY_LENGTH * _PREFIX_BYTES :]
-        return Head(
-            self.sink_id, position, records_hash, history, self.etcd_revision + 1, entry_checksum
-        )._add_checksum()
+        ancestry = self.ancestry
+        if records_hash != self.records_hash:
+            ancestry = tuple((dict(ancestry) | {self.generation_id: position.revision}).items())[-MAX_ANCESTRY_LENGTH:]
+        head = Head(self.sink_id, position, records_hash, history, self.etcd_revision + 1, entry_checksum)
+        return head.replace_ancestry(self.generation_id, ancestry)
 
-    def start_generation(self, generation: int, min_revision: int) -> "Head":
+    def start_generation(self, generation: int, generation_id: int, min_revision: int = 0) -> "Head":
         """Return the head of the same records at the start of generation."""
         digest = sha256(self.position.digest + self.records_hash).digest()
         position = Position(generation, max(self.position.revision + 1, min_revision), digest)
-        return Head(self.sink_id, position, self.records_hash, digest[:_PREFIX_BYTES])._add_checksum()
+        head = Head(self.sink_id, position, self.records_hash, digest[:_PREFIX_BYTES])
+        return head.replace_ancestry(generation_id, self._get_ancestry())
+
+    def replace_ancestry(self, generation_id: int, ancestry: tuple[tuple[int, int], ...]) -> "Head":
+        return replace(self, generation_id=generation_id, ancestry=ancestry)._add_checksum()
+
+    def contains_changes(self, other: "Head") -> bool:
+        """Return whether this history has every command that changed the records of other, and so may replace it."""
+        if not other.is_used or (self.sink_id, self.records_hash) == (other.sink_id, other.records_hash):
+            return True
+        generation_id, revision = other._get_ancestry()[-1]
+        return self.sink_id == other.sink_id and dict(self._get_ancestry()).get(generation_id, -1) >= revision
+
+    def has_generation(self, generation_id: int) -> bool:
+        return bool(generation_id) and generation_id in (self.generation_id, *dict(self.ancestry))
 
     def conflicts_with(self, other: "Head") -> bool:
         """Return whether the two histories show different digests for one revision."""
@@ -65,22 +86,31 @@ class Head(Struct, frozen=True):
         return len(prefixes - {b""}) == 2
 
     def _add_checksum(self) -> "Head":
-        return replace(self, checksum=sha256(msgpack.encode(replace(self, checksum=b""))).digest())
+        fields = asdict(self) | {"checksum": b""}
+        if not (self.generation_id or self.ancestry):
+            del fields["generation_id"], fields["ancestry"]
+        return replace(self, checksum=sha256(msgpack.encode(fields)).digest())
+
+    def _get_ancestry(self) -> tuple[tuple[int, int], ...]:
+        """Version 1 knows only its own generation. Its first revision, a time in microseconds, identifies that."""
+        if self.generation_id or not self.is_used:
+            return self.ancestry
+        return ((self.position.revision - self.etcd_revision, self.position.revision),)
 
     def _get_prefix(self, revision: int) -> bytes:
         end = len(self.history) - (self.position.revision - revision) * _PREFIX_BYTES
         return self.history[end - _PREFIX_BYTES : end] if end > 0 else b""
 
 
-def select_newest(heads: Collection[Head]) -> Head:
-    """Return a head that has every acknowledged write, provided that a majority of all copies is intact.
+def rank_heads(heads: Collection[Head]) -> list[Head]:
+    """Return heads by generation and revision, the newest first.
 
     A copy that applied a command wrongly may be the longest. If the command was acknowledged, that copy conflicts
-    with more copies than an intact one does, and is ignored.
+    with more copies than an intact one does, and is left out.
     """
     conflicts = {head: [other for other in heads if head.conflicts_with(other)] for head in heads}
     candidates = [head for head in heads if all(len(conflicts[head]) <= len(conflicts[x]) for x in conflicts[head])]
-    return max(candidates, key=lambda head: (head.position.generation, head.position.revision, head.position.digest))
+    return sorted(candidates, key=lambda head: head.position, reverse=True)
 
 
 class LegacyLog(Struct, frozen=True, order=True):

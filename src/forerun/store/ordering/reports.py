@@ -7,10 +7,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from forerun.errors import ForerunError
+from forerun.errors import ClusterUnavailableError, ForerunError
 from forerun.sink.pool import StorePool
+from forerun.store.ordering.position import Head
 from forerun.store.ordering.protocol import GetMemberReport
 from forerun.store.ordering.startup import MemberReport, Reports
+from forerun.store.ordering.watchdog import DiskWatchdog
 
 logger = logging.getLogger(__name__)
 
@@ -19,12 +21,22 @@ _REPORT_TIMEOUT_S = 1.0
 
 
 class ReportExchange:
-    def __init__(self, name: str, may_bootstrap: bool, etcd_version: int, pool: StorePool) -> None:
+    def __init__(
+        self, name: str, may_bootstrap: bool, etcd_version: int, pool: StorePool, watchdog: DiskWatchdog
+    ) -> None:
         self.report = MemberReport("inspecting", may_bootstrap=may_bootstrap, etcd_version=etcd_version)
         self.wait_reason = "starting"
         self.excluded_stores: set[str] = set()  # By the operator, for the present outage.
+        self.chosen_head: Head | None = None  # Likewise.
         self._name = name
+        self._watchdog = watchdog
         self._pool = pool
+
+    def publish_report(self) -> MemberReport:
+        """A store that can take no step because its disk hangs counts as absent, so that the others need not wait."""
+        if not self.report.has_quorum and (stall := self._watchdog.describe_stall()):
+            raise ClusterUnavailableError(stall)
+        return self.report
 
     def set_report(self, report: MemberReport) -> None:
         self.report = report
@@ -48,6 +60,7 @@ class ReportExchange:
         if (link := self._pool.links.get(name)) is None:
             return None
         try:
-            return await link.client.call(GetMemberReport(), MemberReport, _REPORT_TIMEOUT_S)
+            report: MemberReport = await link.client.call(GetMemberReport(), MemberReport, _REPORT_TIMEOUT_S)
         except ForerunError:
             return None
+        return None if report.phase == "inspecting" and name in self.excluded_stores else report

@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from forerun.config import ClusterConfig, EtcdCredentials, NodeConfig
+from forerun.errors import ClusterUnavailableError
 from forerun.metrics import Sample
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -19,9 +20,11 @@ from forerun.store.ordering.membership import Membership
 from forerun.store.ordering.planner import StartPlanner
 from forerun.store.ordering.replication import CommandExecutor, ReplicatedRecords
 from forerun.store.ordering.reports import ReportExchange
+from forerun.store.ordering.startup import MemberReport
 from forerun.store.ordering.supervisor import Service, Supervisor
 from forerun.store.ordering.table import Snapshot
 from forerun.store.ordering.transfer import SnapshotServer
+from forerun.store.ordering.watchdog import DiskWatchdog
 from forerun.store.ordering.writer import RecordWriter
 
 LegacyLoader = Callable[[EtcdLauncher, EtcdClient, ReportExchange], Awaitable[StoredCopy]]
@@ -45,16 +48,18 @@ class OrderingService:
         self._command_etcd = EtcdClient(store.etcd_client_port, credentials)
         etcd = self._etcd = EtcdClient(store.etcd_client_port, credentials)
         launcher = EtcdLauncher(program, store, node.listen_host, credentials)
-        exchange = self.exchange = ReportExchange(node.name, node.bootstrap, program.minor_version, pool)
+        file, watchdog = RecordFile(node.data_dir), DiskWatchdog(node.data_dir)
+        self._watchdog = watchdog
+        exchange = self.exchange = ReportExchange(node.name, node.bootstrap, program.minor_version, pool, watchdog)
         self.damage_log = RecordDamageLog()
-        self._writer = RecordWriter(RecordFile(node.data_dir), self.damage_log)
+        self._writer = RecordWriter(file, self.damage_log, watchdog)
         self.records = ReplicatedRecords(node.name, self._command_etcd, pool, self._writer, self.damage_log, execute)
         self._membership = Membership(config, node.name, etcd, exchange.collect_reports)
         self._planner = StartPlanner(
-            store, node.data_dir, pool, exchange, self.damage_log, lambda: load_legacy_copy(launcher, etcd, exchange)
+            store, file, watchdog, pool, exchange, self.damage_log, lambda: load_legacy_copy(launcher, etcd, exchange)
         )
         self._supervisor = Supervisor(
-            node.name, launcher, etcd, pool, exchange, self._planner, self._membership, self.records
+            node.name, launcher, etcd, pool, exchange, self._planner, self._membership, self.records, watchdog
         )
 
     @property
@@ -66,7 +71,17 @@ class OrderingService:
         return self._writer.describe_problem()
 
     async def run_member(self, serve: Service) -> NoReturn:
-        await self._supervisor.run_member(serve)
+        async def finish_upgrade_and_serve() -> NoReturn:
+            await self._planner.retire_legacy_copy(self.records.take_snapshot(self.exchange.report.generation).head)
+            await serve()
+
+        await self._supervisor.run_member(finish_upgrade_and_serve)
+
+    async def inspect_copy(self) -> tuple[MemberReport, Snapshot | None]:
+        """See StartPlanner.inspect_copy. Raises ClusterUnavailableError if the disk hangs."""
+        if stall := self._watchdog.describe_stall():
+            raise ClusterUnavailableError(stall)
+        return await self._planner.inspect_copy()
 
     async def close(self) -> None:
         self._pool.close()
@@ -91,7 +106,7 @@ class OrderingService:
         register(protocol.GetAppliedRevision, lambda request: records.get_applied_revision(request.generation), stores)
         register(protocol.GetDurableRevision, records.get_durable_revision, stores)
         register(protocol.ReadSnapshot, SnapshotServer(self._take_snapshot).read_chunk, stores)
-        register(protocol.GetMemberReport, lambda _: self.exchange.report, stores)
+        register(protocol.GetMemberReport, lambda _: self.exchange.publish_report(), stores)
         register(protocol.AdmitMember, lambda request: membership.admit_member(request.name), stores)
         register(protocol.PromoteMember, lambda request: membership.promote_member(request.member_id), stores)
         register(protocol.YieldLeadership, lambda _: membership.yield_leadership(), stores)

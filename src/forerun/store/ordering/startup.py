@@ -10,21 +10,27 @@ A disk may be old, empty or damaged and the store cannot always tell, so a membe
 - If another store has a quorum, the member joins it as a new learner.
 - Otherwise every member stops, and one store proposes a generation. Once every store supports that proposal and a
   majority has flushed its promise, the proposer starts the generation from the newest copy, and the others join it.
+- A store that does not answer is left out only if the operator has excluded it, or if a majority is current: their
+  processes remember what they flushed and promised, so their disks cannot be old.
 
 tests/unit/store/startup_model.py explores these decisions exhaustively.
 """
 
+from collections import Counter
 from collections.abc import Collection, Mapping
+from itertools import combinations
 from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from forerun.sink.quorum import compute_majority
-from forerun.store.ordering.position import Head, LegacyLog, select_newest, select_newest_log
+from forerun.store.ordering.branches import find_branch, list_tips
+from forerun.store.ordering.position import Head, LegacyLog, rank_heads, select_newest_log
 
 QUORUM_STALL_TIMEOUT_S = 15.0
 MAJORITY_STALL_TIMEOUT_S = 90.0  # Longer, because the other stores may be joining, one at a time.
+_RECOVERY_ADVICE = "restart the stores with the right disks, or see `forerun recover --dry-run`"
 
 MemberPhase = Literal["inspecting", "stopped", "proposing", "joining", "running"]
 
@@ -35,7 +41,7 @@ class MemberReport(Struct, frozen=True):
     phase: MemberPhase
     head: Head | None = None  # Of the copy on disk, while the phase is "stopped" or "proposing".
     is_damaged: bool = False  # The disk holds records after head that cannot be read.
-    promised_generation: int = 0  # Flushed, and at least head's.
+    promised_generation: int = 0  # Flushed, or else the generation of head or of this process's last member.
     proposal_id: int = 0  # Of the proposal that the store makes or supports.
     generation: int = 0  # The one that the store proposes, joins or runs.
     sink_id: int = 0  # Of the generation that the store joins or runs.
@@ -43,7 +49,9 @@ class MemberReport(Struct, frozen=True):
     failure_count: int = 0  # Starts since the store last served.
     may_bootstrap: bool = False
     etcd_version: int = 0  # The minor version. No store with a lesser one can join a generation that this one starts.
-    legacy_log: LegacyLog | None = None  # From which head was read, if the store has no record file yet.
+    legacy_log: LegacyLog | None = None  # From which head was read, unless the record file contains that.
+    knows_promises: bool = False  # This process has promised or joined a generation, so no disk can hide a later one.
+    is_current: bool = False  # This process has caught up with a generation, and the disk holds its last flush.
 
 
 Reports = Mapping[str, MemberReport | None]  # Every store by name, this one included; None if it did not answer.
@@ -60,7 +68,7 @@ class Propose(Struct, frozen=True):
 
 
 class Withdraw(Struct, frozen=True):
-    """Abandon this store's proposal."""
+    """Abandon the proposal that this store makes or supports."""
 
 
 class Support(Struct, frozen=True):
@@ -85,11 +93,16 @@ class Wait(Struct, frozen=True):
 StartDecision = Join | Propose | Withdraw | Support | StartGeneration | Wait
 
 
-def decide_start(name: str, reports: Reports, excluded: Collection[str] = ()) -> StartDecision:
-    """Decide the next step of store name, which is stopped or proposing. The operator has declared excluded lost."""
-    present = {store: report for store, report in reports.items() if report is not None}
+def decide_start(
+    name: str, reports: Reports, excluded: Collection[str] = (), chosen: Head | None = None
+) -> StartDecision:
+    """Decide the next step of store name, which is stopped or proposing.
+
+    The operator has declared excluded lost, and has accepted the loss of every write that the branch of chosen lacks.
+    """
+    present = _filter_present(reports)
     own = present[name]
-    decision = _decide_join(own, reports) or _check_cold_start(reports, excluded) or _decide_cold_start(name, reports)
+    decision = _decide_join(own, reports, excluded) or _decide_cold_start(name, reports, excluded, chosen)
     if own.phase == "proposing" and not isinstance(decision, StartGeneration):
         return Withdraw()
     if not isinstance(decision, StartGeneration):
@@ -99,7 +112,9 @@ def decide_start(name: str, reports: Reports, excluded: Collection[str] = ()) ->
         return Wait(f"waiting for {', '.join(undecided)} to support generation {own.generation}")
     # The proposer's own promise is the copy that it flushes.
     failed = [store for store, report in others.items() if report.promised_generation < own.generation]
-    if len(present) - len(failed) < compute_majority(len(reports)):
+    unbound = {store: replace(present[store], is_current=False) for store in failed}
+    has_majority = len(present) - len(failed) >= compute_majority(len(reports))
+    if not has_majority or list_required_absent_stores({**reports, **unbound}, excluded):
         return Wait(f"waiting for {', '.join(failed)} to flush the promise of generation {own.generation}")
     return decision
 
@@ -107,6 +122,7 @@ def decide_start(name: str, reports: Reports, excluded: Collection[str] = ()) ->
 def apply_decision(report: MemberReport, decision: StartDecision, new_proposal_id: int) -> MemberReport:
     """Return the store's report from the moment at which it begins to act on decision."""
     joining = replace(report, phase="joining", head=None, proposal_id=0, failure_count=report.failure_count + 1)
+    joining = replace(joining, knows_promises=True)
     match decision:
         case Join(generation, _, sink_id):
             return replace(joining, generation=generation, sink_id=sink_id)
@@ -121,23 +137,35 @@ def apply_decision(report: MemberReport, decision: StartDecision, new_proposal_i
     return report
 
 
+def apply_promise(report: MemberReport, generation: int) -> MemberReport:
+    return replace(report, promised_generation=generation, knows_promises=True)
+
+
 def apply_stop(report: MemberReport) -> MemberReport:
     return MemberReport(
         "inspecting",
+        promised_generation=report.generation if report.phase in ("joining", "running") else report.promised_generation,
         failure_count=report.failure_count,
         may_bootstrap=report.may_bootstrap,
         etcd_version=report.etcd_version,
+        knows_promises=report.knows_promises,
+        is_current=report.is_current,
     )
 
 
-def apply_inspection(report: MemberReport, head: Head | None, is_damaged: bool, promise: int) -> MemberReport:
+def apply_inspection(
+    report: MemberReport, head: Head | None, is_damaged: bool, promise: int, is_current: bool
+) -> MemberReport:
     """Return the report of a store that has found head, and a promise of that generation, on its disk."""
-    report = replace(report, phase="stopped", head=head, is_damaged=is_damaged)
-    return replace(report, promised_generation=max(promise, _get_copy_generation(report)))
+    generation = max(promise, report.promised_generation, head.position.generation if head else 0)
+    return replace(
+        report, phase="stopped", head=head, is_damaged=is_damaged, promised_generation=generation, is_current=is_current
+    )
 
 
-def _decide_join(own: MemberReport, reports: Reports) -> Join | Wait | None:
-    running = {store: report for store, report in reports.items() if report and report.has_quorum}
+def _decide_join(own: MemberReport, reports: Reports, excluded: Collection[str]) -> Join | Withdraw | Wait | None:
+    present = _filter_present(reports)
+    running = {store: report for store, report in present.items() if report.has_quorum}
     if not running:
         return None
     generation = max(report.generation for report in running.values())
@@ -147,48 +175,87 @@ def _decide_join(own: MemberReport, reports: Reports) -> Join | Wait | None:
         return Wait(
             f"the data directories of this store and of {', '.join(serving_stores)} belong to different clusters"
         )
-    # An old disk may hold a promise from an interrupted start. Had that start succeeded, no majority would run this.
-    is_promise_void = len(serving_stores) >= compute_majority(len(reports))
-    min_generation = _get_copy_generation(own) if is_promise_void else own.promised_generation
-    if generation < max(min_generation, *(report.generation for report in reports.values() if report)):
+    if len(serving_stores) >= compute_majority(len(reports)):
+        # A promise of a later generation is void: had that one started, no majority would run this.
+        if own.proposal_id and own.promised_generation > generation:
+            return Withdraw()  # With this store's support it could still start.
+        promised_generation = 0
+    elif own.knows_promises:
+        promised_generation = own.promised_generation
+    else:  # A majority may have left this generation behind, with a promise that this store's disk has lost.
+        inspected = {store: report if report.phase != "inspecting" else None for store, report in present.items()}
+        if absent := list_required_absent_stores({**reports, **inspected}, excluded):
+            return Wait(describe_absence(absent))
+        promised_generation = max(report.promised_generation for report in present.values())
+    if generation < max(promised_generation, *(report.generation for report in present.values())):
         return Wait(f"waiting for {', '.join(serving_stores)} to leave the outdated generation {generation}")
     return Join(generation, serving_stores, sink_id)
 
 
-def _check_cold_start(reports: Reports, excluded: Collection[str]) -> Wait | None:
-    """Return why there can be no cold start now."""
-    present = {store: report for store, report in reports.items() if report is not None}
+def select_copy(reports: Reports, chosen: Head | None = None) -> Head | Wait | None:
+    """Return the copy from which the stopped stores start a generation, or None if they create an empty sink."""
+    present, majority = _filter_present(reports), compute_majority(len(reports))
+    heads = {store: report.head for store, report in present.items() if report.head}
+    sink_ids = {store: head.sink_id for store, head in heads.items() if head.is_used}
+    if len(set(sink_ids.values())) > 1:
+        return Wait(f"the data directories of {', '.join(sink_ids)} belong to different clusters")
+    tips = list_reported_tips(reports)
+    current_heads = [heads[store] for store in _find_current_majority(reports)]
+    for base in filter(None, [*rank_heads(current_heads)[:1], chosen]):
+        if descendants := [tip for tip in tips if tip.contains_changes(base)]:
+            return descendants[0]
+    if wait := _check_disks(present, majority):
+        return wait
+    if len(tips) <= 1:
+        return next(iter(tips), None)
+    votes = {store: tip for store, head in heads.items() if (tip := find_branch(head, tips))}
+    for tip, vote_count in Counter(votes.values()).items():
+        if vote_count >= majority:
+            return tip
+    return Wait(f"the histories of {', '.join(votes)} have forked, and no branch has a majority; {_RECOVERY_ADVICE}")
+
+
+def list_reported_tips(reports: Reports) -> list[Head]:
+    present = _filter_present(reports).values()
+    logs = [report.legacy_log for report in present if report.legacy_log]
+    newest_log = select_newest_log(logs) if logs else None
+    return list_tips([report.head for report in present if report.head and report.legacy_log in (None, newest_log)])
+
+
+def _check_disks(present: Mapping[str, MemberReport], majority: int) -> Wait | None:
+    """Wait if the empty and damaged disks could have held every copy of an acknowledged write."""
+    damaged = [store for store, report in present.items() if report.is_damaged]
+    empty = [store for store, report in present.items() if not report.head and not report.is_damaged]
+    if len(damaged) + len(empty) < majority:
+        return None
+    if damaged:
+        return Wait(f"the records of {', '.join(damaged)} are damaged, and too few are intact; {_RECOVERY_ADVICE}")
+    is_new_sink = not any(report.head and report.head.is_used for report in present.values())
+    if is_new_sink and any(report.may_bootstrap for report in present.values()):
+        return None
+    if len(empty) == len(present):
+        return Wait("no store holds records; check the data directories, or create a new cluster with --bootstrap")
+    return Wait(f"{', '.join(empty)} hold no records, and the other copies may be old; {_RECOVERY_ADVICE}")
+
+
+def _decide_cold_start(name: str, reports: Reports, excluded: Collection[str], chosen: Head | None) -> StartDecision:
+    """Return StartGeneration for a proposal that is still valid, whether or not the other stores support it yet."""
+    present = _filter_present(reports)
     if absent := list_required_absent_stores(reports, excluded):
         return Wait(describe_absence(absent))
     if active := [store for store, report in present.items() if report.phase not in ("stopped", "proposing")]:
         return Wait(f"waiting for {', '.join(active)} to reach a quorum or to report a position")
-    sink_ids = {store: report.head.sink_id for store, report in present.items() if report.head and report.head.is_used}
-    if len(set(sink_ids.values())) > 1:
-        return Wait(f"the data directories of {', '.join(sink_ids)} belong to different clusters")
-    damaged = [store for store, report in present.items() if report.is_damaged]
-    intact = [store for store, report in present.items() if report.head and not report.is_damaged]
-    if len(damaged) >= compute_majority(len(reports)) or (damaged and not intact):
-        return Wait(f"the records of {', '.join(damaged)} are damaged, and too few are intact; see docs/storage.md")
-    if not intact and not any(report.may_bootstrap for report in present.values()):
-        return Wait("no store holds records; check the data directories, or create a new cluster with --bootstrap")
-    return None
-
-
-def _decide_cold_start(name: str, reports: Reports) -> StartDecision:
-    """Return StartGeneration for a proposal that is still valid, whether or not the other stores support it yet."""
-    present = {store: report for store, report in reports.items() if report is not None}
-    logs = [report.legacy_log for report in present.values() if report.legacy_log]
-    newest_log = select_newest_log(logs) if logs else None
-    heads = [report.head for report in present.values() if report.head and report.legacy_log in (None, newest_log)]
-    newest = select_newest([head for head in heads if head.is_used] or heads) if heads else None
+    if isinstance(newest := select_copy(reports, chosen), Wait):
+        return newest
     ranking = _rank_proposers(present, newest, compute_majority(len(reports)))
     own, proposer = present[name], present[ranking[0]]
+    last_generation = max(report.promised_generation for report in present.values())
     if name != ranking[0]:
-        if proposer.phase == "proposing" and proposer.generation > own.promised_generation:
+        if proposer.phase == "proposing" and proposer.generation >= max(own.promised_generation + 1, last_generation):
             return Support(proposer.generation, proposer.proposal_id)
         return Wait(f"waiting for {ranking[0]} to start the next generation")
     if own.phase == "stopped":
-        return Propose(max(report.promised_generation for report in present.values()) + 1)
+        return Propose(last_generation + 1)
     for report in present.values():
         if report.promised_generation >= own.generation and report.proposal_id != own.proposal_id:
             return Withdraw()
@@ -276,8 +343,18 @@ def is_active(report: MemberReport | None, generation: int) -> bool:
     return report is not None and report.phase in ("joining", "running") and report.generation == generation
 
 
-def _get_copy_generation(report: MemberReport) -> int:
-    return report.head.position.generation if report.head else 0
+def _filter_present(reports: Reports) -> dict[str, MemberReport]:
+    return {store: report for store, report in reports.items() if report is not None}
+
+
+def _find_current_majority(reports: Reports) -> list[str]:
+    """Return the current stores if they are a majority, in which case one of them has every acknowledged write.
+
+    Of two that executed a command differently, only an absent store might tell which was right.
+    """
+    current = {store: report.head for store, report in reports.items() if report and report.is_current}
+    has_conflict = any(head.conflicts_with(other) for head, other in combinations(filter(None, current.values()), 2))
+    return list(current) if len(current) >= compute_majority(len(reports)) and not has_conflict else []
 
 
 def describe_absence(stores: list[str]) -> str:
@@ -291,4 +368,4 @@ def list_required_absent_stores(reports: Reports, excluded: Collection[str]) -> 
     absent = [store for store, report in reports.items() if report is None]
     if len(reports) - len(absent) < compute_majority(len(reports)):
         return absent  # They could be running as a cluster of their own, whatever the operator believes.
-    return [store for store in absent if store not in excluded]
+    return [] if _find_current_majority(reports) else [store for store in absent if store not in excluded]

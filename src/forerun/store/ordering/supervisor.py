@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable, Coroutine
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from typing import Any, NoReturn, TypeVar
 
 from forerun.blobs.files import DiskFullError
@@ -19,6 +19,7 @@ from forerun.store.ordering.planner import StartPlan, StartPlanner
 from forerun.store.ordering.protocol import PromoteMember, YieldLeadership
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.reports import POLL_INTERVAL_S, ReportExchange
+from forerun.store.ordering.watchdog import DiskWatchdog
 
 T = TypeVar("T")
 Service = Callable[[], Coroutine[Any, Any, NoReturn]]
@@ -44,6 +45,7 @@ class Supervisor:
         planner: StartPlanner,
         membership: Membership,
         records: ReplicatedRecords,
+        watchdog: DiskWatchdog,
     ) -> None:
         self.start_count = 0
         self.has_majority = False  # The last probe reached etcd's quorum, and a majority of the configured stores.
@@ -55,6 +57,7 @@ class Supervisor:
         self._planner = planner
         self._membership = membership
         self._records = records
+        self._watchdog = watchdog
 
     async def run_member(self, serve: Service) -> NoReturn:
         """Keep the member running. serve runs from its first contact with a majority of stores until it stops."""
@@ -90,8 +93,18 @@ class Supervisor:
                     return None
             return await self._operate_member(plan, serve)
 
-        reason = await self._launcher.run_etcd(plan.flags, promote_and_operate)
-        return reason or await self._launcher.run_etcd(plan.flags, lambda: self._operate_member(plan, serve))
+        reason = await self._run_etcd(plan, promote_and_operate)
+        return reason or await self._run_etcd(plan, lambda: self._operate_member(plan, serve))
+
+    async def _run_etcd(self, plan: StartPlan, operate: Callable[[], Awaitable[T]]) -> T:
+        async def operate_and_watch_exit() -> T:
+            try:
+                return await operate()
+            finally:  # Even SIGKILL does not end a process that waits for its disk.
+                stack.enter_context(self._watchdog.watch_operation())
+
+        with ExitStack() as stack:
+            return await self._launcher.run_etcd(plan.flags, operate_and_watch_exit)
 
     async def _promote_learner(self, admitting_store: StoreLink, learner_id: int) -> bool:
         """Return whether the member may have received a snapshot."""
@@ -118,16 +131,20 @@ class Supervisor:
         async def serve_with_majority() -> NoReturn:
             await majority_reached.wait()
             self._exchange.update_report(failure_count=0, may_bootstrap=False)
+            self._exchange.chosen_head = None
             await serve()
 
-        try:
-            return await run_until_first(
-                self._records.follow_generation(self._exchange.report.generation, plan.snapshot),
-                self._monitor_member(majority_reached),
-                serve_with_majority(),
-            )
-        finally:
-            self._mark_stopped()
+        async def monitor_and_report_stop() -> str:
+            try:
+                return await self._monitor_member(majority_reached)
+            finally:  # At once, because cancelling the other two waits for the disk.
+                self._mark_stopped()
+
+        return await run_until_first(
+            self._records.follow_generation(self._exchange.report.generation, plan.snapshot),
+            monitor_and_report_stop(),
+            serve_with_majority(),
+        )
 
     async def _monitor_member(self, majority_reached: asyncio.Event) -> str:
         """Probe the member until it should stop."""
@@ -137,10 +154,12 @@ class Supervisor:
             probed_at = time.monotonic()
             had_majority = self.has_majority
             self.has_majority = await self._probe_quorum() and await self._probe_majority()
+            if has_flushed := not self._records.last_error:
+                exchange.update_report(is_current=True)
             if self.has_majority:
                 if majority_reached.is_set() and not had_majority:
                     exchange.excluded_stores.clear()  # The outage has ended without a cold start.
-                if not self._records.last_error:  # This store has flushed the generation too.
+                if has_flushed:
                     majority_reached.set()
                 exchange.set_wait_reason("reached a majority of stores")
                 stalled_s = 0

@@ -2,10 +2,9 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Callable
-from typing import NoReturn, TypeVarTuple
+from typing import NoReturn
 
 from forerun.blocking import run_blocking
 from forerun.store.ordering.damage import RecordDamageLog
@@ -13,8 +12,7 @@ from forerun.store.ordering.files import RecordFile
 from forerun.store.ordering.notifier import Notifier
 from forerun.store.ordering.position import Position
 from forerun.store.ordering.table import Changes, RecordCopy
-
-Arguments = TypeVarTuple("Arguments")
+from forerun.store.ordering.watchdog import DiskWatchdog
 
 logger = logging.getLogger(__name__)
 
@@ -22,13 +20,12 @@ _RETRY_INTERVAL_S = 0.5
 _IDLE_FLUSH_DELAY_S = 0.25  # For the other stores' revisions, which otherwise join the next command's flush.
 _MIN_SCRUB_INTERVAL_S = 2.0
 _SCRUB_BYTES_PER_S = 1e6
-_STALL_TIMEOUT_S = 10.0
 
 
 class RecordWriter:
-    def __init__(self, file: RecordFile, damage_log: RecordDamageLog) -> None:
+    def __init__(self, file: RecordFile, damage_log: RecordDamageLog, watchdog: DiskWatchdog) -> None:
         self._last_error = ""  # Set while the file cannot be written.
-        self._stall_deadline = math.inf
+        self._watchdog = watchdog
         self._file = file
         self._damage_log = damage_log
         self._unflushed_changes: Changes = {}
@@ -36,9 +33,7 @@ class RecordWriter:
 
     def describe_problem(self) -> str:
         """Return why the file does not follow the records, or an empty string."""
-        if time.monotonic() > self._stall_deadline:
-            return f"the disk has not completed an operation on {self._file.path} for {_STALL_TIMEOUT_S:g} s"
-        return self._last_error
+        return self._watchdog.describe_stall() or self._last_error
 
     def add_changes(self, changes: Changes) -> None:
         self._unflushed_changes.update(changes)
@@ -50,7 +45,7 @@ class RecordWriter:
             self._unflushed_changes = {}
             snapshot = copy.take_applied_snapshot()
             try:
-                await self._access_file(self._file.write_snapshot, snapshot)
+                await self._watchdog.run_operation(self._file.write_snapshot, snapshot)
             except OSError as error:
                 if not self._last_error:
                     logger.warning("cannot write the records: %s", error)
@@ -79,21 +74,14 @@ class RecordWriter:
             if has_commands or peer_revisions != self._damage_log.get_peer_revisions():
                 peer_revisions = self._damage_log.get_peer_revisions()
                 head, changes, self._unflushed_changes = copy.applied_head, self._unflushed_changes, {}
-                await self._access_file(self._file.append_changes, head, changes, peer_revisions)
+                await self._watchdog.run_operation(self._file.append_changes, head, changes, peer_revisions)
                 on_flushed(position := head.position)
             if self._file.is_compaction_due:
                 try:
-                    await self._access_file(self._file.write_snapshot, copy.take_applied_snapshot())
+                    await self._watchdog.run_operation(self._file.write_snapshot, copy.take_applied_snapshot())
                 except OSError as error:
                     logger.warning("cannot compact the record file: %s", error)
             if time.monotonic() >= scrub_at:
                 await run_blocking(copy.take_applied_snapshot().verify_records)
-                await self._access_file(self._file.verify_content)
+                await self._watchdog.run_operation(self._file.verify_content)
                 scrub_at = time.monotonic() + _MIN_SCRUB_INTERVAL_S + self._file.written_bytes / _SCRUB_BYTES_PER_S
-
-    async def _access_file(self, function: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
-        self._stall_deadline = time.monotonic() + _STALL_TIMEOUT_S
-        try:
-            await run_blocking(function, *arguments)
-        finally:
-            self._stall_deadline = math.inf

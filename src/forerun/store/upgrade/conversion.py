@@ -21,9 +21,11 @@ _LOG_ENTRY_FORMAT = StoredFormat("log-entry", 1, LogEntry)
 _OWNER_FORMAT = StoredFormat("owner", 1, tuple[int, Ownership])
 _SUMMARY_FORMAT = StoredFormat("summary", 1, tuple[int, PartitionSummary])
 _OBSOLETE_PREFIXES = (b"control/revision", b"deletion-revision", b"incarnations/", b"outcomes/")
+_LEGACY_GENERATION_ID = 1
+_REVISION_BITS = 32
 
 
-def convert_keys(cluster_id: int, items: Sequence[KeyValue]) -> Snapshot:
+def convert_keys(cluster_id: int, term: int, items: Sequence[KeyValue]) -> Snapshot:
     """Return the records as generation 0, with their job keys. Raises InvalidInputError if they are inconsistent."""
     head = Head(cluster_id, Position(0, max((item.mod_revision for item in items), default=0), b""))
     transaction = Transaction(head, {}, {})
@@ -40,7 +42,10 @@ def convert_keys(cluster_id: int, items: Sequence[KeyValue]) -> Snapshot:
             put_assignment(transaction, Assignment(job, owners))
     if values:
         raise InvalidInputError(f"key {min(values)!r} belongs to no job or follows a gap in a log")
-    snapshot = Snapshot(head.advance(b"", b"", transaction.records_hash))
+    head = head.advance(b"", b"", transaction.records_hash)
+    # A log that is greater in Raft's order, by its last term and then its length, has every committed entry of another.
+    ancestry = ((_LEGACY_GENERATION_ID, (term << _REVISION_BITS) + head.position.revision),)
+    snapshot = Snapshot(head.replace_ancestry(_LEGACY_GENERATION_ID, ancestry))
     apply_changes(snapshot.tables, transaction.changes)
     return snapshot
 

@@ -53,7 +53,7 @@ async def _read_directory(
     committed_revision = await launcher.run_isolated_etcd(copy, lambda: _wait_for_revision(etcd))
     copy = await run_blocking(directories.copy_directory, directory)
     term = await run_blocking(commit_all_entries, copy)
-    snapshot = await launcher.run_isolated_etcd(copy, lambda: _read_snapshot(etcd))
+    snapshot = await launcher.run_isolated_etcd(copy, lambda: _read_snapshot(etcd, term))
     revision = snapshot.head.position.revision
     return LegacyLog(term, revision, min(committed_revision, revision)), snapshot
 
@@ -63,7 +63,7 @@ async def _wait_for_revision(etcd: EtcdClient) -> int:
     return await retry_operation(etcd.probe_quorum, _START_TIMEOUT_S, _POLL_INTERVAL_S)
 
 
-async def _read_snapshot(etcd: EtcdClient) -> Snapshot:
+async def _read_snapshot(etcd: EtcdClient, term: int) -> Snapshot:
     await _wait_for_revision(etcd)
     items = await etcd.read_all_keys()
     status = await etcd.get_status()
@@ -72,4 +72,4 @@ async def _read_snapshot(etcd: EtcdClient) -> Snapshot:
     max_revision = min(status.header.revision, status.raft_index)
     if damaged := [item for item in items if not item.create_revision <= item.mod_revision <= max_revision]:
         raise InvalidInputError(f"key {damaged[0].key!r} has impossible revisions; etcd's last is {max_revision}")
-    return await run_blocking(convert_keys, status.header.cluster_id, items)
+    return await run_blocking(convert_keys, status.header.cluster_id, term, items)

@@ -1,0 +1,1 @@
+"""What an operator does when the stores cannot decide: `recover` and `salvage`."""

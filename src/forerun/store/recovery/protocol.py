@@ -1,0 +1,22 @@
+"""The requests of `forerun recover`. A store answers them in every state."""
+
+from msgspec import Struct
+
+from forerun.store.ordering.position import Head
+from forerun.store.ordering.startup import MemberReport
+
+
+class DescribeCopy(Struct, tag=True):
+    """Answered by CopySummary, unless the store's disk hangs."""
+
+
+class CopySummary(Struct, frozen=True):
+    report: MemberReport  # As if the store's member had stopped.
+    content: str  # The jobs and results in the copy, for the operator.
+
+
+class OverrideStart(Struct, tag=True):
+    """Sets the arguments excluded and chosen of decide_start, for the present outage only."""
+
+    excluded_stores: list[str]
+    chosen_head: Head | None = None

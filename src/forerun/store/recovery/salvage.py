@@ -1,0 +1,103 @@
+"""Reads jobs from the files of a set-aside copy, or of a stopped store, as the source of a backup."""
+
+import shutil
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
+from hashlib import file_digest, sha256
+from pathlib import Path
+
+from forerun.errors import InvalidInputError
+from forerun.sink.blob_protocol import get_parent_group, get_result_group
+from forerun.sink.protocol import JobImage, LogEntry
+from forerun.sink.records import JobRecord
+from forerun.store.disk.layout import UNGROUPED, Layout
+from forerun.store.disk.packs import parse_records
+from forerun.store.metadata import JobReader
+from forerun.store.ordering.files import RecordFile
+from forerun.store.ordering.table import RecordReader
+
+_MAX_LOG_ENTRIES = 1 << 62
+
+
+class _BlobFiles:
+    """Finds one job's blobs without the index, which a set-aside copy lacks."""
+
+    def __init__(self, directories: Sequence[Path]) -> None:
+        self._layouts = [Layout(directory / "blobs") for directory in directories]
+        self._groups: list[str] = []
+        self._extents: dict[bytes, tuple[Path, int, int]] = {}  # Of packed blobs: the pack, offset and size.
+
+    def select_job(self, job: JobRecord) -> None:
+        self._groups = [group := get_result_group(job), get_parent_group(group), UNGROUPED]
+        self._extents.clear()
+        for path in (path for directory in self._list_directories() for path in directory.glob("*.pack")):
+            with suppress(OSError):
+                for digest, offset, size in parse_records(path.read_bytes()):
+                    self._extents[digest] = path, offset, size
+
+    async def read_blobs(self, digests: list[bytes]) -> list[bytes]:
+        return [blob if isinstance(blob, bytes) else blob.read_bytes() for blob in map(self._find_blob, digests)]
+
+    async def download_blobs(self, digests: Mapping[Path, bytes]) -> None:
+        for path, digest in digests.items():
+            if isinstance(blob := self._find_blob(digest), bytes):
+                path.write_bytes(blob)
+            else:
+                shutil.copyfile(blob, path)
+
+    def _list_directories(self) -> Iterator[Path]:
+        return (layout.get_directory(group) for layout in self._layouts for group in self._groups)
+
+    def _find_blob(self, digest: bytes) -> bytes | Path:
+        """Return the content of a packed blob, or the path of another, after checking it."""
+        with suppress(KeyError, OSError):
+            path, offset, size = self._extents[digest]
+            with open(path, "rb") as file:
+                file.seek(offset)
+                if sha256(content := file.read(size)).digest() == digest:
+                    return content
+        for directory in self._list_directories():
+            with suppress(OSError), open(directory / digest.hex(), "rb") as file:
+                if file_digest(file, sha256).digest() == digest:
+                    return directory / digest.hex()
+        raise InvalidInputError(
+            f"blob {digest.hex()} is missing or damaged; add another store's copy with --blobs-from"
+        )
+
+
+class SalvagedSink:
+    """Implements BackupSource. Its methods block, and change no file of the copy."""
+
+    def __init__(self, directory: Path, job_ids: Collection[str], blob_directories: Sequence[Path]) -> None:
+        copy = RecordFile(directory).load_copy()
+        if copy.snapshot is None:
+            raise InvalidInputError(copy.damage or f"{directory} holds no file named records")
+        for each in blob_directories:
+            if not (each / "blobs").is_dir():
+                raise InvalidInputError(f"{each} holds no directory named blobs")
+        self.damage = copy.damage
+        self.blobs = _BlobFiles([directory, *blob_directories])
+        self._job_ids = set(job_ids)
+        self._records = RecordReader(copy.snapshot.tables, {})
+        self._reader = JobReader(self._read_records, self.blobs.read_blobs)
+
+    async def list_jobs(self, deleted: bool = False) -> list[JobRecord]:
+        if deleted:
+            return await self._reader.list_tombstones()
+        jobs = await self._reader.list_jobs()
+        if unknown := self._job_ids - {job.id for job in jobs}:
+            raise InvalidInputError(f"the copy has no job with the id {min(unknown)!r}")
+        return [job for job in jobs if job.id in self._job_ids or not self._job_ids]
+
+    async def count_results(self, job: JobRecord) -> int:
+        return sum(summary.committed_count for summary in (await self._reader.get_job_image(job.id)).summaries)
+
+    async def get_job_image(self, job_id: str) -> JobImage:
+        return await self._reader.get_job_image(job_id, True)
+
+    async def read_log_entries(self, job: JobRecord, start_indices: Mapping[int, int]) -> dict[int, list[LogEntry]]:
+        self.blobs.select_job(job)
+        return (await self._reader.read_log_page(job, start_indices, _MAX_LOG_ENTRIES))[0]
+
+    async def _read_records(self) -> RecordReader:
+        return self._records

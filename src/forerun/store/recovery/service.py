@@ -1,0 +1,62 @@
+"""A store's side of `forerun recover`, and the copies that it has set aside."""
+
+import asyncio
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import NoReturn
+
+from forerun.net.rpc import RpcServer
+from forerun.net.tls import Role
+from forerun.store import tables
+from forerun.store.blob_service import BlobService
+from forerun.store.ordering.service import OrderingService
+from forerun.store.ordering.table import RecordReader, Snapshot
+from forerun.store.recovery.protocol import CopySummary, DescribeCopy, OverrideStart
+from forerun.store.set_aside import list_set_aside_copies
+from forerun.text import format_quantity
+
+_LISTING_INTERVAL_S = 2.0
+
+
+class RecoveryService:
+    def __init__(self, data_dir: Path, ordering: OrderingService, blobs: BlobService) -> None:
+        self.set_aside_paths: list[str] = []
+        self._data_dir = data_dir
+        self._ordering = ordering
+        self._blobs = blobs
+
+    def register_handlers(self, server: RpcServer) -> None:
+        server.register(DescribeCopy, lambda _: self._describe_copy(), {Role.CLIENT})
+        server.register(OverrideStart, self._override_start, {Role.CLIENT})
+
+    async def list_copies_continuously(self) -> NoReturn:
+        """`status` must not wait for the disk, and the operator may delete a copy at any time."""
+        while True:
+            with suppress(OSError):
+                self.set_aside_paths = list(map(str, await asyncio.to_thread(list_set_aside_copies, self._data_dir)))
+            await asyncio.sleep(_LISTING_INTERVAL_S)
+
+    async def _describe_copy(self) -> CopySummary:
+        report, snapshot = await self._ordering.inspect_copy()
+        return CopySummary(report, await asyncio.to_thread(_describe_content, snapshot) if snapshot else "no records")
+
+    def _override_start(self, request: OverrideStart) -> None:
+        if not (self._ordering.has_majority and self._blobs.has_caught_up):
+            self._ordering.exchange.excluded_stores.update(request.excluded_stores)
+        if not self._ordering.has_majority:
+            self._ordering.exchange.chosen_head = request.chosen_head
+
+
+def _describe_content(snapshot: Snapshot) -> str:
+    records = RecordReader(snapshot.tables, {})
+    if not (job_keys := records.list_keys(tables.JOBS)):
+        return "no jobs"
+    last_job = records.require_record(tables.JOBS, job_keys[-1]).job
+    summaries = [log.summary for log in records.read_table(tables.LOG_STATES).values()]
+    results = format_quantity(sum(summary.committed_count for summary in summaries), "result")
+    written_at = datetime.fromtimestamp(max(last_job.submitted_at, *(each.committed_at for each in summaries)), UTC)
+    return (
+        f"{format_quantity(len(job_keys), 'job')} up to {last_job.id!r}, with {results}, "
+        f"last written at {written_at:%Y-%m-%d %H:%M:%S} UTC"
+    )

@@ -1,0 +1,92 @@
+"""Stalled disks and the crash of a minority need no operator, and `recover` can exclude a store whose disk hangs."""
+
+from contextlib import suppress
+
+import psutil
+import pytest
+
+from tests.harness.coroutines import run_async, wait_until
+from tests.harness.stalled_store import build_stalled_module, get_blocked_path
+from tests.harness.stores import run_load, run_stores, wait_for_appends
+from tests.harness.support import run_forerun
+
+
+async def start_stores(cluster):
+    """Return, by store, the path whose existence stalls its flushes."""
+    stall_paths = {name: cluster.directory / f"{name}.stall" for name in cluster.stores}
+    for name, path in stall_paths.items():
+        cluster.launch_options[name].module = build_stalled_module(path)
+    cluster.start_nodes(*cluster.stores, bootstrap=True)
+    await cluster.wait_until_ready()
+    return stall_paths
+
+
+async def stall_and_stop_members(cluster, stall_paths):
+    """A store stops a stalled etcd member only after 15 s, so this ends the members itself."""
+    for path in stall_paths.values():
+        path.touch()
+    for process in list(map(cluster.get_etcd_process, cluster.stores)):
+        process.kill()
+    await wait_until(lambda: any(get_blocked_path(path).exists() for path in stall_paths.values()))
+
+
+@pytest.mark.parametrize(("store_count", "victims"), [(3, ["store-0"]), (3, ["store-2"]), (5, ["store-0", "store-3"])])
+@run_async
+async def test_stores_that_never_restarted_resume_without_a_crashed_minority(tmp_path, store_count, victims):
+    async with run_stores(tmp_path, store_count, start=False) as cluster:
+        stall_paths = await start_stores(cluster)
+        async with run_load(cluster) as writers:
+            await wait_for_appends(writers)
+            await stall_and_stop_members(cluster, stall_paths)
+            await cluster.kill_stores(*victims)
+            for path in stall_paths.values():
+                path.unlink()
+            await wait_for_appends(writers)
+            cluster.start_nodes(*victims)
+            await cluster.wait_until_ready()
+
+
+@run_async
+async def test_stores_that_never_restarted_start_from_the_newer_of_their_copies(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        processes = [cluster.get_etcd_process(name) for name in ("store-1", "store-2")]
+        processes[0].suspend()
+        await writer.append_batches(3)
+        await cluster.kill_stores("store-0")
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        await writer.check_log()
+        await writer.append_batch()
+
+
+@run_async
+async def test_stores_that_never_restarted_resume_without_one_whose_disk_hangs(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_paths = await start_stores(cluster)
+        async with run_load(cluster) as writers:
+            await stall_and_stop_members(cluster, {"store-0": stall_paths["store-0"]})
+            await wait_for_appends(writers)
+            stall_paths["store-0"].unlink()
+            await cluster.wait_until_ready()
+
+
+@run_async
+async def test_recover_accepts_a_store_that_answers_but_whose_disk_hangs(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_paths = await start_stores(cluster)
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batches(3)
+        await cluster.restart_stores("store-0")  # It then has the newest copy, so it proposes the next generation.
+        await cluster.kill_stores("store-1", "store-2")
+        stall_paths["store-0"].touch()
+        cluster.start_nodes("store-1", "store-2")
+        await cluster.wait_for_status("store-0", lambda status: "the disk has not completed" in status.detail)
+        await cluster.wait_for_status("store-1", lambda status: "waiting for store-0, which" in status.detail)
+
+        run_forerun("recover", "--cluster", cluster.config_directory, "--without=store-0")
+        await writer.append_batch()
+        stall_paths["store-0"].unlink()
+        await cluster.wait_until_ready()
+        await writer.check_log()
