@@ -48,8 +48,7 @@ def create_directory(root: Path, count: int, is_in_place: bool) -> ExternalDirec
         digest = sha256(data := b"%d\n" % index).digest()
         (path := directory / (f"{index:06}" if is_in_place else digest.hex())).write_bytes(data)
         files.append(ExternalFile(f"{index:06}", digest, len(data), False, str(path) if is_in_place else None))
-    time.sleep(1)  # A newer in-place file is hashed for every execution.
-    manifest = DIRECTORY_FORMAT.encode(DirectoryManifest(files, [1] * count))
+    manifest = DIRECTORY_FORMAT.encode(DirectoryManifest(files, {f"/{file.name}": 0 for file in files}))
     (root / "worker/executor/blobs" / sha256(manifest).hexdigest()).write_bytes(manifest)
     return ExternalDirectory("data", sha256(manifest).digest(), len(manifest))
 

@@ -144,20 +144,22 @@ def test_invalidated_output_is_not_reused_after_a_restart(start_cluster, job, fl
 
 
 def test_changed_file_is_read_as_submitted_if_stored_and_fails_if_in_place(client, job, flag, tmp_path):
-    path = tmp_path / "reads.txt"
-    path.write_text("submitted")
     gate = job.add_command("gate", WAIT_FOR_FLAG, flag=str(flag))
-    for name, file in (("stored", File(path)), ("in-place", File(path, in_place=True))):
-        job.add_command(name, "cat {file} > out", file=file, inputs=[gate], outputs="out")
+    for name in ("stored", "in-place"):
+        (path := tmp_path / name).write_text(name)
+        job.add_command(
+            name, "cat {file} > out", file=File(path, in_place=name != "stored"), inputs=[gate], outputs="out"
+        )
     job_id = client.submit(job)
-    path.write_text("different")
+    for name in ("stored", "in-place"):
+        (tmp_path / name).write_text("modified")
     flag.touch()
     failure = wait_for_failure(client, job_id)
     assert failure.id == "in-place"
     assert f"{str(path)!r} changed after submission" in failure.message
-    path.write_text("submitted")
+    path.write_text("in-place")
     client.retry(job_id)
-    assert wait_for_results(client, job_id) == {"stored": "submitted", "in-place": "submitted"}
+    assert wait_for_results(client, job_id) == {"stored": "stored", "in-place": "in-place"}
 
 
 @pytest.mark.parametrize("reproducible", [True, False])

@@ -8,7 +8,8 @@ from typing import Literal
 
 import msgspec
 
-MODES = ("confined", "unconfined")  # Every case runs in one job of each mode.
+# Each is one job. "confined" has the defaults, and the last three name a staging method.
+MODES = ("confined", "unconfined", "overlay", "reflink", "copy")
 
 # A case is skipped if a word of its scripts is one of these and is not installed.
 OPTIONAL_PROGRAMS = {
@@ -51,6 +52,10 @@ class Case:
     id: str
     script: Script
     tasks: list[dict]  # Lines of a job file, in topological order. The last one has the case's id.
+
+    @property
+    def modes(self):
+        return MODES[:2] if self.id.startswith(("processes.", "signals.")) and not self.script.data else MODES
 
     def list_programs(self):
         """Return the optional programs that the case or its data needs."""

@@ -11,6 +11,8 @@ from tempfile import TemporaryDirectory
 
 import pytest
 
+from forerun.worker.command.staging import StagingMethod
+from forerun.worker.command.trial import METHOD_VARIABLE
 from tests.differential.cases import MODES, load_cases
 from tests.differential.plain_bash import BASH, WITHOUT_CAPABILITIES, run_program
 from tests.harness.programs import SYSTEM_PATH, find_missing_programs
@@ -34,7 +36,7 @@ def plain_root():
 
 @pytest.fixture(scope="session")
 def job_directory(tmp_path_factory):
-    """Holds data/ and, in confined/ and unconfined/, each job's log, report.json, ledger.jsonl and results/."""
+    """Holds data/ and, in a directory for each mode, its job's log, report.json, ledger.jsonl and results/."""
     base_directory = tmp_path_factory.getbasetemp()
     if "PYTEST_XDIST_WORKER" in os.environ:
         base_directory = base_directory.parent
@@ -53,14 +55,14 @@ def job_directory(tmp_path_factory):
 
 
 def run_jobs(directory):
-    """The two jobs run concurrently, because both spend most of their time waiting for idle processes."""
+    """The jobs run concurrently, because two of them spend most of their time waiting for idle processes."""
     cases = [case for case in load_cases() if not find_missing_programs(case.list_programs())]
-    tasks = {task["id"]: task for case in cases for task in case.tasks}
     with ExitStack() as stack:
         processes = {}
         for mode in MODES:
             (directory / mode).mkdir()
-            lines = [{"job": {"confined": mode == "confined"}}, *tasks.values()]
+            tasks = {task["id"]: task for case in cases if mode in case.modes for task in case.tasks}
+            lines = [{"job": {"confined": mode != "unconfined"}}, *tasks.values()]
             (directory / f"{mode}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
             processes[mode] = stack.enter_context(start_job(directory, mode))
             stack.callback(processes[mode].kill)
@@ -69,12 +71,22 @@ def run_jobs(directory):
 
 
 def start_job(directory, mode):
-    # Under root, one of the clusters runs without capabilities, so that both kinds of worker are tested.
-    arguments = [*(WITHOUT_CAPABILITIES if mode == "unconfined" else []), *BASH, "-c", WORKER_PROLOGUE, "bash"]
+    # Under root, two of the clusters run without capabilities, so that both kinds of worker are tested.
+    arguments = [
+        *(WITHOUT_CAPABILITIES if mode in ("unconfined", "overlay") else []),
+        *BASH,
+        "-c",
+        WORKER_PROLOGUE,
+        "bash",
+    ]
     arguments += [sys.executable, "-m", "forerun", "run", directory / f"{mode}.jsonl"]
     arguments += ["--workers=2", "--slots=8", "--schedulers=1"]
     arguments += ["--output-dir=results", "--ledger=ledger.jsonl", "--report=report.json"]
     environment = os.environ | {"XDG_STATE_HOME": str(directory / mode / "state")}
     environment.pop("FORERUN_CLUSTER", None)
+    if mode in list(StagingMethod):
+        environment[METHOD_VARIABLE] = mode
+    if mode == "overlay":
+        environment["PYTHONPATH"] = str(Path(__file__).with_name("every_file_shared"))
     with open(directory / mode / "log", "w") as log:
         return subprocess.Popen(arguments, cwd=directory / mode, env=environment, stdout=log, stderr=log)

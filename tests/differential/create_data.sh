@@ -66,6 +66,18 @@ touch -d 2020-02-01 aged/a
 touch -d 2020-01-01 aged/b
 touch -d 2020-03-01 aged/c
 
+# Directories whose order by age is not that of their names or of their files.
+mkdir -p runs/{a,b,c,empty}
+echo run | tee runs/a/name runs/b/name > runs/c/name
+touch -d 2023-02-01 runs/a
+touch -d 2023-04-01 runs/b
+touch -d 2023-01-01 runs/c
+touch -d 2023-03-01 runs/empty
+
+# Above the size from which a file is a reflink or a layer.
+mkdir large
+seq 800000 > large/numbers
+
 mkdir names
 for name in 'a b' ' leading' 'trailing ' -n '*' '[1]' '$(id)' "it's" 'a"b' 'a\b' a:b a,b '#1' '%s' '{x}' '~' ... \
   $'a\tb' $'a\nb' $'caf\xc3\xa9' $'cafe\xcc\x81' Sample sample .wh.sample "$(printf 'x%.0s' {1..255})"; do

@@ -83,7 +83,7 @@ def test_script_agrees_with_plain_bash(case, job_directory, plain_root):
         process = plain_bash.run_case(case, job_directory, plain_root)
         assert (process.returncode != 0) == (case.script.error is not None), f"plain bash: {process.stderr}"
     plain_directory = plain_bash.get_working_directory(plain_root, case.id)
-    differences = {mode: find_difference(case, plain_directory, job_directory / mode) for mode in MODES}
+    differences = {mode: find_difference(case, plain_directory, job_directory / mode) for mode in case.modes}
     if any(differences.values()):
         pytest.fail("\n".join(f"{mode}: {text}" for mode, text in differences.items() if text), pytrace=False)
 

@@ -4,7 +4,8 @@ import asyncio
 import math
 import time
 from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,14 +27,12 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.cache.pin_log import PinKey, PinLog
 from forerun.worker.cache.pins import PinTable
-from forerun.worker.command.directory import remove_tree
-from forerun.worker.command.task_runner import CommandTaskRunner
-from forerun.worker.command.timestamps import MAX_SMALL_FILE_BYTES
+from forerun.worker.command.directory import create_scratch_root
+from forerun.worker.command.runner import CommandRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
 from forerun.worker.mounts.table import MountTable
 from forerun.worker.mounts.tree import CACHE_MARKER
-from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult
-from forerun.worker.runner import ProducedOutput, TaskRunner
+from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, ProducedOutput
 from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
@@ -43,6 +42,9 @@ from forerun.worker.transfer.manifests import ManifestCache
 MIN_SYNCED_DURATION_S = 5.0
 MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
 
+# A command's packed inputs travel to its supervisor in one message.
+_MAX_PACKED_INPUT_BYTES = 64 << 10
+_MAX_PACKED_TOTAL_BYTES = 32 << 20
 _WORKER_ERRORS = (OSError, DiskFullError, BlobUnavailableError)
 
 
@@ -52,16 +54,15 @@ class Executor:
     def __init__(self, config: ClusterConfig, node: NodeConfig) -> None:
         self._config = config
         self._node = node
-        self._root: Path = node.data_dir.absolute() / "executor"
+        self._root: Path = (node.data_dir / "executor").resolve()
         self._background_tasks = TaskSet()
 
     async def start(self) -> str:
         """Restore the cache of a previous process, start serving blobs and return their address."""
         self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
         (self._root / CACHE_MARKER).mkdir(exist_ok=True)
-        scratch_root = self._root / "executions"
-        await run_blocking(remove_tree, scratch_root)
-        self._cache = BlobCache(self._root / "blobs", self._node.disk_mb)
+        self._cache = BlobCache(self._root / "blobs", self._node.disk_mb)  # Takes back its files from scratch_root.
+        await run_blocking(create_scratch_root, scratch_root := self._root / "executions")
         self._pins = PinTable(self._cache, PinLog(self._root / "pins.log", self._config.cluster_id))
         await self._pins.restore_pins(self._config.cluster_id)
         self._server = RpcServer()
@@ -72,11 +73,13 @@ class Executor:
         self._listener = Listener(self._node.listen_address, self._config.credentials, self._server.get_acceptors())
         self._address = self._node.get_advertised_address(self._listener.port)
         self._manifests = ManifestCache(self._cache)
-        self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address)
-        self.small_tasks = SmallTaskRunner(self._cache, self._pins, self._fetcher, self._address)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
+        self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
+        self.small_tasks = SmallTaskRunner(self._cache, self._pins, self._fetcher, self._address)
         self._mounts = MountTable(self._config, self._node, self._root / "mounts", private_paths)
-        self._command_runner = CommandTaskRunner(self._cache, self._mounts.host_programs, private_paths, scratch_root)
+        self._command_runner = CommandRunner(
+            self._cache, self._hold_files, self._mounts.host_programs, private_paths, scratch_root
+        )
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self._pins.maintain_log())
         self._background_tasks.start_task(self._cache.scrub_blobs())
@@ -93,28 +96,45 @@ class Executor:
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
         """
         await self._command_runner.startup_window.wait_until_passed()
-        if isinstance(request.spec, CommandSpec) and request.spec.directories:
-            return await self._command_runner.stored_trees.run_request(
-                request, self._expand_directories, self._execute_request
-            )
-        return await self._execute_request(request, [])
-
-    async def _execute_request(self, request: ExecutionRequest, other_files: list[ExternalFile]) -> ExecutionResult:
-        spec = request.spec
-        runner: TaskRunner = self._command_runner if isinstance(spec, CommandSpec) else self._synthetic_runner
-        files = []
-        if isinstance(spec, CommandSpec):
-            settings = request.settings = get_task_settings(request.settings, spec)
-            files = [file for file in (*spec.files, *other_files, settings.image) if file and file.is_stored]
+        if not isinstance(spec := request.spec, CommandSpec):
+            plan = await self._pin_inputs(request.partition_key, request.input_tasks, request.inputs, [])
+            plan.allow_packs(math.inf)
+            return await self._execute_task(request, plan, self._synthetic_runner.run_task(request))
+        settings = request.settings = get_task_settings(request.settings, spec)
+        layouts = []
+        async with self._convert_errors():
+            method = await self._command_runner.choose_method(settings.confined)
+            if spec.directories:
+                async with self._hold_files(request, [each.manifest_file for each in spec.directories]):
+                    layouts = await self._manifests.load_layouts(spec.directories)
+        files = [file for file in (*spec.files, settings.image) if file and not file.is_directory]
+        files += chain.from_iterable(map(method.list_sources, layouts))
         plan = await self._pin_inputs(request.partition_key, request.input_tasks, request.inputs, files)
-        plan.allow_packs(MAX_SMALL_FILE_BYTES if isinstance(spec, CommandSpec) else math.inf)
+        plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
+        return await self._execute_task(request, plan, self._command_runner.run_task(request, layouts, method))
+
+    async def check_confinement(self) -> str:
+        """Return why this worker cannot run confined commands, or an empty string if it can."""
+        try:
+            async with self._convert_errors():
+                await self._command_runner.choose_method()
+        except ExecutionError as error:
+            return str(error)
+        finally:
+            self._command_runner.stop_idle_launcher()
+        return ""
+
+    async def _execute_task(
+        self, request: ExecutionRequest, plan: InputPlan, task: AbstractAsyncContextManager[ProducedOutput]
+    ) -> ExecutionResult:
+        """Entering task runs it, and leaving it deletes its remaining files."""
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
             self._mounts.guard_mounts(request) as mount_guard,
         ):
             started_at = time.monotonic()
-            async with runner.run_task(request) as produced:
+            async with task as produced:
                 await mount_guard.check_mounts()
                 await self._fetcher.check_inputs(plan, copies)
                 output = await self._pin_output(request, produced)
@@ -214,10 +234,12 @@ class Executor:
         await self._cache.packs.close()
         await asyncio.gather(self._pins.sync_pins(), self._cache.wait_for_deletions(), self._command_runner.close())
 
-    async def _expand_directories(self, request: ExecutionRequest, spec: CommandSpec) -> CommandSpec:
-        plan = await self._pin_inputs(request.partition_key, [], [], [each.manifest_file for each in spec.directories])
-        async with self._convert_errors(), self._fetcher.hold_inputs(plan):
-            return await self._manifests.expand_spec(spec)
+    @asynccontextmanager
+    async def _hold_files(self, request: ExecutionRequest, files: list[ExternalFile]) -> AsyncIterator[None]:
+        plan = await self._pin_inputs(request.partition_key, [], [], files)
+        async with self._fetcher.hold_inputs(plan) as copies:
+            yield
+            await self._fetcher.check_inputs(plan, copies)
 
     async def _pin_inputs(
         self, key: PartitionKey, tasks: list[int], inputs: Sequence[Output], external_files: list[ExternalFile]

@@ -1,5 +1,8 @@
 """The contract between a worker's slots and the executor of tasks that read or write files."""
 
+from pathlib import Path
+from typing import NamedTuple
+
 from msgspec import Struct
 
 from forerun.job.format.spec import JobSettings, TaskSpec
@@ -68,6 +71,12 @@ class ExecutionRequest(Struct):
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
+
+
+class ProducedOutput(NamedTuple):
+    output: Output
+    blob_paths: dict[bytes, Path]  # By digest, the files that are not inline. The executor moves or deletes them.
+    command: CommandRecord | None = None
 
 
 class ExecutionResult(Struct):

@@ -34,14 +34,23 @@ def find_reasons(tmp_path):
         (tmp_path / name).write_text(content)
         os.utime(tmp_path / name, (0, 0))
 
-    def build_graph(call, header):
-        lines = [*({"id": name, "synthetic": {}} for name in "abc"), CALL | call]
+    def build_graph(call, header, inputs):
+        lines = [*({"id": name, "synthetic": {}, "inputs": inputs.get(name, [])} for name in "abc"), CALL | call]
         lines.append({"id": "count", "inputs": ["a", "b", "c"], "command": "wc", "outputs": ["n"]})
         compiled = compile_tasks(lines, header=HEADER | header, base_directory=tmp_path)
         return JobGraph(compiled.manifest, compiled.blobs)
 
-    def find(call=None, header=None, tools=TOOLS, record=RECORD, both=None, both_headers=None, **batch_fields):
-        earlier = build_graph(both or {}, both_headers or {})
+    def find(
+        call=None,
+        header=None,
+        tools=TOOLS,
+        record=RECORD,
+        both=None,
+        both_headers=None,
+        new_inputs=None,
+        **batch_fields,
+    ):
+        earlier = build_graph(both or {}, both_headers or {}, {})
         tasks, digests = list(range(len(earlier))), sha256().digest() * len(earlier)
         outputs, workers = [FileSet([], name) for name in map(earlier.read_task_id, tasks)], ["worker"] * len(tasks)
         batch = CommitBatch(
@@ -53,7 +62,7 @@ def find_reasons(tmp_path):
         columns = LogColumns("earlier")
         columns.add_batch(replace(batch, **batch_fields))
         os.utime(tmp_path / "copy", (1, 1))
-        job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}))
+        job = build_graph((both or {}) | (call or {}), (both_headers or {}) | (header or {}), new_inputs or {})
         preview = select_candidates(job, [SourceJob(earlier, [columns])], tools).preview
         return {each.reason: set(each.examples) if each.task_count < 4 else "all" for each in preview.reasons}
 
@@ -110,10 +119,17 @@ def test_changed_mount_runs_only_the_tasks_that_have_it(find_reasons):
     assert find_reasons(both={"mounts": ["/panel"]}, tools=tools) == {"mounts": {"call"}}
 
 
-def test_modification_time_matters_only_for_an_in_place_file(find_reasons):
-    assert find_reasons(both={"files": {"r": {"path": "copy", "in_place": True}}}) == {"file_time": {"call"}}
-    assert find_reasons(both={"files": {"r": {"path": "reads", "in_place": True}}}) == {}
-    assert find_reasons({"files": {"r": "copy"}}) == {}
+@pytest.mark.parametrize("in_place", [False, True])
+def test_only_the_order_of_modification_times_matters(find_reasons, tmp_path, in_place):
+    files = {"r": {"path": "copy", "in_place": in_place}}
+    assert find_reasons(both={"files": files}) == {}
+    os.utime(tmp_path / "copy", (0, 0))
+    assert find_reasons(both={"files": files | {"s": "reads"}}) == {"file_order": {"call"}}
+
+
+def test_order_of_the_inputs_by_level_matters(find_reasons):
+    assert find_reasons(new_inputs={"c": ["a"]}) == {"inputs": {"c"}, "file_order": {"count"}}
+    assert find_reasons(new_inputs={"a": ["c"], "b": ["c"]}) == {"inputs": {"a", "b"}, "file_order": {"count"}}
 
 
 def test_records_of_version_1_are_never_reused(find_reasons):

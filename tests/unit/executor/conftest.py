@@ -3,6 +3,8 @@ import asyncio
 import pytest
 import uvloop
 
+from forerun.worker.command.staging import StagingMethod
+from forerun.worker.command.trial import METHOD_VARIABLE
 from tests.unit.executor.harness import Harness
 
 
@@ -26,4 +28,11 @@ def peer(harness):
 
 @pytest.fixture(params=[True, False], ids=["confined", "unconfined"])
 def confined(request):
+    return request.param
+
+
+@pytest.fixture(params=list(StagingMethod))
+def method(request, monkeypatch):
+    """Where the filesystem has no reflinks, that method copies."""
+    monkeypatch.setenv(METHOD_VARIABLE, request.param)
     return request.param

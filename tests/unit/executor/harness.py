@@ -28,6 +28,7 @@ from tests.harness.blob_files import write_blob
 
 JOB_KEY = 7
 FIRST_INPUT_TASK = 1000
+EXTERNAL_MTIME, SUBMITTED_AT = 1_600_000_000, 1_700_000_000
 
 
 def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None, **settings):
@@ -37,10 +38,13 @@ def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None
     )
 
 
-def create_command(command, outputs=("out",), task_id="task", files=(), timeout_s=None, mtime_ranks=(), **options):
+def create_command(command, outputs=("out",), task_id="task", files=(), timeout_s=None, mtimes=None, **options):
+    """mtimes has the times in seconds of some of files, by name."""
     files = sorted(files, key=lambda file: file.name)
-    spec = CommandSpec(task_id, 0, 0, command, list(outputs), files, timeout_s, list(mtime_ranks))
-    return create_request(spec, **options)
+    mtimes = {file.name.removesuffix("/"): EXTERNAL_MTIME for file in files} | (mtimes or {})
+    mtimes_ns = {name: int(mtime * 10**9) for name, mtime in mtimes.items()}
+    spec = CommandSpec(task_id, 0, 0, command, list(outputs), files, timeout_s, mtimes_ns=mtimes_ns)
+    return replace(create_request(spec, **options), submitted_at=SUBMITTED_AT)
 
 
 def create_inline_input(task_id, path, data):
@@ -91,7 +95,9 @@ class Worker:
         return self.data_dir / "executor" / "blobs" / digest.hex()
 
     def list_files(self):
-        return [name for _, _, names in os.walk(self.data_dir) for name in names]
+        """Leaves out symbolic links, such as the /bin of the sandboxes' shared root."""
+        paths = [Path(parent, name) for parent, _, names in os.walk(self.data_dir) for name in names]
+        return [path.name for path in paths if not os.path.islink(path)]
 
 
 class Harness:
@@ -143,13 +149,13 @@ class Harness:
     @contextmanager
     def pause_command(self, worker, first_command, second_command="true", **options):
         """Yield the task of a script that waits between two commands. The task is done after the block."""
-        command = f"{first_command}; touch paused; while [[ -e paused ]]; do sleep 0.01; done; {second_command}"
+        command = f"{first_command}; echo > paused; while [[ -s paused ]]; do sleep 0.01; done; {second_command}"
         task = self.start_task(worker.executor.run_request(create_command(command, **options)))
         self.wait_until(lambda: "paused" in worker.list_files() or (task.done() and task.result()))
         marker = next(Path(parent, "paused") for parent, _, names in os.walk(worker.data_dir) if "paused" in names)
         yield task
-        marker.unlink()
-        self.wait_until(task.done)
+        marker.write_bytes(b"")  # An overlay would not notice its deletion.
+        self.wait_until(lambda: task.done() and not marker.exists())
 
     def wait_until(self, condition):
         deadline = time.monotonic() + 60

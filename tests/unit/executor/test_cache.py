@@ -23,7 +23,7 @@ from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_comman
 
 PRODUCER = "seq 400000 > out"
 CONSUMER = "tail -n 1 inputs/task/out"
-WAIT_FOR_TEST = "touch started; while [[ -e started ]]; do sleep 0.01; done"
+WAIT_FOR_TEST = "echo > started; while [[ -s started ]]; do sleep 0.01; done"
 
 
 def corrupt_silently(path):
@@ -210,7 +210,7 @@ def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker,
     os.truncate(get_path(worker, output), 10_000)
     if is_fetched_again:
         replicate_outputs(worker, [output])
-    next(worker.data_dir.rglob("started")).unlink()
+    next(worker.data_dir.rglob("started")).write_bytes(b"")
     harness.wait_until(task.done)
     assert task.exception().kind == ErrorKind.WORKER_FAULT
     assert list_replicas(worker) == [(FIRST_INPUT_TASK, compute_output_digest(output), is_fetched_again)]

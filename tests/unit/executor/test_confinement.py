@@ -9,8 +9,8 @@ from shlex import quote
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command import directory_pool, sandbox
-from forerun.worker.command.launcher.seccomp import CALLS_BY_NUMBER
+from forerun.worker.command import sandbox
+from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
 
 
 def test_path_environment_and_identity_are_equal_on_two_workers(worker, peer, monkeypatch):
@@ -29,11 +29,11 @@ def test_working_directory_starts_empty(worker, confined):
     assert worker.read_stdout('ls -A; ls -A "$TMPDIR"; cat', confined=confined) == "out\n"
 
 
-def test_reused_scratch_directory_shows_nothing_of_the_previous_command(harness, worker, monkeypatch):
-    monkeypatch.setattr(directory_pool, "_IDLE_TIMEOUT_S", 600)
-    describe = "stat -c '%i %z' /dev/shm; stat -c %a /tmp /var/tmp; ls -A . /tmp /var/tmp"
-    description = worker.read_stdout(f"{describe}; touch leftover /tmp/leftover; chmod 700 /var/tmp")
-    harness.wait_until(lambda: worker.executor._command_runner._directories._cleared)
+def test_command_sees_nothing_of_the_previous_one(worker, method):
+    describe = "stat -c %a /tmp /var/tmp /var; ls -A . / /tmp /var/tmp /var/lib /dev/shm"
+    description = worker.read_stdout(
+        f"{describe}; touch {{.,,/tmp,/var/lib,/dev/shm}}/leftover; chmod 700 /var{{,/tmp}}"
+    )
     assert worker.read_stdout(describe) == description
 
 
@@ -43,14 +43,14 @@ def test_only_an_unconfined_command_reaches_the_network(worker, confined):
         assert worker.read_stdout(command, confined=confined) == ("" if confined else "connected\n")
 
 
-@pytest.mark.parametrize("size", [1, 100_000], ids=["copied", "mounted"])
+@pytest.mark.parametrize("size", [1, 5_000_000], ids=["copied", "shared"])
 def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tmp_path, size):
     tools = tmp_path / "tools"
     tools.mkdir()
     source = worker.run_command(f"printf %{size}s > out", task_id="source")
     files = [harness.store_file("stored", b"1" * size), harness.share_file("shared", b"2" * size)]
     paths = (
-        "new /tmp/new /var/tmp/new /dev/shm/new inputs/source/out inputs/new stored shared ../new ../command.sh "
+        "new /tmp/new /var/tmp/new /dev/shm/new inputs/source/out inputs/new stored shared ../new "
         f"/new /dev/new /etc/new {quote(str(tools))}/new"
     )
     command = f'for path in {paths}; do if (echo x >> "$path"); then echo "$path"; fi; done; test ! -w /usr'
@@ -64,13 +64,15 @@ def test_writes_succeed_only_in_the_commands_own_directories(harness, worker, tm
         "inputs/new",
         "stored",
         "shared",
+        "../new",
+        "/new",
     ]
     sizes = worker.read_stdout("stat -c %s inputs/source/out stored shared", inputs=[source], files=files)
     assert list(map(int, sizes.split())) == [size] * 3
 
 
 def test_commands_share_no_keyring(worker):
-    number = next(number for number, call in CALLS_BY_NUMBER.items() if call.name == "add_key")
+    number = CALL_NUMBERS["add_key"]
     script = f"@a = qw(user name x); print syscall({number}, $a[0], $a[1], $a[2], 1, -4)"  # -4 is the user's keyring.
     assert worker.read_stdout(f"perl -e '{script}'") == "-1"
 
@@ -87,8 +89,8 @@ def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harn
         readlink /proc/1/fd/* || echo hidden
         echo /proc/[0-9]*
     """
-    for files in ([], [harness.store_file("stored", bytes(100_000))]):
-        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/3"]
+    for files in ([], [harness.store_file("stored", bytes(5_000_000))]):
+        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/2"]
     assert " ro," in worker.read_stdout("grep ' /dev/null ' /proc/self/mountinfo")
 
 

@@ -48,13 +48,11 @@ def test_index_yields_the_image_for_this_architecture(harness, worker):
     assert worker.read_stdout("echo ran", image=image) == "ran\n"
 
 
-def test_image_is_unpacked_once_and_is_read_only(harness):
+def test_image_is_unpacked_once_and_never_changed(harness, method):
     worker = harness.start_worker(disk_mb=None)
     image = store_image(harness, {"marker": b"1"})
-    command = (
-        "echo 2 > /marker || echo x > /usr/new || cat /marker; echo | cat > /tmp/x > /var/tmp/x; cat data > /dev/null"
-    )
-    options = {"image": image, "files": [harness.store_file("data", bytes(100_000))]}
+    command = "cat /marker; echo 2 > /marker || true; echo | cat > /tmp/x > /var/tmp/x > /x; cat data > /dev/null"
+    options = {"image": image, "files": [harness.store_file("data", bytes(5_000_000))]}
     tasks = [
         harness.start_task(worker.executor.run_request(create_command(f"({command}) > out", **options)))
         for _ in range(4)
@@ -62,7 +60,14 @@ def test_image_is_unpacked_once_and_is_read_only(harness):
     harness.wait_until(lambda: all(task.done() for task in tasks))
     assert {task.result().output.files[0].data for task in tasks} == {b"1"}
     assert worker.read_stdout(command, **options) == "1"
-    assert worker.list_files().count("marker") == 1
+    harness.wait_until(lambda: worker.list_files().count("marker") == 1)
+
+
+def test_home_of_an_image_is_visible_and_privately_writable(harness, worker, method):
+    image = store_image(harness, {"home/lab/.tool/settings": b"strict\n"}, Env=["HOME=/home/lab"])
+    for _ in range(2):
+        command = "echo ~ >> ~/.tool/settings; echo > ~/.cache; cat ~/.tool/settings"
+        assert worker.read_stdout(command, image=image) == "strict\n/home/lab\n"
 
 
 def test_damaged_image_is_unpacked_again_after_a_failed_audit(harness, tmp_path):
@@ -84,7 +89,7 @@ def test_unpacked_image_is_deleted_with_its_archive(harness, worker):
     harness.wait_until(lambda: "marker" not in worker.list_files())
 
 
-def test_links_of_an_image_are_resolved_inside_it(harness, worker, tmp_path):
+def test_links_of_an_image_are_resolved_inside_it(harness, worker, tmp_path, method):
     (host_directory := tmp_path / "host").mkdir()
     links = {"etc": str(host_directory), "var/tmp": "/tmp", "usr/share": "/opt/share", "opt/share/own": b""}
     mount = next(entry for entry in os.scandir("/usr/share") if entry.is_dir())

@@ -3,8 +3,8 @@
 import pytest
 
 from forerun.messages.worker import ErrorKind
+from forerun.worker.command import layout
 from forerun.worker.request import ExecutionError
-from forerun.worker.transfer import manifests
 from tests.unit.executor.harness import create_request
 from tests.unit.job.support import decode_tasks
 from tests.unit.job.test_directories import compile_commands, write_directory
@@ -24,8 +24,8 @@ def test_command_sees_a_directory_whose_manifest_is_decoded_once(harness, worker
     job, spec = compile_listing_task(tmp_path / "job", in_place)
     for data in (*job.blobs.values(), *(path.read_bytes() for path in job.files.values())):
         harness.store_file("", data)
-    calls, resolve_directory = [], manifests.resolve_directory
-    monkeypatch.setattr(manifests, "resolve_directory", lambda *each: calls.append(each) or resolve_directory(*each))
+    calls, resolve_directory = [], layout.resolve_directory
+    monkeypatch.setattr(layout, "resolve_directory", lambda *each: calls.append(each) or resolve_directory(*each))
     for task in range(2):
         (file,) = worker.run(create_request(spec, task=task)).output.files
         assert file.data.decode().split() == ["29", "reads", "d/empty"]

@@ -16,7 +16,7 @@ from forerun.worker.mounts import monitor, scanner, snapshot, tree, watcher
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
 
-WAIT_FOR_TEST = "touch started; while [[ -e started ]]; do sleep 0.01; done"
+WAIT_FOR_TEST = "echo > started; while [[ -s started ]]; do sleep 0.01; done"
 
 
 def write_file(path, text=""):
@@ -81,7 +81,7 @@ def run_during_change(harness, worker, request, change):
     task = harness.start_task(worker.executor.run_request(request))
     harness.wait_until(lambda: "started" in worker.list_files())
     change()
-    next(worker.data_dir.rglob("started")).unlink()
+    next(worker.data_dir.rglob("started")).write_bytes(b"")
     harness.wait_until(task.done)
     return task
 

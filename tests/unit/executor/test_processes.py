@@ -11,9 +11,10 @@ import psutil
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command import execution
+from forerun.worker.command import runner
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.process_tree import Usage
+from tests.harness.programs import require_programs
 from tests.unit.executor.harness import Harness, count_processes, create_command, create_sleep_command
 
 
@@ -91,7 +92,7 @@ def test_outputs_are_collected_after_the_last_process(worker, confined, command)
 
 
 def test_idle_background_processes_fail_the_task_and_are_named(worker, confined, monkeypatch):
-    monkeypatch.setattr(execution, "IDLE_TIMEOUT_S", 1)
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 1)
     sleep_command = create_sleep_command()
     error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out", confined=confined)
     assert error.kind == ErrorKind.TASK_FAILED
@@ -101,7 +102,7 @@ def test_idle_background_processes_fail_the_task_and_are_named(worker, confined,
 
 
 def test_busy_background_process_outlasts_the_idle_timeout(worker, confined, monkeypatch):
-    monkeypatch.setattr(execution, "IDLE_TIMEOUT_S", 0.5)
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 0.5)
     assert worker.read_stdout("(while ((SECONDS < 2)); do :; done; echo done) &", confined=confined) == "done\n"
 
 
@@ -247,3 +248,27 @@ def test_executions_leak_no_file_descriptor(harness, worker, confined):
         worker.get_error("false", confined=confined)
         worker.get_error("sleep 600", timeout_s=0.05, confined=confined)
     harness.wait_until(lambda: psutil.Process().num_fds() <= initial_fd_count)
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        # The child shares its parent's memory until it has opened the FIFO.
+        "os.posix_spawn('/bin/true', ['true'], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, 'fifo', os.O_RDONLY, 0)])",
+        "[subprocess.run('true') for _ in range(500)]; open('fifo')",
+    ],
+    ids=["one-long", "many-short"],
+)
+def test_memory_shared_with_a_vfork_child_counts_once(worker, confined, code):
+    require_programs("python3")
+    command = (
+        f"""mkfifo fifo; (sleep 1; : > fifo) & python3 -c "import os, subprocess; data = b'x' * (310 << 20); {code}" """
+    )
+    record = worker.run(create_command(command, outputs=[], memory_mb=500, confined=confined)).command
+    assert 310 < record.peak_memory_mb < 400
+
+
+def test_shared_memory_directory_is_a_tmpfs_that_counts_as_memory(worker):
+    assert worker.read_stdout("stat -fc %T /dev/shm") == "tmpfs\n"
+    error = worker.get_error("head -c 100M /dev/zero > /dev/shm/file; sleep 600", memory_mb=50)
+    assert error.kind == ErrorKind.OUT_OF_MEMORY

@@ -1,5 +1,6 @@
 """How many supervisors a launcher starts, and what its sandboxes reuse."""
 
+import itertools
 import marshal
 import socket
 import subprocess
@@ -10,7 +11,14 @@ import psutil
 import pytest
 
 from forerun.worker.command.launcher import server
-from forerun.worker.command.launcher.protocol import FORK_MESSAGE, START_MESSAGE, Launch, ProcessResult, encode_message
+from forerun.worker.command.launcher.protocol import (
+    FORK_MESSAGE,
+    LENGTH_BYTES,
+    START_MESSAGE,
+    Launch,
+    ProcessResult,
+    encode_message,
+)
 
 # Each supervisor waits in blocking_method, as if for the kernel's mount lock, until it reads a byte from the socket
 # that is its stdout. That socket reports that a supervisor blocks (b), and that the launcher waits for a permit (w).
@@ -35,7 +43,7 @@ server.serve_worker(["/etc"])
 
 
 class BlockingLauncher:
-    def __init__(self, stack, blocking_method, timeout_s):
+    def __init__(self, stack, directory, blocking_method, timeout_s):
         (self._requests, stdin), (self._events, stdout) = socket.socketpair(), socket.socketpair()
         script = BLOCKING_LAUNCHER_SCRIPT.format(blocking_method=blocking_method, timeout_s=timeout_s)
         with stdin, stdout:
@@ -43,6 +51,7 @@ class BlockingLauncher:
         for each in (self._requests, self._events):
             stack.enter_context(each).settimeout(60)
         self._stack = stack
+        self._directories = (str(directory / str(index)) for index in itertools.count())
 
     def request_supervisor(self, sends_launch=True):
         connection, supervisor_end = socket.socketpair()
@@ -50,7 +59,8 @@ class BlockingLauncher:
             socket.send_fds(self._requests, [FORK_MESSAGE], [supervisor_end.fileno()])
         connection.settimeout(60)
         if sends_launch:
-            connection.sendall(encode_message(Launch(["/bin/true"], {}, "/", None, 1, 0, 10, [], 0)))
+            launch = Launch(["/bin/true"], {}, "/", None, 1, 0, 10, [], next(self._directories), [], [])
+            connection.sendall(encode_message(launch))
         return self._stack.enter_context(connection)
 
     def read_events(self, count):
@@ -72,13 +82,14 @@ class BlockingLauncher:
 def run_script(connection):
     connection.sendall(START_MESSAGE)
     with connection.makefile("rb") as stream:
+        stream.read(len(encode_message(None)) + LENGTH_BYTES)
         return ProcessResult(*marshal.load(stream)).exit_status
 
 
 @pytest.fixture(params=["create_sandbox", "enter_sandbox"])
-def start_launcher(request):
+def start_launcher(request, tmp_path):
     with ExitStack() as stack:
-        yield lambda timeout_s=600: BlockingLauncher(stack, request.param, timeout_s)
+        yield lambda timeout_s=600: BlockingLauncher(stack, tmp_path, request.param, timeout_s)
 
 
 def test_launcher_at_the_limit_forks_only_after_a_sandbox_is_complete(start_launcher):
@@ -116,7 +127,7 @@ def test_supervisor_that_waits_for_staging_holds_no_permit(start_launcher):
 
 
 def wait_for_supervisors(harness, worker):
-    bubblewrap = psutil.Process(worker.executor._command_runner._runner._confined_launcher._process._process.pid)
+    bubblewrap = psutil.Process(worker.executor._command_runner._confined_launcher._process._process.pid)
     harness.wait_until(lambda: len(bubblewrap.children(recursive=True)) == 1)
 
 
@@ -133,6 +144,7 @@ def test_concurrent_commands_share_no_network_namespace(harness, worker):
 
 
 def test_unused_network_namespace_is_reused(harness, worker):
+    assert harness.runner.run(worker.executor.check_confinement()) == ""  # Its trial has a namespace too.
     namespaces = set()
     for _ in range(5):
         namespaces.add(worker.read_stdout(PRINT_NAMESPACE))

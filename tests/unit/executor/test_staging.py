@@ -1,18 +1,19 @@
 """A staged directory behaves like a real one."""
 
 import os
+import time
+from itertools import chain
+from pathlib import Path
 
 import pytest
 
-from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
-from forerun.job.format.spec import ExternalDirectory, ExternalFile, RealMtimes
+from forerun.job.format.spec import ExternalFile, OutputRule
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command import external_files, staging
-from forerun.worker.command.process import SupervisorConnection
-from forerun.worker.transfer import manifests
-from tests.unit.executor.harness import create_command, create_inline_input
+from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
 
-LARGE_DATA = b"ACGT\n" * 100_000
+LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_SHARED_BYTES.
+
+pytestmark = pytest.mark.usefixtures("method")
 
 
 def test_names_with_metacharacters_are_staged_literally(harness, worker, peer, confined):
@@ -28,7 +29,7 @@ def test_metadata_does_not_depend_on_the_worker_or_on_equal_content(worker, peer
     producer = "mkdir -p out/empty; cd out; seq 50000 | tee a b > c; chmod 700 a; touch d; seq 5000 > e"
     output = peer.run_command(producer)
     command = "stat -c '%a %Y' inputs inputs/task/out/*; find inputs -type f -links 1 -printf '%i\\n' | sort -u | wc -l"
-    expected = [f"{mode} 946684800" for mode in (755, 755, 644, 644, 644, 644, 755)] + ["5"]
+    expected = [f"{mode} {SUBMITTED_AT}" for mode in (755, 755, 644, 644, 644, 644, 755)] + ["5"]
     previous_umask = os.umask(0o077)
     try:
         for consumer in (worker, peer):
@@ -84,7 +85,7 @@ def test_hard_link_to_a_staged_file_works_and_never_reaches_the_original(harness
         "test -w d/f && echo writable",
     ],
 )
-def test_hidden_change_to_a_mounted_file_has_the_effect_that_it_has_on_a_copy(harness, worker, change):
+def test_hidden_change_to_a_large_file_has_the_effect_that_it_has_on_a_copy(harness, worker, change):
     command = f"({change}) 2> /dev/null || true; stat -c '%a %h %s' d/f; cksum d/f"
     for file in (harness.store_file("d/f", LARGE_DATA), harness.share_file("d/f", LARGE_DATA)):
         original = worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file])
@@ -93,71 +94,14 @@ def test_hidden_change_to_a_mounted_file_has_the_effect_that_it_has_on_a_copy(ha
         assert worker.read_stdout("stat -c '%a %h %s' d/f; cksum d/f", files=[file]) == original
 
 
-@pytest.mark.parametrize("on_error", ["die $!", "print 0"])
-def test_signal_during_an_intercepted_call_does_not_change_the_result(harness, worker, on_error):
-    script = f"$SIG{{ALRM}} = sub {{}}; ualarm 500, 500; open F, q(>>x) or {on_error} for 1..20000; ualarm 0; print 1"
-    command = f"perl -MTime::HiRes=ualarm -e 'END {{ ualarm 0 }} {script}'"
-    assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "1"
-
-
-def test_last_call_of_a_process_cannot_hide_an_interruption(harness, worker):
+def test_signals_interrupt_no_open(harness, worker):
     script = "$SIG{ALRM} = sub {}; ualarm 500, 500; $n++ while $n < 20000 && open F, q(>>x); ualarm 0; print $n"
     command = f"perl -MTime::HiRes=ualarm -e '{script}'"
     assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "20000"
 
 
-@pytest.mark.skipif(os.uname().machine != "x86_64", reason="the script has a system call number")
-def test_command_whose_emulated_calls_are_always_interrupted_fails(worker):
-    script = "$SIG{ALRM} = sub {}; $m = 0 x 8; ualarm 100, 100; 1 while syscall(204, 0, 8, $m) > 0; ualarm 0"
-    assert "signals keep interrupting" in str(worker.get_error(f"perl -MTime::HiRes=ualarm -e '{script}' > out"))
-
-
-def test_stored_index_stays_newer_than_the_in_place_file_of_each_concurrent_task(harness, worker):
-    index, command = harness.store_file("index", LARGE_DATA), "[[ index -nt $(echo *.bam) ]]"
-    first, second = harness.share_file("a.bam", LARGE_DATA), harness.share_file("b.bam", LARGE_DATA)
-    os.utime(first.shared_path, (10**9, 10**9))
-    with harness.pause_command(worker, "touch out", command, files=[first, index], mtime_ranks=[1, 2]) as task:
-        assert worker.read_stdout(f"{command}; echo newer", files=[second, index], mtime_ranks=[1, 2]) == "newer\n"
-    assert task.exception() is None
-
-
-def test_only_the_changed_file_is_copied(harness, worker):
-    files = [harness.share_file(name, LARGE_DATA) for name in "ab"]
-    inode = worker.read_stdout("echo x >> a; stat -c %i b", files=files)
-    assert int(inode) == os.stat(files[1].shared_path).st_ino
-
-
-def test_without_interception_every_file_is_a_copy(harness, worker, monkeypatch):
-    initialize = SupervisorConnection.__init__
-    monkeypatch.setattr(SupervisorConnection, "__init__", lambda self, socket, _: initialize(self, socket, False))
-    file = harness.share_file("a", LARGE_DATA)
-    assert int(worker.read_stdout("stat -c %i a", files=[file])) != os.stat(file.shared_path).st_ino
-
-
-def test_large_stored_directory_is_built_once_and_never_changed(harness, monkeypatch):
-    worker = harness.start_worker(disk_mb=None)
-    monkeypatch.setattr(external_files, "MAX_SEPARATE_FILE_COUNT", 2)
-    expansions, expand = [], manifests.expand_directories
-    monkeypatch.setattr(manifests, "expand_directories", lambda *args: expansions.append(args) or expand(*args))
-    entries = [harness.store_file(name, name.encode()) for name in ("a", "b", "c/d")]
-    manifest = harness.store_file("d", DIRECTORY_FORMAT.encode(DirectoryManifest(entries, [3, 1, 2])))
-
-    def run_with_sample(sample, command):
-        request = create_command(f"exec > out; {command}", files=[harness.store_file("e", sample)], mtime_ranks=[7])
-        request.spec.directories = [ExternalDirectory("d", manifest.digest, manifest.size)]
-        return worker.run(request).output.files[0].data.decode()
-
-    describe = "stat -c '%i %z' d/a; stat -c %y d/a d/b e"
-    identity = run_with_sample(b"0", describe)
-    assert (run_with_sample(b"1", describe), len(expansions)) == (identity, 1)
-    for change in ("echo x > d/a", "rm d/a", "mv d/a d/z", "mkdir d/z", "ln -s a d/z", "mkfifo d/z", "ln e d/z"):
-        assert run_with_sample(b"2", f"{change} 2> /dev/null && echo changed") == "changed\n"
-    assert run_with_sample(b"3", "cat $(ls -t d/[ab] d/c/d e); ls d") == "3ac/dba\nb\nc\n"
-    assert run_with_sample(b"4", describe) == identity
-
-
 def test_other_executions_do_not_change_an_input_that_is_being_read(harness, worker):
-    source = worker.run_command("seq 50000 > out", task_id="source")
+    source = worker.run_command("seq 800000 > out", task_id="source")
     options = {"inputs": [source], "files": [harness.store_file("stored", LARGE_DATA)]}
     describe = "stat -c '%i %h %y %z' inputs/source/out stored >> out"
     with harness.pause_command(worker, describe, describe, **options) as task:
@@ -167,23 +111,7 @@ def test_other_executions_do_not_change_an_input_that_is_being_read(harness, wor
     assert lines[:2] == lines[2:]
 
 
-@pytest.mark.parametrize("mode", ["644", "755"])
-def test_large_input_is_not_copied_for_each_execution(harness, worker, mode):
-    source = worker.run_command(f"seq 50000 > out; chmod {mode} out", task_id="source")
-    command = "stat -c %i inputs/source/out"
-    with harness.pause_command(worker, f"{command} > out", inputs=[source]) as task:
-        inode = worker.read_stdout(command, inputs=[source])
-    assert task.result().output.files[0].data.decode() == inode
-
-
-def test_files_beyond_the_mount_limit_are_copied(harness, worker, monkeypatch):
-    monkeypatch.setattr(staging, "MAX_FILE_MOUNT_COUNT", 1)
-    files = [harness.share_file("a", LARGE_DATA), harness.share_file("b", LARGE_DATA * 2)]
-    inodes = map(int, worker.read_stdout("cat a a | cmp - b; stat -c %i a b", files=files).split())
-    assert [next(inodes) == os.stat(file.shared_path).st_ino for file in files] == [False, True]
-
-
-@pytest.mark.parametrize("line_count", [5000, 50_000], ids=["copied", "mounted"])
+@pytest.mark.parametrize("line_count", [5000, 800_000], ids=["small", "large"])
 @pytest.mark.parametrize("final_command", ["true", "false"])
 def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker, line_count, final_command):
     source = worker.run_command(f"seq {line_count} > out", task_id="source")
@@ -193,9 +121,9 @@ def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker,
     assert task.exception().kind == ErrorKind.WORKER_FAULT
 
 
-@pytest.mark.parametrize("line_count", [10, 50_000])
+@pytest.mark.parametrize("line_count", [10, 800_000])
 def test_input_can_be_indexed_replaced_and_moved(worker, confined, line_count):
-    source = worker.run_command(f"seq {line_count} | tee b | gzip > a.gz", outputs=["a.gz", "b"], task_id="up")
+    source = worker.run_command(f"seq {line_count} | tee b | gzip -1 > a.gz", outputs=["a.gz", "b"], task_id="up")
     content = worker.read_file(source.files[1])
     command = "gunzip inputs/up/a.gz; echo 1 > inputs/up/a.fai; mv inputs out"
     for _ in range(2):
@@ -222,22 +150,11 @@ def test_different_files_of_one_size_are_dated_apart_and_no_index_is_older(worke
 
 def test_concurrent_tasks_each_see_their_submitted_order_of_stored_files(harness, worker):
     files = [harness.store_file(name, LARGE_DATA * size) for name, size in (("a", 1), ("b", 2), ("c", 0))]
-    with harness.pause_command(worker, "true", "ls -t a b c > out", files=files, mtime_ranks=[1, 3, 2]) as task:
-        assert worker.read_stdout("ls -t a b c", files=files, mtime_ranks=[2, 1, 3]).split() == [*"cab"]
+    with harness.pause_command(
+        worker, "true", "ls -t a b c > out", files=files, mtimes={"a": 1, "b": 3, "c": 2}
+    ) as task:
+        assert worker.read_stdout("ls -t a b c", files=files, mtimes={"a": 2, "b": 1, "c": 3}).split() == [*"cab"]
     assert task.result().output.files[0].data.split() == [b"b", b"c", b"a"]
-
-
-def test_stored_files_keep_their_order_relative_to_in_place_files(harness, worker):
-    files = [harness.share_file(name, b"") if name in "bd" else harness.store_file(name, b"") for name in "abcde"]
-    for file, mtime in ((files[1], 1.6e9), (files[3], 1.6e9 + 0.5)):
-        os.utime(file.shared_path, (mtime, mtime))
-    assert worker.read_stdout("ls -t ?", files=files, mtime_ranks=[1, 2, 3, 4, 5]).split() == [*"edcba"]
-
-
-def test_join_of_40000_inputs_reads_the_input_list_in_order(worker):
-    inputs = [create_inline_input(f"sample-{index}", "n", b"%d\n" % index) for index in range(40_000)]
-    command = """sed 's|$|/n|' "$FORERUN_INPUT_LIST" | xargs -d '\\n' cat"""
-    assert worker.read_stdout(command, inputs=inputs).split() == [str(index) for index in range(40_000)]
 
 
 @pytest.mark.parametrize(
@@ -250,22 +167,47 @@ def test_colliding_or_invalid_input_paths_are_refused(worker, paths, expected):
     assert expected in str(error)
 
 
-@pytest.mark.parametrize("in_place_name", ["few", "many"])
-def test_stored_and_in_place_files_keep_their_order_by_age(harness, worker, in_place_name):
-    names = ["oldest", "few/0", *(f"many/{index:03}" for index in range(300)), "large", "newest"]
-    files = {
-        name: (harness.share_file if name.startswith(in_place_name) else harness.store_file)(
-            name, LARGE_DATA if name == "large" else b"x"
-        )
-        for name in names
-    }
-    for index, file in enumerate(files.values()):
-        if file.shared_path:
-            os.utime(file.shared_path, (10**9 + index, 10**9 + index))
-    listed = ["oldest", "few/0", "many/007", "large", "newest"]
-    ranks = [names.index(name) + 1 for name in sorted(names)]
-    request = create_command(
-        f"(ls -rt {' '.join(listed)}; stat -c %Y large) > out", files=files.values(), mtime_ranks=ranks
-    )
-    request.spec.real_mtimes = RealMtimes(0, (("large", 15 * 10**17),))
-    assert worker.run(request).output.files[0].data.decode().split() == [*listed, "1500000000"]
+def test_concurrent_commands_each_lock_their_own_file(harness, worker):
+    files = [harness.store_file("small", bytes(1_300_000)), harness.share_file("large", LARGE_DATA)]
+    command = "exec 8< small 9< large; flock -n 8; flock -n 9; echo locked"
+    with harness.pause_command(worker, f"{command} > out", files=files) as task:
+        assert worker.read_stdout(command, files=files) == "locked\n"
+    assert task.result().output.files[0].data == b"locked\n"
+
+
+def test_scratch_purge_by_access_time_finds_nothing_of_a_running_command(harness, worker):
+    inputs = [worker.run_command("seq 800000 > out")]
+    files = [harness.store_file("d/small", b"x"), harness.share_file("d/large", LARGE_DATA)]
+    with harness.pause_command(worker, "touch out", inputs=inputs, files=files):
+        paths = [Path(parent, name) for parent, *names in os.walk(worker.data_dir) for name in chain(*names)]
+        assert min(path.lstat().st_atime for path in paths) > time.time() - 3600
+
+
+def test_script_starts_once_whatever_it_does_to_its_files(harness, worker, tmp_path):
+    (tmp_path / "mount").mkdir()
+    os.mkfifo(fifo := tmp_path / "mount" / "starts")  # A FIFO stays writable in a read-only mount.
+    files = [
+        harness.store_file("a", LARGE_DATA),
+        *(harness.share_file(name, LARGE_DATA + name.encode()) for name in "bc"),
+    ]
+    command = 'echo start > "$FIFO"; touch a b c; chmod +x a; ln b link; echo >> c; mv a out; echo end > "$FIFO"'
+    with open(fifo, "r+b", buffering=0) as starts:
+        worker.run_command(command, files=files, mounts=[str(fifo.parent)], environment={"FIFO": str(fifo)})
+        assert starts.read(4096) == b"start\nend\n"
+
+
+def test_file_that_is_opened_for_writing_but_unchanged_matches_no_pattern(harness, worker):
+    files = [harness.store_file(name, LARGE_DATA) for name in ("opened.db", "written.db")]
+    output = worker.run_command(": <> opened.db; echo >> written.db", files=files, outputs=[OutputRule("*.db", True)])
+    assert [file.path for file in output.files] == ["written.db"]
+
+
+@pytest.mark.parametrize("external_age_s", [0.25, 1000])
+def test_inputs_of_one_size_stay_between_their_ancestors_and_the_submission(harness, worker, external_age_s):
+    inputs = [create_inline_input(name, "x", name.encode()) for name in "abc"]
+    options = {"files": [harness.store_file("e", b"e")], "mtimes": {"e": SUBMITTED_AT - external_age_s}}
+    command = f"touch -d @{SUBMITTED_AT}.1 later; (ls -rt e inputs/*/x later; ls -rtd inputs/*) > out"
+    request = create_command(command, inputs=inputs, **options)
+    request.input_levels = [1, 2, 0]
+    expected = "e inputs/c/x inputs/a/x inputs/b/x later inputs/c inputs/a inputs/b"
+    assert worker.run(request).output.files[0].data.decode().split() == expected.split()

@@ -5,11 +5,13 @@ import random
 from hashlib import sha256
 
 import pytest
+from msgspec import msgpack, structs
 
 from forerun.errors import InvalidInputError
 from forerun.job.compile import pinning
 from forerun.job.compile.compiler import compile_tasks
-from forerun.job.format.directories import expand_directories, resolve_directory
+from forerun.job.format.directories import resolve_directory, resolve_mtimes
+from forerun.job.format.spec import CommandSpec, ExternalDirectory, ExternalFile
 from tests.unit.job.support import create_task, decode_tasks
 
 
@@ -32,7 +34,9 @@ def compile_commands(directory, *declarations, **fields):
 def expand_specs(job):
     for task in decode_tasks(job).values():
         manifests = [resolve_directory(each, job.blobs[each.digest]) for each in task.spec.directories]
-        yield expand_directories(task.spec, manifests) if manifests else task.spec
+        files = sorted((file for each in (task.spec, *manifests) for file in each.files), key=lambda file: file.name)
+        mtimes_ns = dict(item for each in (task.spec, *manifests) for item in each.mtimes_ns.items())
+        yield structs.replace(task.spec, files=files, mtimes_ns=mtimes_ns)
 
 
 def test_tasks_share_one_manifest(tmp_path):
@@ -46,7 +50,7 @@ def test_tasks_share_one_manifest(tmp_path):
     (digest,) = {spec.directories[0].digest for spec in specs}
     assert digest in job.manifest.list_blob_digests()
     assert set(job.manifest.list_blob_digests()) | {job.manifest_digest} == job.blobs.keys() | job.files.keys()
-    assert sum(map(len, job.blobs.values())) < 2 * len(job.blobs[digest])
+    assert sum(map(len, job.blobs.values())) < 5 * len(job.blobs[digest])  # The samples have 1,000 files.
 
 
 @pytest.mark.parametrize("time_count", [1, 5, 60, 10**9])
@@ -62,8 +66,29 @@ def test_expanded_spec_equals_one_that_lists_every_file(tmp_path, monkeypatch, t
     monkeypatch.setattr(pinning, "MAX_INLINE_ENTRY_COUNT", 1000)
     listed_job = compile_commands(tmp_path, {"a": "a"}, *declarations)
     for actual, expected in zip(expand_specs(job), expand_specs(listed_job), strict=True):
-        assert (actual.files, actual.mtime_ranks) == (expected.files, expected.mtime_ranks)
+        assert (actual.files, actual.mtimes_ns) == (expected.files, expected.mtimes_ns)
         assert actual.list_declared_files() == expected.list_declared_files()
+
+
+def test_order_digest_changes_exactly_if_the_order_of_the_times_does(tmp_path):
+    paths = [write_directory(tmp_path / name, count)[0] for name, count in (("a", 20), ("b", 20), ("small", 2))]
+    paths += [tmp_path / "a/sub", tmp_path / "small"]
+    generator, pairs = random.Random(1), set()
+    for _ in range(150):
+        for path in paths:
+            os.utime(path, (0, generator.choice([5, 5.25, 5.5])))
+        (spec,) = expand_specs(compile_commands(tmp_path, {name: name for name in ("a", "b", "small")}))
+        mtimes = sorted(spec.mtimes_ns.values())
+        pairs.add((spec.mtime_order, tuple(map(mtimes.index, spec.mtimes_ns.values()))))
+    assert len(pairs) == len(dict(pairs)) == len(set(dict(pairs).values())) > 50
+
+
+def test_ranks_of_an_earlier_release_become_times_in_the_same_order():
+    files = [ExternalFile(name, bytes(32), 0) for name in "ab"]
+    blob = msgpack.encode(("directory-manifest", 1, {"files": files, "mtime_ranks": [2, 1]}))
+    mtimes = resolve_mtimes(CommandSpec("t", 0, 0, "true", [], files, None, [5, 1]))
+    mtimes |= resolve_directory(ExternalDirectory("d", b"", 0), blob).mtimes_ns
+    assert sorted(mtimes, key=mtimes.get) == ["b", "d/b", "a", "d/a"]
 
 
 def test_content_digest_covers_content_but_neither_times_nor_paths(tmp_path):

@@ -60,7 +60,7 @@ def test_keyword_that_names_a_placeholder_is_a_value():
     assert (spec.command.replace("'", ""), spec.image, spec.environment) == ("convert scan.png", None, {"A": "1"})
 
 
-def test_order_of_modification_times_is_pinned_outside_the_content_digest(tmp_path):
+def test_modification_times_are_pinned_outside_the_content_digest(tmp_path):
     def compile_with_times(*times):
         for name, mtime in zip("abc", times, strict=True):
             (tmp_path / name).write_text(name)
@@ -69,7 +69,7 @@ def test_order_of_modification_times_is_pinned_outside_the_content_digest(tmp_pa
         return compile_tasks([task], base_directory=tmp_path)
 
     first, second = compile_with_times(70, 5, 70), compile_with_times(1, 2, 3)
-    assert [decode_tasks(job)["t"][0].mtime_ranks for job in (first, second)] == [[2, 1, 2], [1, 2, 3]]
+    assert decode_tasks(first)["t"][0].mtimes_ns == {"a": 70 * 10**9, "b": 5 * 10**9, "c": 70 * 10**9}
     assert first.manifest.content_digest == second.manifest.content_digest
 
 

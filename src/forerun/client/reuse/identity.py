@@ -22,11 +22,14 @@ from forerun.sink.records import CommandRecord, PinSet
 FIELD_REASONS = {
     "command": Reason.COMMAND,
     "files": Reason.FILES,
-    "directories": Reason.FILES,
+    "directory_contents": Reason.FILES,
+    "directories": Reason.NONE,  # Their manifests hold times, of which only the order counts.
+    "mtimes_ns": Reason.NONE,
+    "mtime_order": Reason.FILE_ORDER,
     "declared_files": Reason.NONE,  # The paths as submitted.
     "as_file": Reason.NONE,  # The plan converts the output.
-    "mtime_ranks": Reason.FILE_ORDER,
-    "real_mtimes": Reason.FILE_TIME,
+    "mtime_ranks": Reason.SANDBOX,
+    "real_mtimes": Reason.SANDBOX,
     "outputs": Reason.OUTPUTS,
     "timeout_s": Reason.RESOURCES,
     "environment": Reason.ENVIRONMENT,
@@ -94,6 +97,8 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Compa
     pairs = zip(changed.tolist(), counterparts[changed].tolist(), strict=True)
     add_reason(changed, [_compare_definitions(job, task, earlier, counterpart) for task, counterpart in pairs])
 
+    commands = np.flatnonzero((reasons == Reason.NONE) & job.is_command)
+    add_reason(_select_reordered_inputs(job, commands, earlier, counterparts), Reason.FILE_ORDER)
     tasks = np.flatnonzero(reasons == Reason.NONE)
     add_reason(tasks[~source.has_domains[source.batch_indices[rows[tasks]]]], Reason.SANDBOX)
     if len(commands := tasks[job.is_command[tasks]]):
@@ -118,6 +123,21 @@ def _match_ids(job: JobGraph, earlier: JobGraph) -> Array:
         is_found = first_indices < len(earlier_tasks)
         counterparts[tasks[is_found]] = earlier_tasks[first_indices[is_found]]
     return counterparts
+
+
+def _select_reordered_inputs(job: JobGraph, tasks: Array, earlier: JobGraph, counterparts: Array) -> Array:
+    """Return those of tasks whose inputs have another order by level, and so by modification time."""
+    levels, earlier_levels = (
+        RaggedArray(each.inputs.lengths, each.levels[each.inputs.values]) for each in (job, earlier)
+    )
+    tasks = tasks[~levels.compare_rows(tasks, earlier_levels, counterparts[tasks])]
+
+    def is_reordered(task: int) -> bool:
+        rows = levels.get_row(task), earlier_levels.get_row(counterparts[task])
+        ranks, earlier_ranks = (np.unique(row, return_inverse=True)[1] for row in rows)
+        return not np.array_equal(ranks, earlier_ranks)
+
+    return np.fromiter(filter(is_reordered, tasks.tolist()), np.intp)
 
 
 def _compare_definitions(job: JobGraph, task: int, earlier: JobGraph, earlier_task: int) -> Reason:

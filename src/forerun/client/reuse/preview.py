@@ -13,7 +13,6 @@ class Reason(IntEnum):
     COMMAND = auto()
     FILES = auto()
     FILE_ORDER = auto()
-    FILE_TIME = auto()
     OUTPUTS = auto()
     INPUTS = auto()
     RESOURCES = auto()
@@ -34,8 +33,7 @@ DESCRIPTIONS = {
     Reason.NEW_TASK: "no earlier job has the task",
     Reason.COMMAND: "the command has changed",
     Reason.FILES: "an external file has changed",
-    Reason.FILE_ORDER: "the order of the external files' modification times has changed",
-    Reason.FILE_TIME: "the modification time of an in-place file has changed",
+    Reason.FILE_ORDER: "the order of the files' modification times has changed",
     Reason.OUTPUTS: "the declared outputs have changed",
     Reason.INPUTS: "the list of inputs has changed",
     Reason.RESOURCES: "cpus, memory_mb or timeout_s has changed",

@@ -155,7 +155,7 @@ def _compile_table(
             forward.result()  # Report a cycle before the files are read.
         pinner = FilePinner(table)
         specs = pinner.pin_files(base_directory, executor, listener)
-        files, directory_blobs = pinner.paths | images.paths, pinner.manifests.blobs
+        files, directory_blobs = pinner.paths | images.paths, pinner.manifests
         compute_digest = partial(_compute_content_digest, header.name, settings, table)
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
         executor.submit(lambda: table.specs.offsets)

@@ -1,19 +1,15 @@
 """Pins the external files of command tasks by digest, and writes them into the tasks' specs."""
 
-import math
 import os
-from bisect import bisect_right
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, Future
-from functools import cache
-from hashlib import sha256
+from functools import cache, lru_cache
 from pathlib import Path
 
-import numpy as np
 from msgspec import structs
 
-from forerun.job.arrays import Array, RaggedArray
-from forerun.job.compile.manifest_builder import ManifestBuilder, PinnedDirectory
+from forerun.job.arrays import RaggedArray
+from forerun.job.compile.manifest_builder import PinnedDirectory, merge_orders
 from forerun.job.compile.parser import FileItems
 from forerun.job.compile.sources import FileContent, SourceEntry, UnreadableFileError, hash_files, list_source
 from forerun.job.compile.splicing import SpecSplicer
@@ -22,15 +18,12 @@ from forerun.job.format import limits
 from forerun.job.format.directories import prefix_names
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import FileSource, LineError, quote_value
-from forerun.job.format.spec import CommandSpec, DeclaredFile, ExternalFile, RealMtimes
+from forerun.job.format.spec import CommandSpec, DeclaredFile, ExternalDirectory, ExternalFile
 
 # Starts the upload of a large file, given its digest, path and size. Called from several threads.
 FileListener = Callable[[bytes, Path, int], Future[None]]
 
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
-
-# A smaller stored file is dated by its rank among a task's in-place files, which takes a copy for each execution.
-MIN_REAL_MTIME_BYTES = 4 << 20
 
 
 class FilePinner:
@@ -38,13 +31,14 @@ class FilePinner:
 
     def __init__(self, table: TaskTable) -> None:
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
-        self.manifests = ManifestBuilder()
+        self.manifests: dict[bytes, bytes] = {}  # Likewise.
         self._table = table
         self._declarations = [(items, rows) for (items, _), rows in table.file_declarations.items()]
         self._listings: dict[str, list[SourceEntry]] = {}
         self._contents: dict[str, FileContent] = {}
         self._directories: dict[FileSource, PinnedDirectory] = {}
-        self._mtime_summaries: dict[FileSource, tuple[int, float]] = {}
+        self._directory_mtimes: dict[str, dict[str, int]] = {}
+        self._merge_orders = lru_cache(maxsize=64)(merge_orders)
         self._unpinned_specs = table.specs
 
     def pin_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
@@ -99,8 +93,11 @@ class FilePinner:
             for _, source in items:
                 first_rows.setdefault(source, rows[0])
                 if source.path not in self._listings:
+                    mtimes = self._directory_mtimes[source.path] = {}
                     try:
-                        self._listings[source.path] = list_source(base_directory, source.path, resolve_directory)
+                        self._listings[source.path] = list_source(
+                            base_directory, source.path, resolve_directory, mtimes
+                        )
                     except (OSError, ValueError) as error:
                         raise self._create_read_error(rows[0], source.path, error) from error
                 file_count += (count := len(self._listings[source.path]))
@@ -138,67 +135,45 @@ class FilePinner:
             self.paths.setdefault(self._contents[path].digest, Path(path))
         for source in first_rows:
             if (entries := self._listings[source.path])[0].suffix:
-                self._directories[source] = PinnedDirectory(entries, self._contents, source.in_place)
+                self._directories[source] = PinnedDirectory(
+                    entries, self._directory_mtimes[source.path], self._contents, source.in_place
+                )
+                if len(entries) > MAX_INLINE_ENTRY_COUNT:
+                    self.manifests[self._directories[source].manifest_digest] = self._directories[source].manifest
 
     def _list_large_directories(self, items: FileItems) -> tuple[tuple[str, PinnedDirectory], ...]:
         large = [item for item in items if len(self._listings[item[1].path]) > MAX_INLINE_ENTRY_COUNT]
         return tuple([(name, self._directories[source]) for name, source in sorted(large)])
 
     def _pin_spec(self, spec: CommandSpec, items: FileItems, row: int) -> CommandSpec:
-        entries: list[tuple[ExternalFile, int | None]] = []
-        declared_files = []
+        files, declared_files, mtimes_ns = [], [], {}
         for name, source in sorted(items):
             if (directory := self._directories.get(source)) is None:
                 path = self._listings[source.path][0].path
-                digest, size, executable, mtime_ns = self._contents[path]
-                file = ExternalFile(name, digest, size, executable, path if source.in_place else None)
-                entries.append((file, mtime_ns))
+                digest, size, executable, mtimes_ns[name] = self._contents[path]
+                files.append(ExternalFile(name, digest, size, executable, path if source.in_place else None))
                 declared_files.append(DeclaredFile(name, source.path))
                 continue
             if violation := find_path_violation(longest_name := f"{name}/{directory.longest_name}"):
                 raise self._table.create_error(row, f"files: {quote_value(longest_name)} {violation}")
             declared_files.append(DeclaredFile(name, source.path, directory.listing_digest))
             if len(directory.files) <= MAX_INLINE_ENTRY_COUNT:
-                entries += zip(prefix_names(name, directory.files), directory.mtimes, strict=True)
-        entries.sort(key=lambda entry: entry[0].name)
-        spec = structs.replace(spec, files=[file for file, _ in entries], declared_files=declared_files)
-        if in_place := [source for _, source in sorted(items) if source.in_place]:
-            checksums, earliest_mtimes = zip(*map(self._summarize_mtimes, in_place), strict=True)
-            stored_files = tuple(
-                (file.name, mtime)
-                for file, mtime in entries
-                if file.size >= MIN_REAL_MTIME_BYTES and file.is_stored and mtime and mtime >= min(earliest_mtimes)
-            )
-            spec.real_mtimes = RealMtimes(_compute_checksum(list(checksums)), stored_files)
-        mtimes = [mtime for _, mtime in entries]
-        if directories := self._list_large_directories(items):
-            spec.directories, directory_mtimes = self.manifests.describe_directories(directories)
-            spec.mtime_ranks = _rank_mtimes(mtimes, directory_mtimes)
-        elif len(mtimes) - mtimes.count(None) > 1:
-            spec.mtime_ranks = _rank_mtimes(mtimes, np.empty(0))
-        return spec
-
-    def _summarize_mtimes(self, source: FileSource) -> tuple[int, float]:
-        """Return the checksum of the modification times of the files of source, and the earliest one."""
-        if source not in self._mtime_summaries:
-            paths = [path for suffix, path, _ in self._listings[source.path] if not suffix.endswith("/")]
-            mtimes = [self._contents[path].mtime_ns for path in paths]
-            self._mtime_summaries[source] = _compute_checksum(mtimes), min(mtimes, default=math.inf)
-        return self._mtime_summaries[source]
+                files += prefix_names(name, directory.files)
+                mtimes_ns.update((name + suffix, mtime_ns) for suffix, mtime_ns in directory.mtimes_ns.items())
+        directories = self._list_large_directories(items)
+        return structs.replace(
+            spec,
+            files=sorted(files, key=lambda file: file.name),
+            declared_files=declared_files,
+            directories=[
+                ExternalDirectory(name, each.manifest_digest, len(each.manifest)) for name, each in directories
+            ],
+            directory_contents=[each.content_digest for _, each in directories],
+            mtimes_ns=mtimes_ns,
+            mtime_order=self._merge_orders(tuple([each for _, each in directories])).compute_task_digest(
+                mtimes_ns.values()
+            ),
+        )
 
     def _create_read_error(self, row: int, path: str, error: Exception) -> LineError:
         return self._table.create_error(row, f"files: cannot read {quote_value(path)}: {error}")
-
-
-def _compute_checksum(values: list[int]) -> int:
-    return int.from_bytes(sha256(str(values).encode()).digest()[:8])
-
-
-def _rank_mtimes(mtimes: Sequence[int | None], directory_mtimes: Array) -> list[int]:
-    """Return CommandSpec.mtime_ranks. directory_mtimes are ascending and distinct."""
-    ranks: dict[int | None, int] = {None: 0}
-    for rank, mtime in enumerate(sorted({mtime for mtime in mtimes if mtime is not None}), 1):
-        earlier_count = bisect_right(directory_mtimes, mtime)
-        is_tied = earlier_count and directory_mtimes[earlier_count - 1] == mtime
-        ranks[mtime] = earlier_count * (len(mtimes) + 1) + (0 if is_tied else rank)
-    return [ranks[mtime] for mtime in mtimes]

@@ -17,6 +17,7 @@ from forerun.job.format.schema import quote_value
 HASH_BLOCK_BYTES = 1 << 20
 _MIN_THREADED_HASH_BYTES = 256 << 10  # With smaller files, threads lose more time to the GIL than they gain.
 _CANCELLATION_POLL_INTERVAL_S = 0.1
+_MAX_MTIME_NS = (1 << 63) - 1  # The year 2262.
 
 
 class SourceEntry(NamedTuple):
@@ -38,8 +39,13 @@ class UnreadableFileError(Exception):
         self.path = path
 
 
-def list_source(base_directory: Path, path: str, resolve_directory: Callable[[str], str]) -> list[SourceEntry]:
-    """Return up to MAX_FILE_COUNT + 1 entries, or raise OSError or ValueError. resolve_directory caches realpath."""
+def list_source(
+    base_directory: Path, path: str, resolve_directory: Callable[[str], str], directory_mtimes: dict[str, int]
+) -> list[SourceEntry]:
+    """Return up to MAX_FILE_COUNT + 1 entries, or raise OSError or ValueError. resolve_directory caches realpath.
+
+    directory_mtimes gets the time of each directory and of each link to one, by its suffix without a final "/".
+    """
     if not path:
         raise ValueError("the path is empty")
     full_path = os.path.join(base_directory, path)
@@ -47,7 +53,8 @@ def list_source(base_directory: Path, path: str, resolve_directory: Callable[[st
         directory, name = os.path.split(full_path.rstrip("/"))
         entries = [SourceEntry("", os.path.join(resolve_directory(directory), name), status.st_size)]
     else:
-        entries = list(islice(_walk_files("", _resolve_path(full_path), ()), limits.MAX_FILE_COUNT + 1))
+        walk = _walk_files("", _resolve_path(full_path), (), directory_mtimes)
+        entries = list(islice(walk, limits.MAX_FILE_COUNT + 1))
         if all(entry.suffix.endswith("/") for entry in entries):
             raise ValueError("the directory contains no files")
     for entry in entries:
@@ -104,12 +111,20 @@ def hash_file(path: str, cancelled: threading.Event | None = None) -> FileConten
             size += block_size
         if (size, os.fstat(file.fileno()).st_mtime_ns) != (before.st_size, before.st_mtime_ns):
             raise ValueError("the file changed while it was read")
-    return FileContent(digest.digest(), size, bool(before.st_mode & stat.S_IXUSR), before.st_mtime_ns)
+    return FileContent(digest.digest(), size, bool(before.st_mode & stat.S_IXUSR), _get_mtime_ns(before))
 
 
-def _walk_files(suffix: str, real_path: str, ancestors: tuple[str, ...]) -> Iterator[SourceEntry]:
+def _get_mtime_ns(status: os.stat_result) -> int:
+    return max(-_MAX_MTIME_NS, min(status.st_mtime_ns, _MAX_MTIME_NS))
+
+
+def _walk_files(
+    suffix: str, real_path: str, ancestors: tuple[str, ...], directory_mtimes: dict[str, int]
+) -> Iterator[SourceEntry]:
     """Yield the entries of real_path, following symbolic links."""
     status = os.stat(real_path)
+    if stat.S_ISDIR(status.st_mode):
+        directory_mtimes[suffix] = _get_mtime_ns(status)
     if stat.S_ISREG(status.st_mode):
         yield SourceEntry(suffix, real_path, status.st_size)
     elif not stat.S_ISDIR(status.st_mode):
@@ -123,9 +138,10 @@ def _walk_files(suffix: str, real_path: str, ancestors: tuple[str, ...]) -> Iter
                 raise ValueError(f"{path!r} leads back to {child!r} and forms a loop")
             if is_link and real_path == root + suffix and child.startswith(f"{root}/") and os.path.isdir(child):
                 # If this link were expanded, `find` would list every file of its target twice.
+                directory_mtimes[f"{suffix}/{name}"] = _get_mtime_ns(os.lstat(path))
                 yield SourceEntry(f"{suffix}/{name}/", os.path.relpath(child, real_path))
             else:
-                yield from _walk_files(f"{suffix}/{name}", child, ancestors)
+                yield from _walk_files(f"{suffix}/{name}", child, ancestors, directory_mtimes)
     else:
         yield SourceEntry(f"{suffix}/", "")
 

@@ -2,20 +2,25 @@
 
 from bisect import bisect_right
 from collections.abc import Sequence
-from operator import attrgetter
 
 from msgspec import Struct, structs
 
 from forerun.formats import StoredFormat
 from forerun.job.format.spec import CommandSpec, ExternalDirectory, ExternalFile
 
+# A job of partition-graph 3 or earlier has only the order of its files' times. They are dated from 1990 in that order.
+_FIRST_RANK_MTIME_NS = 631_152_000 * 10**9
+_RANK_INTERVAL_NS = 1024 * 10**9
+
 
 class DirectoryManifest(Struct):
     files: list[ExternalFile]  # Sorted by name, which is relative to the directory.
-    mtime_ranks: list[int]  # For each of files, from 1; 0 for a directory.
+    # Of each file, link and directory, by what its name adds to the directory's: "" for that itself, or else "/a/b".
+    mtimes_ns: dict[str, int] = {}
+    mtime_ranks: list[int] = []  # Only in version 1: for each of files, from 1; 0 for a directory.
 
 
-DIRECTORY_FORMAT = StoredFormat("directory-manifest", 1, DirectoryManifest)
+DIRECTORY_FORMAT = StoredFormat("directory-manifest", 2, DirectoryManifest, oldest_version=1)
 
 
 def prefix_names(directory_name: str, files: Sequence[ExternalFile]) -> list[ExternalFile]:
@@ -23,25 +28,23 @@ def prefix_names(directory_name: str, files: Sequence[ExternalFile]) -> list[Ext
 
 
 def resolve_directory(directory: ExternalDirectory, blob: bytes) -> DirectoryManifest:
-    """Decode the manifest of directory, with names in the working directory and ranks among the task's directories."""
+    """Decode the manifest of directory. Both files and mtimes_ns get names in the working directory."""
     manifest = DIRECTORY_FORMAT.decode(blob)
+    files = prefix_names(directory.name, manifest.files)
+    mtimes_ns = {directory.name + suffix: mtime_ns for suffix, mtime_ns in manifest.mtimes_ns.items()}
     first_ranks, offsets = zip((0, 0), *directory.rank_offsets, strict=True)
     ranks = [rank + offsets[bisect_right(first_ranks, rank) - 1] for rank in manifest.mtime_ranks]
-    return DirectoryManifest(prefix_names(directory.name, manifest.files), ranks)
+    return DirectoryManifest(files, mtimes_ns or _convert_ranks(files, ranks, 1))
 
 
-def expand_directories(spec: CommandSpec, manifests: Sequence[DirectoryManifest]) -> CommandSpec:
-    """Return spec with the entries of its directories in files, and with consecutive mtime_ranks.
+def resolve_mtimes(spec: CommandSpec) -> dict[str, int]:
+    """Return spec.mtimes_ns, for a spec of any stored version."""
+    ranks = spec.mtime_ranks or [0] * len(spec.files)
+    return spec.mtimes_ns or _convert_ranks(spec.files, ranks, len(spec.files) + 1)
 
-    manifests has the result of resolve_directory for each of spec.directories.
-    """
-    files, ranks = list(spec.files), list(spec.mtime_ranks)
-    stride = len(spec.files) + 1
-    for manifest in manifests:
-        files += manifest.files
-        ranks += [rank * stride for rank in manifest.mtime_ranks]
-    dense_ranks = {rank: index for index, rank in enumerate(sorted({0, *ranks}))}
-    order = sorted(range(len(files)), key=list(map(attrgetter("name"), files)).__getitem__)
-    return structs.replace(
-        spec, files=[files[index] for index in order], mtime_ranks=[dense_ranks[ranks[index]] for index in order]
-    )
+
+def _convert_ranks(files: Sequence[ExternalFile], ranks: Sequence[int], stride: int) -> dict[str, int]:
+    return {
+        file.name.removesuffix("/"): _FIRST_RANK_MTIME_NS + rank * _RANK_INTERVAL_NS // stride
+        for file, rank in zip(files, ranks, strict=True)
+    }

@@ -33,7 +33,7 @@ class ExternalFile(Struct, array_like=True, frozen=True):
     digest: bytes  # For a link, its relative target.
     size: int
     executable: bool = False
-    shared_path: str | None = None  # Read in place from this absolute path; None if the stores hold the content.
+    shared_path: str | None = None  # Workers copy it from this absolute path; None if the stores hold the content.
 
     @property
     def is_directory(self) -> bool:
@@ -55,7 +55,8 @@ class ExternalDirectory(Struct, array_like=True, frozen=True):
     name: str  # Relative path in the working directory.
     digest: bytes  # Of the manifest's blob.
     size: int  # Likewise.
-    # Pairs of a rank in the manifest, and what to add from that rank on to get ranks among all directories of the task.
+    # Up to partition-graph 3: pairs of a rank in the manifest, and what to add from that rank on to get ranks among
+    # all directories of the task.
     rank_offsets: tuple[tuple[int, int], ...] = ()
 
     @property
@@ -83,13 +84,6 @@ def list_output_rules(outputs: Iterable[str | OutputRule]) -> list[OutputRule]:
     return [OutputRule(output) if isinstance(output, str) else output for output in outputs]
 
 
-class RealMtimes(Struct, array_like=True, frozen=True):
-    """The real modification times that a command with in-place files sees."""
-
-    in_place_checksum: int = 0
-    stored_files: tuple[tuple[str, int], ...] = ()  # Name and time of each large one that is not older than those.
-
-
 class CommandSpec(Struct, array_like=True, tag=1):
     """A bash script and the files that it reads and writes."""
 
@@ -100,15 +94,18 @@ class CommandSpec(Struct, array_like=True, tag=1):
     outputs: list[str | OutputRule]
     files: list[ExternalFile]
     timeout_s: float | None
-    # For each of files, the rank of its modification time, from 1; 0 for a directory. Empty for fewer than two files.
-    # The files of directories count with their ranks times len(files) + 1, until expand_directories merges them.
+    # Up to partition-graph 3: for each of files, the rank of its modification time, from 1; 0 for a directory. Empty
+    # for fewer than two files. The files of directories count with their ranks times len(files) + 1.
     mtime_ranks: list[int] = []
     mounts: list[str] = []  # In addition to the job's.
     environment: dict[str, str] = {}  # Overrides the job's.
     image: ExternalFile | None = None  # Overrides the job's.
     directories: list[ExternalDirectory] = []  # Those that are too large for files, sorted by name.
     declared_files: list[DeclaredFile] = []  # Sorted by name. Empty in partition-graph 2.
-    real_mtimes: RealMtimes = RealMtimes()
+    real_mtimes: tuple[int, tuple[tuple[str, int], ...]] = (0, ())  # Unused since partition-graph 3.
+    mtimes_ns: dict[str, int] = {}  # By name, of files and of the declared directories that hold them.
+    mtime_order: bytes = b""  # A digest of the order of those times and of the ones in directories.
+    directory_contents: list[bytes] = []  # For each of directories, a digest of its entries without their times.
     # Append new fields here, each with a default that is false.
 
     def list_declared_files(self) -> list[tuple[str, str, bytes]]:

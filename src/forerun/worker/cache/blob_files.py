@@ -16,9 +16,6 @@ from forerun.blobs.files import PartialFile
 
 logger = logging.getLogger(__name__)
 
-# gzip, tar and zip copy an input's modification time into their output, so it must be equal on every worker.
-STAGED_MTIME_S = 946_684_800  # 2000-01-01T00:00:00Z
-MAX_MTIME_OFFSET_S = 30 * 86400  # Staging orders the inputs' times within this distance. A write leaves it.
 _BLOCK_BYTES = 4096
 
 
@@ -28,6 +25,7 @@ class BlobCopy:
 
     inode: int
     size: int
+    mtime_ns: int
     hashed_at: float  # When the last hash started.
     suspected_at: float = -math.inf  # No execution uses the file until a hash has started after this time.
 
@@ -39,14 +37,20 @@ class BlobCopy:
 class BlobFiles(BlobDirectory):
     """A BlobDirectory with an index in memory. Methods that use the disk block, and may run in any thread.
 
-    A file gets its mode and mtime on arrival. After that its inode is left alone, because commands read it.
+    A blob's file may be *lent* to a tree that commands read. Its path is then a symbolic link to the file.
     """
 
     def __init__(self, root: Path) -> None:
         self.byte_count = 0
         self._copies: dict[bytes, BlobCopy] = {}
         self._lock = threading.Lock()
+        self._lending_lock = threading.Lock()  # Held during I/O.
+        self._lent_paths: dict[bytes, str] = {}
         super().__init__(root)
+        for entry in list(os.scandir(root)):
+            if entry.is_symlink():  # The previous process had lent the file.
+                with suppress(OSError):
+                    os.replace(root / os.readlink(entry), entry)
 
     def contains_blobs(self, digests: Iterable[bytes]) -> bool:
         return all(map(self._copies.__contains__, digests))
@@ -71,7 +75,9 @@ class BlobFiles(BlobDirectory):
                 self.delete_blob(digest)
                 continue
             change_times[digest] = status.st_ctime_ns
-            self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, -math.inf, time.monotonic()))
+            self._replace_copy(
+                digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, -math.inf, time.monotonic())
+            )
             if status.st_size != sizes.get(digest, status.st_size):  # Probably truncated by a power loss.
                 self.hash_files([digest])
         return sorted(change_times, key=change_times.__getitem__)
@@ -80,8 +86,10 @@ class BlobFiles(BlobDirectory):
         """Index a new copy for each of digests that has a file, which was just hashed."""
         for digest in digests:
             with suppress(FileNotFoundError):
-                status = _set_metadata(self.get_path(digest), 0o644)
-                self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, time.monotonic()))
+                status = os.stat(self.get_path(digest))
+                self._replace_copy(
+                    digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, time.monotonic())
+                )
 
     def hash_files(self, digests: Iterable[bytes]) -> None:
         """Hash the files of digests, and delete the damaged ones."""
@@ -100,15 +108,32 @@ class BlobFiles(BlobDirectory):
 
     def is_unchanged(self, digest: bytes, copy: BlobCopy) -> bool:
         """Return whether copy is current, and its file still has its size and mtime."""
-        try:
-            status = os.stat(self.get_path(digest))
-        except OSError:
-            return False
-        return (
-            (status.st_ino, status.st_size) == (copy.inode, copy.size)
-            and abs(status.st_mtime - STAGED_MTIME_S) <= MAX_MTIME_OFFSET_S
-            and self._copies.get(digest) is copy
-        )
+        if self._has_metadata(digest, copy):
+            return True
+        with self._lending_lock:  # The file may just have been moving.
+            return self._has_metadata(digest, copy)
+
+    def lend_file(self, digest: bytes, path: str, mtime_ns: int) -> bool:
+        """Move the file of digest to path and date it, unless it is lent already. Readers never find it missing."""
+        with self._lending_lock, PartialFile(self.temporary_directory) as link:
+            copy = self._copies.get(digest)
+            if digest in self._lent_paths or copy is None or not self._has_metadata(digest, copy):
+                return False
+            os.symlink(os.path.relpath(path, self.root), link.path)
+            os.link(self.get_path(digest), path)
+            os.replace(link.path, self.get_path(digest))
+            self._lent_paths[digest] = path
+            os.chown(path, -1, os.getegid())  # An overlay cannot copy a file whose group the sandbox lacks.
+            os.utime(path, ns=(time.time_ns(), mtime_ns))
+            copy.mtime_ns = os.stat(path).st_mtime_ns
+            return True
+
+    def reclaim_file(self, digest: bytes, path: str) -> None:
+        """Undo lend_file. The caller then deletes path."""
+        with self._lending_lock, suppress(OSError), PartialFile(self.temporary_directory) as link:
+            if self._lent_paths.get(digest) == path:
+                os.link(self._lent_paths.pop(digest), link.path)
+                os.replace(link.path, self.get_path(digest))
 
     def sync_files(self, digests: Collection[bytes]) -> None:
         """Flush the files of digests to the disk, unless they were deleted."""
@@ -120,7 +145,10 @@ class BlobFiles(BlobDirectory):
         """The blob server calls this too, for a blob that a peer found corrupt."""
         self._replace_copy(digest, None)
         try:
-            super().delete_blob(digest)
+            with self._lending_lock:
+                super().delete_blob(digest)
+                if lent_path := self._lent_paths.pop(digest, None):
+                    Path(lent_path).unlink(missing_ok=True)
         except OSError as error:
             logger.error("cannot delete %s: %s", self.get_path(digest), error)
 
@@ -128,7 +156,25 @@ class BlobFiles(BlobDirectory):
         """Add a blob whose digest was just checked."""
         with PartialFile(self.temporary_directory) as file:
             file.path.write_bytes(data)
-            self._install_files({digest: file.path})
+            self.move_file(digest, file.path)
+
+    def move_file(self, digest: bytes, path: Path) -> None:
+        """Take over a file whose digest was just checked."""
+        os.replace(path, self.get_path(digest))
+        self._lent_paths.pop(digest, None)
+        self.register_files([digest])
+
+    def _has_metadata(self, digest: bytes, copy: BlobCopy) -> bool:
+        try:
+            status = os.stat(self.get_path(digest))
+        except OSError:
+            return False
+        is_current = self._copies.get(digest) is copy
+        return is_current and (status.st_ino, status.st_size, status.st_mtime_ns) == (
+            copy.inode,
+            copy.size,
+            copy.mtime_ns,
+        )
 
     def _write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
         """Skips the digest check. A worker accepts no uploads, and BlobClient has checked what it fetched."""
@@ -137,8 +183,7 @@ class BlobFiles(BlobDirectory):
 
     def _install_files(self, paths: Mapping[bytes, Path]) -> None:
         for digest, path in paths.items():
-            os.replace(path, self.get_path(digest))
-            self.register_files([digest])
+            self.move_file(digest, path)
 
     def _replace_copy(self, digest: bytes, copy: BlobCopy | None) -> None:
         with self._lock:
@@ -149,9 +194,3 @@ class BlobFiles(BlobDirectory):
                 self.byte_count += copy.disk_bytes
             else:
                 self._copies.pop(digest, None)
-
-
-def _set_metadata(path: Path, mode: int) -> os.stat_result:
-    os.chmod(path, mode)
-    os.utime(path, (STAGED_MTIME_S, STAGED_MTIME_S))
-    return os.stat(path)

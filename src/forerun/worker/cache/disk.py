@@ -17,6 +17,7 @@ MIN_FREE_BYTES = 10 << 30
 CACHE_FRACTION = 0.75
 RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
 MAX_DIRTY_BYTES = 2 << 30
+MOUNT_REMEDY = "to read a file without copying it, list its path in `mounts` instead of `files`"
 
 _SPACE_TIMEOUT_S = 1.0
 _SPACE_POLL_INTERVAL_S = 0.02

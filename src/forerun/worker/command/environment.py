@@ -1,14 +1,12 @@
 """The environment variables of a command. Nothing is inherited from the worker."""
 
-import os
 from pathlib import Path
 
 from forerun.blocking import read_chunks
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
+from forerun.outputs import OutputFile
 from forerun.worker.command.launcher.protocol import SANDBOX_USER_NAME, SHELL
-from forerun.worker.command.output_listing import build_output_error
-from forerun.worker.command.task_files import Node
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 # nproc, OpenBLAS and MKL follow OMP_NUM_THREADS too.
@@ -20,7 +18,7 @@ _MAX_HEAP_PERCENT = 75
 
 
 def build_environment(
-    request: ExecutionRequest, image: Image | None, temporary_directory: Path, input_list: Path, jvm_options: str
+    request: ExecutionRequest, image: Image | None, temporary_directory: str, input_list: str, jvm_options: str
 ) -> dict[str, str]:
     job_environment = request.settings.environment
     if any("\0" in name + value for name, value in job_environment.items()):
@@ -31,14 +29,14 @@ def build_environment(
         "TZ": "UTC",
         "PYTHONHASHSEED": "0",
         **(image.environment if image else {}),
-        "HOME": str(temporary_directory),
-        "TMPDIR": str(temporary_directory),
+        "HOME": image.home if image else temporary_directory,
+        "TMPDIR": temporary_directory,
         "USER": SANDBOX_USER_NAME,
         "SHELL": image.shell if image else SHELL,
         **dict.fromkeys(_CPU_COUNT_VARIABLES, str(request.cpus)),
         "FORERUN_MEMORY_MB": str(request.memory_mb),
         "FORERUN_TASK_ID": request.spec.id,
-        "FORERUN_INPUT_LIST": str(input_list),
+        "FORERUN_INPUT_LIST": input_list,
         **job_environment,
     }
     if jvm_options:  # The last occurrence of an option applies, so the job's own options override these.
@@ -57,17 +55,15 @@ def build_jvm_options(request: ExecutionRequest) -> str:
     return options
 
 
-def check_no_jvm_announcement(entries: dict[str, Node], jvm_options: str) -> None:
+def check_no_jvm_announcement(files: list[OutputFile], blob_directory: Path, jvm_options: str) -> None:
     """Fail a task whose outputs hold a line that only jvm_options made a JVM print. Blocks."""
     announcement = f"Picked up {_JVM_VARIABLE}: {jvm_options}".encode()
-    for path, node in entries.items():
-        if node.is_directory or not os.access(node.host_path, os.R_OK):
-            continue
+    for file in files:
         data = b""
-        for chunk in read_chunks(Path(node.host_path)):
+        for chunk in read_chunks(blob_directory / file.digest.hex()) if file.data is None else [file.data]:
             if announcement in (data := data[-len(announcement) :] + chunk):
-                raise build_output_error(
-                    path,
-                    f"contains the JVM's notice {announcement.decode()!r} about the task's cpus and memory_mb; "
-                    f"filter that line, or run `env -u {_JVM_VARIABLE} java`",
+                raise ExecutionError(
+                    ErrorKind.TASK_FAILED,
+                    f"output {file.path!r} contains the JVM's notice {announcement.decode()!r} about the task's cpus "
+                    f"and memory_mb; filter that line, or run `env -u {_JVM_VARIABLE} java`",
                 )

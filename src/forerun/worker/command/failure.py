@@ -25,8 +25,8 @@ _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: G
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
 _SANDBOX_HINTS = {
-    errno.EROFS: "a command may write only to its working directory and to /tmp, /var/tmp and /dev/shm",
-    errno.EXDEV: "a hard link cannot lead into or out of the working directory; use `ln -s` or `cp`",
+    errno.EROFS: "`mounts` and system directories are read-only; write to the working directory or to /tmp",
+    errno.EXDEV: "use `cp` or `ln -s` for a file of a mount, and `mv` to rename a directory of large inputs",
     errno.ELOOP: "if the path is an automounted directory, list that directory itself in `mounts`",
 }
 
@@ -36,6 +36,8 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
     match result.outcome:
         case "no-sandbox":
             return build_unavailable_error(result.detail)
+        case "not-staged":
+            return build_io_error(result.detail)
         case "not-started":
             return ExecutionError(
                 ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}", is_inconclusive=True
@@ -55,11 +57,15 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
                 f"the script exited, but left background processes that stayed idle for {launch.idle_timeout_s:g} s "
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
-        case "interrupted":
-            reason = "signals keep interrupting the command's calls of sched_getaffinity or sysinfo, which are emulated"
-            return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
-        case "exited" | "blocked":
+        case "exited":
             return _classify_exit_status(result, launch, scratch_directory)
+
+
+def build_io_error(detail: str) -> ExecutionError:
+    is_full = any(message in detail for message in FULL_DISK_MESSAGES)
+    return ExecutionError(
+        ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT, f"I/O error on the worker: {detail}"
+    )
 
 
 def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directory: Path) -> ExecutionError:

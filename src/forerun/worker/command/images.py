@@ -1,32 +1,77 @@
-"""Keeps the unpacked images of a worker. All functions block."""
+"""Keeps the unpacked images of a worker, and makes one the root of a sandbox."""
 
-from collections.abc import Iterator
-from contextlib import contextmanager
-from functools import partial
-from pathlib import Path
+import os
+import stat
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
 
+from forerun.blocking import run_blocking
+from forerun.images.paths import resolve_path
 from forerun.images.unpack import Image, read_image, unpack_image
+from forerun.job.format.paths import iterate_ancestors
+from forerun.job.format.spec import ExternalFile
 from forerun.messages.worker import ErrorKind
+from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.command.failure import FULL_DISK_MESSAGES
-from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION
-from forerun.worker.command.shared_files import SharedFiles
+from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION, Entry, Mount
+from forerun.worker.command.layout import list_directory_entries
+from forerun.worker.command.shared_trees import SharedTree, SharedTrees
+from forerun.worker.command.staging import TASK_DIRECTORY
 from forerun.worker.request import ExecutionError
 
+_UNPACKED_SIZE_FACTOR = 4  # The compressed layers, and their content.
 
-@contextmanager
-def hold_image(shared_files: SharedFiles, digest: bytes) -> Iterator[Image]:
+
+@asynccontextmanager
+async def hold_image(cache: BlobCache, trees: SharedTrees, archive: ExternalFile) -> AsyncIterator[Image]:
     """Yield the image whose archive the caller holds in the cache. It is kept until that is evicted or suspected."""
-    unpack = partial(_unpack_image, shared_files.blobs.get_path(digest))
-    key = shared_files.get_blob_version(digest)
-    with shared_files.hold_directory(key, digest, unpack, is_unpacked_blob=True) as directory:
-        yield read_image(directory)
+
+    async def build_tree(tree: SharedTree) -> None:
+        async with cache.reserve_space(archive.size * _UNPACKED_SIZE_FACTOR):
+            await run_blocking(os.makedirs, tree.path)  # Once the image is unpacked, the budget follows the free space.
+        try:
+            await run_blocking(
+                unpack_image, cache.directory.get_path(archive.digest), tree.path, GENERATED_CONFIGURATION
+            )
+        except ValueError as error:
+            kind = ErrorKind.OUT_OF_SPACE if any(map(str(error).count, FULL_DISK_MESSAGES)) else ErrorKind.TASK_FAILED
+            reason = f"cannot use the image with SHA-256 {archive.digest.hex()}: {error}"
+            raise ExecutionError(kind, reason, is_inconclusive=True) from error
+
+    async with trees.hold_tree(archive.digest, [archive.digest], build_tree, is_kept=True) as tree:
+        yield await run_blocking(read_image, tree.path)
 
 
-def _unpack_image(archive_path: Path, directory: Path) -> None:
-    try:
-        unpack_image(archive_path, directory, GENERATED_CONFIGURATION)
-    except ValueError as error:
-        kind = ErrorKind.OUT_OF_SPACE if any(map(str(error).count, FULL_DISK_MESSAGES)) else ErrorKind.TASK_FAILED
-        raise ExecutionError(
-            kind, f"cannot use the image with SHA-256 {archive_path.name}: {error}", is_inconclusive=True
-        ) from error
+def plan_image_root(image: Image, mounts: list[Mount], is_layer: bool) -> tuple[list[Entry], list[Mount]]:
+    """Return the entries of the staged root, and all mounts. Blocks.
+
+    Unless the image is a layer of an overlay, its directories are mounted read-only, and its home is copied.
+    """
+    own_paths = ["/proc", "/dev", "/tmp", resolve_path(image.root, "/var/tmp")]
+    if is_layer:
+        return list_directory_entries(own_paths), mounts
+    covered_paths = {*own_paths, f"/{TASK_DIRECTORY}", *(destination for _, _, destination in mounts)}
+    # A read-only mount admits no new mount point, so each ancestor of one is rebuilt from its entries.
+    ancestors = {ancestor for path in (*covered_paths, image.home) for ancestor in iterate_ancestors(path)}
+    entries = {entry[0]: entry for entry in list_directory_entries(own_paths)}
+    image_mounts: list[Mount] = []
+    pending = [""]
+    while pending:
+        for path, status in _list_children(image.root, pending.pop(), covered_paths):
+            source, mode = image.root + path, status.st_mode
+            if stat.S_ISLNK(mode):
+                entries[path[1:]] = path[1:], mode, os.readlink(source), status.st_mtime_ns
+            elif path not in ancestors and not f"{path}/".startswith(f"{image.home}/"):
+                image_mounts.append(("read-only", source, path))
+            elif stat.S_ISDIR(mode):
+                entries[path[1:]] = path[1:], mode | stat.S_IRWXU, b"", status.st_mtime_ns
+                pending.append(path)
+            elif stat.S_ISREG(mode):
+                entries[path[1:]] = path[1:], mode, source, status.st_mtime_ns
+    return [entries[name] for name in sorted(entries)], image_mounts + mounts
+
+
+def _list_children(root: str, directory: str, excluded_paths: set[str]) -> Iterator[tuple[str, os.stat_result]]:
+    for name in sorted(os.listdir(root + directory)):
+        if (path := f"{directory}/{name}") not in excluded_paths:
+            yield path, os.lstat(root + path)

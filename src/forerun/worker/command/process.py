@@ -11,16 +11,20 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import forerun
 from forerun.blocking import run_blocking, wait_for_completion
 from forerun.concurrency import TaskSet
 from forerun.worker.command.launcher.protocol import (
+    COLLECT_MESSAGE,
     FORK_MESSAGE,
     INTERCEPTING_MESSAGE,
+    LENGTH_BYTES,
     READY_MESSAGE,
     REFRESH_AND_FORK_MESSAGE,
     START_MESSAGE,
+    Collection,
     Launch,
     ProcessResult,
     encode_message,
@@ -62,36 +66,51 @@ class SupervisorConnection:
     def __init__(self, connection: socket.socket, can_intercept: bool) -> None:
         self.can_intercept = can_intercept
         self._connection = connection
+        self._is_busy = False
         connection.setblocking(False)
 
-    async def send_launch(self, launch: Launch) -> None:
-        """Have the supervisor complete the sandbox. The script does not start yet."""
-        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
-            await asyncio.get_running_loop().sock_sendall(self._connection, encode_message(launch))
+    async def prepare_command(self, launch: Launch) -> ProcessResult | None:
+        """Have the supervisor stage the files and complete the sandbox. Returns a result only if it could not."""
+        fields = await self._exchange_messages(encode_message(launch))
+        return ProcessResult("lost") if fields is None else ProcessResult(*fields) if fields else None
 
     async def run_command(self) -> ProcessResult:
-        """Start the script. Whether this returns or is cancelled, the process tree is gone afterwards."""
-        with suppress(ConnectionError):
-            await asyncio.get_running_loop().sock_sendall(self._connection, START_MESSAGE)
-        try:
-            return await self._receive_result()
-        except asyncio.CancelledError:
-            await wait_for_completion(asyncio.create_task(self._kill_command()), lambda: None)
-            raise
+        fields = await self._exchange_messages(START_MESSAGE)
+        return ProcessResult(*fields) if fields else ProcessResult("lost")
 
-    async def _kill_command(self) -> None:
-        self._connection.shutdown(socket.SHUT_WR)
+    async def collect_outputs(self) -> Collection:
+        fields = await self._exchange_messages(COLLECT_MESSAGE)
+        if fields and isinstance(fields[0], list):
+            return Collection(*fields)
+        return Collection([], io_error=f"the supervisor ended during the collection of the outputs: {fields}")
+
+    async def cancel_request(self) -> None:
+        """If the supervisor owes an answer, return once it has stopped writing files and the process tree is gone."""
+        if self._is_busy:
+            self._connection.shutdown(socket.SHUT_WR)
+            await wait_for_completion(asyncio.create_task(self._wait_for_end()), lambda: None)
+
+    async def _wait_for_end(self) -> None:
         # The supervisor may be stopped, or wait for a process that hangs in a filesystem.
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._receive_result(), _EXIT_TIMEOUT_S)
+        with suppress(TimeoutError, ConnectionError):
+            async with asyncio.timeout(_EXIT_TIMEOUT_S):
+                while await asyncio.get_running_loop().sock_recv(self._connection, _RECEIVE_BYTES):
+                    pass
 
-    async def _receive_result(self) -> ProcessResult:
+    async def _exchange_messages(self, message: bytes) -> tuple[Any, ...] | None:
+        """Return the fields of the answer to message, or None if the supervisor has died."""
         loop = asyncio.get_running_loop()
-        reply = b""
+        self._is_busy = True
+        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
+            await loop.sock_sendall(self._connection, message)
+        reply = bytearray()
         with suppress(ConnectionError):
             while data := await loop.sock_recv(self._connection, _RECEIVE_BYTES):
                 reply += data
-        return ProcessResult(*marshal.loads(reply)) if reply else ProcessResult("lost")
+                if len(reply) >= LENGTH_BYTES + int.from_bytes(reply[:LENGTH_BYTES]):
+                    self._is_busy = False
+                    return tuple(marshal.loads(reply[LENGTH_BYTES:]))
+        return None
 
 
 class Launcher:
@@ -108,7 +127,7 @@ class Launcher:
 
     @asynccontextmanager
     async def start_supervisor(self, standard_fds: Sequence[int] = ()) -> AsyncIterator[SupervisorConnection]:
-        """Yield at once; the supervisor prepares its sandbox while the caller prepares the command.
+        """However the block ends, the command's process tree is gone afterwards.
 
         standard_fds, if given, become the command's stdin, stdout and stderr.
         """
@@ -119,19 +138,27 @@ class Launcher:
                 with supervisor_end:
                     process = await self._pass_descriptors([supervisor_end.fileno(), *standard_fds])
                 self._connection_counts[process] += 1
-                yield SupervisorConnection(connection, process.can_intercept)
+                supervisor = SupervisorConnection(connection, process.can_intercept)
+                try:
+                    yield supervisor
+                finally:
+                    await supervisor.cancel_request()
         finally:
             if process is not None:
                 self._connection_counts[process] -= 1
                 self._stop_if_replaced(process)
             if self._idle_timer is not None:
                 self._idle_timer.cancel()
-            self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self._stop_if_idle)
+            self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self.stop_if_idle)
 
     def request_refresh(self) -> None:
         """Make the next command see the host's current /etc."""
         if self._process is not None:
             self._process.request_refresh()
+
+    def stop_if_idle(self) -> None:
+        if self._process is not None and not self._connection_counts[self._process] and not self._lock.locked():
+            self._retire_process()
 
     async def close(self) -> None:
         self._retire_process()
@@ -152,10 +179,6 @@ class Launcher:
     def _start_process(self, command: list[str]) -> "_LauncherProcess":
         self._process = process = _LauncherProcess(command)  # Assigned here, because a cancelled caller gets no result.
         return process
-
-    def _stop_if_idle(self) -> None:
-        if self._process is not None and not self._connection_counts[self._process] and not self._lock.locked():
-            self._retire_process()
 
     def _retire_process(self) -> None:
         process, self._process = self._process, None

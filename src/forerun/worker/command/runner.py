@@ -1,111 +1,243 @@
-"""Runs one command task in a scratch directory: staging, the process tree, and the collection of its outputs."""
+"""Runs commands. This process only plans an execution: its supervisor stages, runs, hashes and deletes the files."""
 
 import asyncio
-from contextlib import ExitStack
+import itertools
+import logging
+import os
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 
-from forerun.blocking import run_blocking
-from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec
+from msgspec.structs import astuple
+
+from forerun.blocking import raise_if_cancelled, run_blocking
+from forerun.job.format.paths import INPUTS_DIRECTORY
+from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, list_output_rules
 from forerun.messages.worker import ErrorKind
-from forerun.outputs import OutputFile
+from forerun.outputs import FileSet, OutputFile
 from forerun.sink.records import CommandRecord
-from forerun.worker.command.directory import ExecutionDirectory
-from forerun.worker.command.execution import CommandExecution
-from forerun.worker.command.external_files import ExternalFileResolver
-from forerun.worker.command.failure import format_failure
-from forerun.worker.command.launcher.protocol import ProcessResult
-from forerun.worker.command.process import Launcher, LauncherError, build_launcher_command
+from forerun.worker.cache.blobs import BlobCache
+from forerun.worker.cache.disk import DiskSpaceError
+from forerun.worker.command.corruption import corrupt_files
+from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
+from forerun.worker.command.failure import build_io_error, classify_failure, format_failure
+from forerun.worker.command.images import hold_image, plan_image_root
+from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
+from forerun.worker.command.launcher.trees import create_tree
+from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
+from forerun.worker.command.process import Launcher, LauncherError, SupervisorConnection, build_launcher_command
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error
-from forerun.worker.command.shared_files import SharedFiles
+from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import ShellRequest
+from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
 from forerun.worker.command.startup import StartupWindow
+from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
 from forerun.worker.mounts.host_programs import HostPrograms
-from forerun.worker.request import ExecutionError, ExecutionRequest
+from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput
+
+logger = logging.getLogger(__name__)
+
+IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
+
+_CLEANUP_INTERVAL_S = 0.25
+_SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
+_INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
 
 class CommandRunner:
-    """Runs the commands of one worker, which never see private_paths unless their job is unconfined."""
+    """The commands of one worker have directories below root, and never see private_paths unless unconfined."""
 
-    def __init__(self, shared_files: SharedFiles, host_programs: HostPrograms, private_paths: list[Path]) -> None:
-        self._shared_files = shared_files
+    def __init__(
+        self,
+        cache: BlobCache,
+        hold_files: HoldFiles,
+        host_programs: HostPrograms,
+        private_paths: list[Path],
+        root: Path,
+    ) -> None:
+        self.startup_window = StartupWindow()
+        self._cache = cache
+        self._root = root
+        self._trees = SharedTrees(cache.directory, root)
+        self._stager = Stager(cache, self._trees, hold_files)
         self._host_programs = host_programs
         self._host_scan: asyncio.Future[bytes] | None = None
-        self._resolver = ExternalFileResolver()
         self._sandbox = Sandbox(private_paths)
-        self.startup_window = StartupWindow()
         self._confined_launcher = Launcher(self._sandbox.build_launcher_command)
         self._unconfined_launcher = Launcher(build_launcher_command)
+        self._method: StagingMethod | None = None
+        self._method_lock = asyncio.Lock()
+        self._directory_numbers = itertools.count()
+        self._finished_directories: list[Path] = []
+        self._cleanup_task: asyncio.Task[None] | None = None
 
-    async def run_command(
-        self, request: ExecutionRequest, directory: ExecutionDirectory
+    async def choose_method(self, is_confined: bool = True) -> StagingMethod:
+        """Return the first method that passes its trial, which then stays. Raises ExecutionError if there is none."""
+        if not is_confined:
+            return StagingMethod.COPY
+        async with self._method_lock:
+            self._method = self._method or await self._try_methods()
+            return self._method
+
+    @asynccontextmanager
+    async def run_task(
+        self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
+    ) -> AsyncIterator[ProducedOutput]:
+        """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
+        directory = self._root / str(next(self._directory_numbers))
+        try:
+            files, record = await self._run_command(request, layouts, method, directory)
+            blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
+            yield ProducedOutput(FileSet(files, request.spec.id), blob_paths, record)
+        except BaseException as error:
+            await run_blocking(remove_tree, directory)  # Frees a full disk before the next execution starts.
+            if isinstance(error, ExecutionError) and error.kind is ErrorKind.OUT_OF_SPACE:
+                await self._trees.remove_unused_trees(is_forced=True)
+                if not isinstance(error, DiskSpaceError):
+                    raise self._cache.disk.build_full_error(str(error)) from error
+            raise
+        finally:
+            self._schedule_cleanup(directory)
+
+    def stop_idle_launcher(self) -> None:
+        self._confined_launcher.stop_if_idle()
+
+    async def close(self) -> None:
+        """The caller has ended its executions."""
+        if self._cleanup_task is not None:
+            self._cleanup_task.cancel()
+            await asyncio.wait([self._cleanup_task])
+        await asyncio.gather(self._confined_launcher.close(), self._unconfined_launcher.close())
+        await self._trees.remove_unused_trees(is_forced=True)
+        await run_blocking(remove_tree, self._root)
+
+    async def _run_command(
+        self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod, directory: Path
     ) -> tuple[list[OutputFile], CommandRecord]:
-        """Return the output files, whose blobs are at directory.get_output_path. The caller holds the input blobs."""
         spec, image = request.spec, request.settings.image
         assert isinstance(spec, CommandSpec)
-        tools: bytes | asyncio.Future[bytes] = b""
-        if not isinstance(request, ShellRequest):
-            tools = image.digest if image else self._host_programs.get_current_scan()
+        shell = request if isinstance(request, ShellRequest) else None
+        tools = b"" if shell else image.digest if image else self._host_programs.get_current_scan()
         if isinstance(tools, asyncio.Future) and tools is not self._host_scan:  # /etc must not be older than the scan.
             self._host_scan = tools
             self._confined_launcher.request_refresh()
-        results: list[ProcessResult] = []
+        result = None
         try:
-            files = await self._produce_files(request, spec, directory, results)
+            async with AsyncExitStack() as holds:
+                entries, layers = await self._stager.stage_files(request, layouts, method, holds)
+                supervisor = await self._start_supervisor(request, holds)
+                jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
+                launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
+                if (
+                    result := await supervisor.prepare_command(shell.replace_script(launch) if shell else launch)
+                ) is None:
+                    await request.slot.acquire()
+                    with self.startup_window.track_command():
+                        result = await supervisor.run_command()
+                    request.slot.release()
+                    await self.startup_window.wait_until_passed()
+                if shell and result.outcome == "exited" and result.exit_status is not None:
+                    shell.exit_status, files = result.exit_status, []
+                else:
+                    files = await self._collect_outputs(supervisor, launch, result)
+            if jvm_options:
+                await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)
+            if request.corruption:
+                files = await run_blocking(corrupt_files, files, directory, request.corruption)
+        except ExecutionError as error:
+            error.args = (format_failure(str(error), spec.command, result),)
+            error.command = await self._create_record(result, tools) if result else None
+            raise
+        return files, await self._create_record(result, tools)
+
+    async def _start_supervisor(self, request: ExecutionRequest, holds: AsyncExitStack) -> SupervisorConnection:
+        launcher = self._confined_launcher if request.settings.confined else self._unconfined_launcher
+        standard_fds = request.standard_fds if isinstance(request, ShellRequest) else ()
+        try:
+            return await holds.enter_async_context(launcher.start_supervisor(standard_fds))
         except LauncherError as error:
             if request.settings.confined:
                 raise build_unavailable_error(str(error)) from error
-            raise ExecutionError(
-                ErrorKind.TASK_FAILED, f"cannot start the command: {error}", is_inconclusive=True
-            ) from error
-        except ExecutionError as error:
-            result = results[-1] if results else None
-            failure = ExecutionError(
-                error.kind, format_failure(str(error), spec.command, result), is_inconclusive=error.is_inconclusive
-            )
-            failure.command = await self._create_record(result, tools) if result else None
-            raise failure from error
-        return files, await self._create_record(results[-1], tools)
+            reason = f"cannot start the command: {error}"
+            raise ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True) from error
 
-    async def close(self) -> None:
-        """Stop the launchers. The caller has ended its executions."""
-        await self._confined_launcher.close()
-        await self._unconfined_launcher.close()
+    async def _build_launch(
+        self,
+        request: ExecutionRequest,
+        method: StagingMethod,
+        directory: Path,
+        work_entries: list[Entry],
+        layers: list[str],
+        jvm_options: str,
+        holds: AsyncExitStack,
+    ) -> Launch:
+        spec, settings = request.spec, request.settings
+        assert isinstance(spec, CommandSpec)
+        entries: list[Entry] = [
+            (TASK_DIRECTORY, DIRECTORY_MODE, b"", None),
+            (_SCRIPT_NAME, FILE_MODES[False], spec.command.encode(), None),
+            *(work_entries or [(WORKING_DIRECTORY, DIRECTORY_MODE, b"", None)]),
+        ]
+        input_ids = [value.task_id for value in request.inputs if isinstance(value, FileSet)]
+        # With a newline in an id, the list would name other paths. A command that needs it then fails instead.
+        if not any("\n" in each for each in input_ids):
+            input_list = "".join(f"{INPUTS_DIRECTORY}/{each}\n" for each in input_ids)
+            entries.append((_INPUT_LIST_NAME, FILE_MODES[False], input_list.encode(), None))
+        archive = settings.image
+        image = await holds.enter_async_context(hold_image(self._cache, self._trees, archive)) if archive else None
+        visible_root, mounts = "", list[Mount]()
+        if not settings.confined:
+            visible_root = f"{directory}/{ROOT_NAME}"
+            entries.append(("tmp", DIRECTORY_MODE, b"", None))
+        else:
+            mounts = self._sandbox.system_mounts
+            if image or settings.mounts:
+                mounts = await run_blocking(self._sandbox.list_mounts, settings, image)
+            if image:
+                root_entries, mounts = await run_blocking(plan_image_root, image, mounts, method.has_overlay)
+                entries += root_entries
+                layers = [*layers, os.path.relpath(image.root, self._root)] if method.has_overlay else []
+            elif method.has_overlay:
+                layers = [*layers, await self._hold_layer("system", self._sandbox.system_entries, holds)]
+            else:
+                entries += self._sandbox.system_entries
+        input_list_path = f"{visible_root}/{_INPUT_LIST_NAME}"
+        return Launch(
+            arguments=[image.shell if image else SHELL, "-euo", "pipefail", f"{visible_root}/{_SCRIPT_NAME}"],
+            environment=build_environment(request, image, f"{visible_root}/tmp", input_list_path, jvm_options),
+            working_directory=f"{visible_root}/{WORKING_DIRECTORY}",
+            timeout_s=spec.timeout_s,
+            cpus=request.cpus,
+            memory_mb=request.memory_mb,
+            idle_timeout_s=IDLE_TIMEOUT_S,
+            mounts=mounts,
+            directory=str(directory),
+            entries=entries,
+            layers=layers,
+            outputs=list(map(astuple, list_output_rules(spec.outputs))),
+            inline_bytes=request.inline_bytes,
+        )
 
-    async def _produce_files(
-        self, request: ExecutionRequest, spec: CommandSpec, directory: ExecutionDirectory, results: list[ProcessResult]
+    async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:
+        async def build_tree(tree: SharedTree) -> None:
+            await run_blocking(create_tree, str(tree.path), entries, raise_if_cancelled)
+
+        return (await holds.enter_async_context(self._trees.hold_tree(key, [], build_tree))).path.name
+
+    async def _collect_outputs(
+        self, supervisor: SupervisorConnection, launch: Launch, result: ProcessResult
     ) -> list[OutputFile]:
-        """Append the result of each start of the script to results."""
-        sandbox = self._sandbox if request.settings.confined else None
-        launcher = self._unconfined_launcher if sandbox is None else self._confined_launcher
-        execution = CommandExecution(request, spec, directory, self._shared_files, sandbox)
-        shell = request if isinstance(request, ShellRequest) else None
-        await self.startup_window.wait_until_passed()
-        with ExitStack() as holds:
-            while True:
-                async with launcher.start_supervisor(shell.standard_fds if shell else ()) as supervisor:
-                    if not supervisor.can_intercept:
-                        execution.disable_interception()
-                    layout = await self._resolver.resolve_files(spec, execution.mounts_directories)
-                    staged, launch = await run_blocking(execution.prepare_launch, layout, holds)
-                    await supervisor.send_launch(shell.replace_script(launch) if shell else launch)
-                    await request.slot.acquire()
-                    with self.startup_window.track_command():
-                        results.append(result := await supervisor.run_command())
-                if not execution.needs_restart(result):
-                    break
-                await run_blocking(execution.prepare_restart, staged, result)
-            request.slot.release()
-            await self.startup_window.wait_until_passed()
-            if shell and result.outcome == "exited" and result.exit_status is not None:
-                shell.exit_status = result.exit_status
-                return []
-            try:
-                files = await run_blocking(execution.collect_result, staged, launch, result)
-            except (ExecutionError, OSError):  # A changed file is the cause of whatever else went wrong.
-                await self._resolver.verify_unchanged(layout)
-                raise
-        await self._resolver.verify_unchanged(layout)
-        return files
+        if result.outcome != "exited" or result.exit_status != 0:
+            if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
+                self._trees.retire_trees()
+            raise await run_blocking(classify_failure, result, launch, Path(launch.directory))
+        collection = await supervisor.collect_outputs()
+        if collection.violation:
+            raise ExecutionError(ErrorKind.TASK_FAILED, collection.violation)
+        if collection.io_error:
+            raise build_io_error(collection.io_error)
+        return [OutputFile(*fields) for fields in collection.files]
 
     async def _create_record(self, result: ProcessResult, tools: bytes | asyncio.Future[bytes]) -> CommandRecord:
         return CommandRecord(
@@ -117,3 +249,41 @@ class CommandRunner:
             tools if isinstance(tools, bytes) else await self._host_programs.confirm_fingerprint(tools),
             SANDBOX_VERSION,
         )
+
+    async def _try_methods(self) -> StagingMethod:
+        reason = ""
+        for method in await run_blocking(list_candidate_methods, self._root):
+            if (result := await self._run_trial(method)).exit_status == 0:
+                logger.info("staging files with the method %r", method.value)
+                return method
+            reason = result.detail or result.stderr_text.strip() or f"the trial ended as {result.outcome!r}"
+            logger.info("cannot stage files with the method %r: %s", method.value, reason)
+        raise build_unavailable_error(reason)
+
+    async def _run_trial(self, method: StagingMethod) -> ProcessResult:
+        spec = CommandSpec("trial", 0, 0, TRIAL_SCRIPT, [], [], None)
+        request = ExecutionRequest(0, 0, 0, spec, JobSettings(), [], [], 1, 0, None)
+        directory = self._root / str(next(self._directory_numbers))
+        async with AsyncExitStack() as holds:
+            holds.push_async_callback(run_blocking, remove_tree, directory)
+            holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
+            layers = [] if method is StagingMethod.COPY else [await self._hold_layer("trial", TRIAL_ENTRIES, holds)]
+            launch = await self._build_launch(
+                request, method, directory, [] if layers else TRIAL_ENTRIES[1:], layers, "", holds
+            )
+            supervisor = await self._start_supervisor(request, holds)
+            return await supervisor.prepare_command(launch) or await supervisor.run_command()
+
+    def _schedule_cleanup(self, directory: Path) -> None:
+        self._finished_directories.append(directory)
+        self._cleanup_task = self._cleanup_task or asyncio.create_task(self._remove_unused_files())
+
+    async def _remove_unused_files(self) -> None:
+        """By the time that a directory is removed, its supervisor has usually emptied it."""
+        while self._finished_directories or self._trees:
+            directories, self._finished_directories = self._finished_directories, []
+            await asyncio.sleep(_CLEANUP_INTERVAL_S)
+            if directories:
+                await run_blocking(remove_tree, *directories)
+            await self._trees.remove_unused_trees()
+        self._cleanup_task = None

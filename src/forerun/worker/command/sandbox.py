@@ -1,6 +1,7 @@
 """Decides what a confined command sees of the host. launcher/confinement.py carries it out."""
 
 import os
+import stat
 from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
@@ -11,15 +12,18 @@ from forerun.images.unpack import Image
 from forerun.job.format.spec import JobSettings
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
-from forerun.worker.command.directory import ExecutionDirectory
-from forerun.worker.command.external_files import ExternalLayout
-from forerun.worker.command.image_root import list_image_mounts
 from forerun.worker.command.launcher.confinement import CONFIGURATION_COPY
-from forerun.worker.command.launcher.protocol import SANDBOX_HOST_NAME, SANDBOX_USER_ID, Mount
+from forerun.worker.command.launcher.protocol import (
+    SANDBOX_HOST_NAME,
+    SANDBOX_USER_ID,
+    TEMPORARY_DIRECTORIES,
+    Entry,
+    Mount,
+)
+from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.process import LauncherError, build_launcher_command
 from forerun.worker.request import ExecutionError
 
-SANDBOX_DIRECTORY = ExecutionDirectory(Path("/forerun"))
 SANDBOX_TEMPORARY_DIRECTORY = Path("/tmp")
 CONFIGURATION_DIRECTORY = "/etc"
 _CONFINEMENT_HINT = (
@@ -38,7 +42,7 @@ _SYSTEM_DIRECTORIES = (
     *("/var/lib/dpkg", "/var/lib/rpm", "/var/lib/texmf", "/var/lib/ghostscript", "/var/cache/fontconfig"),
     _TOPOLOGY_DIRECTORY,
 )
-_RESERVED_PATHS = (SANDBOX_DIRECTORY.root, Path("/proc"), Path("/dev"))
+_RESERVED_PATHS = (Path("/forerun"), Path("/proc"), Path("/dev"))
 
 
 class Sandbox:
@@ -49,14 +53,24 @@ class Sandbox:
         self._private_paths = sorted(path for path in resolved_paths if resolved_paths.isdisjoint(path.parents))
 
     @cached_property
-    def _system_mounts(self) -> list[Mount]:
+    def system_mounts(self) -> list[Mount]:
         mounts: list[Mount] = [("read-only", CONFIGURATION_COPY, "/etc")]
-        for path in map(Path, _SYSTEM_DIRECTORIES):
-            if path.is_symlink() and path.parent == Path("/"):
-                mounts.append(("symlink", os.readlink(path), str(path)))
-            elif os.path.exists(path):
-                mounts += self._list_host_mounts(path)
+        for path in _SYSTEM_DIRECTORIES:
+            if os.path.exists(path) and not _is_root_link(path):
+                mounts += self._list_host_mounts(Path(path))
         return mounts
+
+    @cached_property
+    def system_entries(self) -> list[Entry]:
+        """The root directory of a command without an image."""
+        paths = [path for kind, _, path in self.system_mounts if kind == "read-only"]
+        links = [
+            (path[1:], stat.S_IFLNK, os.readlink(path), None) for path in _SYSTEM_DIRECTORIES if _is_root_link(path)
+        ]
+        return [
+            *list_directory_entries(["/proc", "/dev", *(f"/{name}" for name in TEMPORARY_DIRECTORIES), *paths]),
+            *links,
+        ]
 
     def build_launcher_command(self) -> list[str]:
         try:
@@ -66,29 +80,11 @@ class Sandbox:
         arguments = [os.path.realpath(CONFIGURATION_DIRECTORY), *map(str, self._private_paths)]
         return [str(program), *_BUBBLEWRAP_OPTIONS, *build_launcher_command(), *arguments]
 
-    def list_mounts(
-        self, settings: JobSettings, image: Image | None, directory: ExecutionDirectory, staged_mounts: dict[str, str]
-    ) -> list[Mount]:
-        """staged_mounts maps paths in the working directory to their sources."""
-        temporary_directories = map_visible_temporary_directories(settings, directory)
-        mounts: list[Mount] = [("writable", source, path) for path, source in temporary_directories.items()]
+    def list_mounts(self, settings: JobSettings, image: Image | None) -> list[Mount]:
         if image is None:
-            mounts += self._system_mounts + self._list_declared_mounts(settings, _SYSTEM_DIRECTORIES)
-        else:
-            mounts += [mount for mount in self._system_mounts if mount[2] == _TOPOLOGY_DIRECTORY]
-            mounts = _add_image(image, mounts + self._list_declared_mounts(settings, (_TOPOLOGY_DIRECTORY,)))
-        work = str(SANDBOX_DIRECTORY.work)
-        mounts.append(("writable", str(directory.work), work))
-        mounts += [("read-only", source, f"{work}/{name}") for name, source in staged_mounts.items()]
-        return mounts
-
-    def check_in_place_files(self, layout: ExternalLayout) -> None:
-        for file in layout.in_place_files.values():
-            self._check_is_public(file.path, file.real_path)
-        for directory in layout.in_place_directories.values():
-            inner_paths = [str(path) for path in self._private_paths if path.is_relative_to(directory.source)]
-            for path in (directory.source, *filter(os.path.exists, inner_paths)):
-                self._check_is_public(directory.source, path)
+            return self.system_mounts + self._list_declared_mounts(settings, _SYSTEM_DIRECTORIES)
+        mounts = [mount for mount in self.system_mounts if mount[2] == _TOPOLOGY_DIRECTORY]
+        return _resolve_mounts(image, mounts + self._list_declared_mounts(settings, (_TOPOLOGY_DIRECTORY,)))
 
     def _check_is_public(self, path: str, real_path: str) -> None:
         """Refuse to mount path if it resolves to a private path or into one."""
@@ -133,33 +129,25 @@ class Sandbox:
         return mounts
 
 
-def _add_image(image: Image, mounts: list[Mount]) -> list[Mount]:
-    """Return the mounts of the image, followed by mounts with the image's symbolic links resolved."""
+def _is_root_link(path: str) -> bool:
+    return path.count("/") == 1 and os.path.islink(path)
+
+
+def _resolve_mounts(image: Image, mounts: list[Mount]) -> list[Mount]:
     resolved_mounts: list[Mount] = []
     for kind, source, path in mounts:
         try:
-            destination = path if kind == "writable" and path != "/var/tmp" else resolve_path(image.root, path)
-            if destination != path and is_reserved_mount(Path(destination)):
-                if kind == "writable":  # /var/tmp is a link to /tmp.
-                    continue
+            if (destination := resolve_path(image.root, path)) != path and is_reserved_mount(Path(destination)):
                 raise ValueError(f"it leads to {destination!r}")
         except ValueError as error:
             raise ExecutionError(ErrorKind.PERMANENT, f"cannot mount {path!r} in the image: {error}") from error
         resolved_mounts.append((kind, source, destination))
-    destinations = [str(SANDBOX_DIRECTORY.root), *(path for _, _, path in resolved_mounts)]
-    return list_image_mounts(image.root, destinations) + resolved_mounts
+    return resolved_mounts
 
 
 def list_mount_points(settings: JobSettings) -> list[Path]:
     """Return the job's mounts, normalized and sorted."""
     return sorted({Path("/", os.path.normpath(mount).lstrip("/")) for mount in settings.mounts})
-
-
-def map_visible_temporary_directories(settings: JobSettings, directory: ExecutionDirectory) -> dict[str, str]:
-    """Return those of directory.map_temporary_directories that no mount of the job covers."""
-    prefixes = tuple(f"{path}/" for path in list_mount_points(settings))
-    directories = directory.map_temporary_directories()
-    return {path: source for path, source in directories.items() if not f"{path}/".startswith(prefixes)}
 
 
 def is_reserved_mount(path: Path) -> bool:

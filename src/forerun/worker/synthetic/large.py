@@ -1,4 +1,4 @@
-"""The TaskRunner for synthetic tasks with files: the streaming form of synthetic.compute_output."""
+"""Runs synthetic tasks with files: the streaming form of synthetic.compute_output."""
 
 from collections.abc import AsyncIterator, Iterable, Iterator
 from contextlib import asynccontextmanager
@@ -11,14 +11,13 @@ from forerun.blocking import CHUNK_BYTES, raise_if_cancelled, run_blocking
 from forerun.job.format.spec import SyntheticSpec
 from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, OutputFile
 from forerun.worker.cache.blobs import BlobCache
-from forerun.worker.request import ExecutionRequest
-from forerun.worker.runner import ProducedOutput
+from forerun.worker.request import ExecutionRequest, ProducedOutput
 from forerun.worker.synthetic.outputs import corrupt_output
 from forerun.worker.transfer.inputs import list_output_files
 
 
 class SyntheticTaskRunner:
-    """Implements TaskRunner. The task's sleep_ms and cpu_ms are left to the caller."""
+    """The task's sleep_ms and cpu_ms are left to the caller."""
 
     def __init__(self, cache: BlobCache) -> None:
         self._cache = cache

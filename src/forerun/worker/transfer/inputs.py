@@ -1,17 +1,19 @@
 """Brings an execution's inputs and external files into the cache, and checks that they stayed intact."""
 
 import asyncio
+import math
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from hashlib import sha256
-from itertools import chain
+from itertools import accumulate, chain
+from pathlib import Path
 from typing import TypeVar
 
 from forerun.blobs.client import BlobClient
-from forerun.blobs.files import DiskFullError
+from forerun.blobs.files import DiskFullError, run_disk_io
 from forerun.blobs.pieces import PieceServer
 from forerun.blocking import run_blocking
 from forerun.config import ClusterConfig
@@ -23,8 +25,10 @@ from forerun.outputs import SYNTHETIC_FILE_NAME, FileSet, Output, OutputFile, co
 from forerun.worker.cache.admission import SpaceAdmission
 from forerun.worker.cache.blob_files import BlobCopy
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
+from forerun.worker.cache.disk import MOUNT_REMEDY
 from forerun.worker.request import ExecutionError
 from forerun.worker.transfer.downloads import MIN_SWARM_BYTES, DownloadTable
+from forerun.worker.transfer.in_place import copy_in_place_files
 
 _MAX_CONCURRENT_FETCHES = 16  # Per execution.
 _MAX_DESCRIBED_FAILURES = 16
@@ -47,10 +51,13 @@ class InputPlan:
     groups: dict[tuple[str, ...], dict[int, list[bytes]]] = field(default_factory=dict)
     inline_failures: _Failures = field(default_factory=dict)
     packable_digests: set[bytes] = field(default_factory=set)  # Each other blob needs a file of its own.
+    in_place_files: dict[bytes, ExternalFile] = field(default_factory=dict)  # By digest; the stores lack these.
 
-    def allow_packs(self, max_bytes: float) -> None:
+    def allow_packs(self, max_bytes: float, max_total_bytes: float = math.inf) -> None:
         """External files stay unpacked, because the trees that are built from them expire with their files."""
-        self.packable_digests = {digest for digest, file in self.files.items() if file.size <= max_bytes}
+        sizes = {digest: file.size for digest, file in self.files.items() if file.size <= max_bytes}
+        totals = zip(sizes, accumulate(sizes.values()), strict=True)
+        self.packable_digests = {digest for digest, total_bytes in totals if total_bytes <= max_total_bytes}
         self.packable_digests.difference_update(self.external_digests)
 
 
@@ -72,7 +79,16 @@ async def plan_inputs(
 class InputFetcher:
     """Fetches task outputs from other workers, and external files and published outputs from the stores."""
 
-    def __init__(self, config: ClusterConfig, cache: BlobCache, piece_server: PieceServer, own_address: str) -> None:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        cache: BlobCache,
+        piece_server: PieceServer,
+        own_address: str,
+        private_paths: list[Path],
+    ) -> None:
+        """No in-place file may lie in private_paths."""
+        self._private_paths = [path.resolve() for path in private_paths]
         self.transferred_bytes: Counter[PartitionKey] = Counter()
         self._cache = cache
         self._admission = SpaceAdmission(cache)
@@ -145,6 +161,7 @@ class InputFetcher:
         try:
             if failures := await self._fetch_groups(plan):
                 raise _build_unavailable_error(failures)
+            await self._cache.fetch_blobs(plan.in_place_files, partial(self._copy_in_place_files, plan))
             await self._cache.fetch_blobs(
                 plan.external_digests, partial(self._copy_blobs, plan, self._store_addresses, self._store_client)
             )
@@ -155,6 +172,13 @@ class InputFetcher:
         except DiskFullError as error:  # Not predicted from the sizes, which a single worker may have reported.
             written_bytes = sum(copy.size for copy in self._cache.directory.get_copies(missing).values())
             raise self._cache.disk.build_size_error("the inputs", missing_bytes, written_bytes) from error
+
+    async def _copy_in_place_files(self, plan: InputPlan, digests: list[bytes]) -> None:
+        files = [plan.in_place_files[digest] for digest in digests]
+        path = max(files, key=lambda file: file.size).shared_path
+        async with self._cache.reserve_space(size := sum(file.size for file in files)):
+            self._cache.disk.check_space(f"{path!r} and the task's other in-place files ({MOUNT_REMEDY})", size)
+            await run_disk_io(copy_in_place_files, files, self._cache.directory, self._private_paths)
 
     async def _fetch_groups(self, plan: InputPlan) -> _Failures:
         """Fetch every group, even after a failure, so that the scheduler can recompute all lost inputs at once."""
@@ -246,6 +270,8 @@ async def _call_concurrently(function: Callable[[K, V], Awaitable[None]], argume
 def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Sequence[ExternalFile]) -> InputPlan:
     files: dict[bytes, OutputFile | ExternalFile] = {file.digest: file for file in external_files}
     plan = InputPlan(key, list(map(compute_output_digest, inputs)), list(files), files)
+    stored_digests = {file.digest for file in external_files if file.is_stored}
+    plan.in_place_files = {file.digest: file for file in external_files if file.digest not in stored_digests}
     for index, value in enumerate(inputs):
         if not isinstance(value, FileSet):
             continue

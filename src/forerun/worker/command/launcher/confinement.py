@@ -5,19 +5,19 @@ view. A supervisor gives up both before it starts a command. See journal/command
 """
 
 import os
+import stat
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.configuration import ConfigurationCopy
 from forerun.worker.command.launcher.network import NetworkNamespacePool
-from forerun.worker.command.launcher.protocol import Launch, Mount
+from forerun.worker.command.launcher.protocol import OVERLAY_NAME, ROOT_NAME, Launch, Mount
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"
 _ROOT = f"{_TEMPLATE}/root"
 CONFIGURATION_COPY = f"{_TEMPLATE}/etc"
 
-_MOUNT_TABLE_ESCAPES = {ord(character): f"\\{ord(character):03o}" for character in " \t\n\\"}
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _DEVICE_LINKS = {
     "fd": "/proc/self/fd",
@@ -58,30 +58,36 @@ class Confinement:
     def create_sandbox(self) -> None:
         """In a supervisor, prepare what does not depend on the command."""
         linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWIPC)
-        linux.mount_filesystem("tmpfs", _ROOT, "mode=755")
-        for name in ("proc", "dev"):
-            os.mkdir(f"{_ROOT}/{name}")
-        linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
-        linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
+
+    def mount_root(self, launch: Launch) -> None:
+        """In a supervisor, mount the staged root over launch.layers."""
+        if not launch.layers:
+            return linux.bind_tree(f"{launch.directory}/{ROOT_NAME}", _ROOT)
+        # Relative paths need no escapes, and keep the options within their limit of one page.
+        parent, name = os.path.split(launch.directory)
+        os.chdir(parent)
+        os.mkdir(f"{name}/{OVERLAY_NAME}")
+        directories = f"lowerdir={':'.join(launch.layers)},upperdir={name}/{ROOT_NAME},workdir={name}/{OVERLAY_NAME}"
+        # Without volatile, unmounting would flush the worker's whole filesystem.
+        linux.mount_filesystem("overlay", _ROOT, f"{directories},userxattr,volatile,index=off,metacopy=off")
+        # The first lookup of a merged directory changes its parent's ctime, which fails a tar that is reading that.
+        for path, mode, _, _ in launch.entries if len(launch.layers) > 1 else ():
+            if stat.S_ISDIR(mode):
+                os.lstat(f"{_ROOT}/{path}")
 
     def enter_sandbox(self, launch: Launch) -> None:
         """In a supervisor, add launch.mounts, and give up the host's files and all capabilities."""
+        linux.mount_filesystem("proc", f"{_ROOT}/proc")
         for mount in launch.mounts:
             _add_mount(mount)
         self._limit_processors(launch.cpus)
-        if launch.interception_level:
-            _replace_mount_table(launch)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
-        for kind, _, destination in launch.mounts:
-            if kind == "writable":
-                linux.clear_mount_attributes(_ROOT + destination, linux.MOUNT_ATTR_RDONLY)
-        # A device stays writable on a read-only mount, but its mode on the host cannot be changed.
-        for name in _DEVICES:
-            linux.clear_mount_attributes(f"{_ROOT}/dev/{name}", linux.MOUNT_ATTR_NODEV)
-        linux.clear_mount_attributes(f"{_ROOT}/dev/pts", linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NODEV)
-        self._enter_root(is_detached=bool(launch.interception_level))
+        linux.clear_mount_attributes(_ROOT, linux.MOUNT_ATTR_RDONLY)
+        linux.bind_tree(f"{_TEMPLATE}/dev", f"{_ROOT}/dev")
+        linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
+        linux.mount_filesystem("tmpfs", f"{_ROOT}/dev/shm")
+        self._enter_root()
         os.close(self._empty_namespace_fd)
         os.close(self._pid_namespace_fd)
         linux.drop_capabilities()
@@ -103,20 +109,15 @@ class Confinement:
             with suppress(FileNotFoundError):
                 linux.bind_tree(source, _ROOT + path)
 
-    def _enter_root(self, is_detached: bool) -> None:
+    def _enter_root(self) -> None:
         """Make a copy of the sandbox the root directory, in a mount namespace that has none of the host's mounts.
 
         pivot_root would visit every thread of the host while it holds the lock that all mount calls need.
-
-        Linux refuses to rename or delete a mount point only within the mount's own namespace. A detached copy is in no
-        process's namespace, so `mv`, `rm`, `gunzip` and `sed -i` treat a mounted file like any other. Only an attached
-        copy lets a command create user namespaces.
         """
-        root_fd = linux.clone_tree(_ROOT)  # Keeps a detached copy mounted until this process exits.
+        root_fd = linux.clone_tree(_ROOT)
         linux.enter_namespace(self._empty_namespace_fd)
-        if not is_detached:
-            linux.unshare_namespaces(linux.CLONE_NEWNS)
-            linux.attach_tree(root_fd, "/")
+        linux.unshare_namespaces(linux.CLONE_NEWNS)
+        linux.attach_tree(root_fd, "/")
         os.fchdir(root_fd)
         os.chroot(".")
 
@@ -142,23 +143,8 @@ def _create_device_directory(path: str) -> None:
         os.symlink(target, f"{path}/{name}")
     for name in ("pts", "shm"):
         os.mkdir(f"{path}/{name}")
-
-
-def _replace_mount_table(launch: Launch) -> None:
-    """Cover /proc/mounts, which is empty outside the sandbox's mount namespace. Java's getFileStore requires it."""
-    paths = {"/": "ro"} | {
-        destination: "rw" if kind == "writable" else "ro"
-        for kind, _, destination in launch.mounts
-        if kind not in ("symlink", "text") and not destination.startswith(f"{launch.working_directory}/")
-    }
-    table_path = f"{_ROOT}/.mounts"
-    _write_text(
-        table_path,
-        "".join(f"none {path.translate(_MOUNT_TABLE_ESCAPES)} none {mode} 0 0\n" for path, mode in paths.items()),
-    )
-    link_fd = os.open(f"{_ROOT}/proc/mounts", os.O_PATH | os.O_NOFOLLOW)
-    linux.bind_tree(table_path, f"/proc/self/fd/{link_fd}")
-    os.close(link_fd)
+    # A device stays writable on a read-only mount, but its mode on the host cannot be changed.
+    linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
 
 
 def _add_mount(mount: Mount) -> None:
@@ -170,12 +156,10 @@ def _add_mount(mount: Mount) -> None:
         elif os.path.exists(path):
             linux.bind_tree(os.devnull, path)
         return
-    if kind in ("symlink", "text") or not os.access(path, os.F_OK):
+    if not os.access(path, os.F_OK, follow_symlinks=False):
         _create_parents(path)
         if kind == "symlink":
             return os.symlink(source, path)
-        if kind == "text":
-            return _write_text(path, source)
         if os.access(f"{source}/", os.F_OK):
             os.mkdir(path)
         else:

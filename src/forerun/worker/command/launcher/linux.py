@@ -43,11 +43,11 @@ _FUNCTIONS = {
     name: getattr(_libc, name)
     for name in (
         *("unshare", "setns", "prctl", "capset", "mount", "umount2", "pivot_root", "syscall"),
-        *("process_vm_readv", "process_vm_writev", "sched_getaffinity"),
+        *("process_vm_readv", "process_vm_writev"),
     )
 }
 _BUFFER_BYTES = 4096
-_buffer = ctypes.create_string_buffer(_BUFFER_BYTES)  # Only one thread of a supervisor calls this module.
+_buffer = ctypes.create_string_buffer(_BUFFER_BYTES)
 
 
 def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
@@ -141,11 +141,6 @@ def install_filter(seccomp_number: int, program: bytes) -> int:
         if error.errno != errno.EINVAL:
             raise
     return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
-
-
-def query_affinity() -> None:
-    """Make a call that every filter intercepts. Unlike os.sched_getaffinity, this releases the GIL."""
-    _FUNCTIONS["sched_getaffinity"](0, 0, None)
 
 
 def read_memory(pid: int, address: int, size: int) -> bytes:

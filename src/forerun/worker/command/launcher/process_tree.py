@@ -22,7 +22,9 @@ class Usage(NamedTuple):
 class ProcessTree:
     """The descendants of this process, which must adopt its orphans as a subreaper or through a PID namespace."""
 
-    def __init__(self) -> None:
+    def __init__(self, private_tmpfs: str | None = None) -> None:
+        """The files in private_tmpfs count as shared memory."""
+        self._private_tmpfs = private_tmpfs
         self.peak_memory_kb = 0
         self._confirmed_rss_kb = 0
         self._previous_pids: set[int] = set()
@@ -49,12 +51,17 @@ class ProcessTree:
     def sample_memory(self, limit_kb: float) -> None:
         """Update peak_memory_kb, the descendants' anonymous and shared memory. It is exact above limit_kb."""
         pids = self.list_descendants()
-        rss_kb = sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids)
+        tmpfs_kb = _measure_used_kb(self._private_tmpfs) if self._private_tmpfs else 0
+        rss_kb = tmpfs_kb + sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids)
         # RSS counts a page once for every forked process that maps it. PSS does not, but costs a page table walk.
         if rss_kb > min(limit_kb, self._confirmed_rss_kb * _PEAK_TOLERANCE_FACTOR + _PEAK_TOLERANCE_KB):
             self._confirmed_rss_kb = rss_kb
-            pss_kb = sum(_sum_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:")) for pid in pids)
-            self.peak_memory_kb = max(self.peak_memory_kb, pss_kb)
+            # A child that exits during one pass counts both with its share and in its parent's. It is gone in the next.
+            passes = [[_measure_proportional_kb(pid) for pid in pids] for _ in range(2)]
+            anonymous_kb, shared_kb = (
+                sum(min(first[index], second[index]) for first, second in zip(*passes, strict=True)) for index in (0, 1)
+            )
+            self.peak_memory_kb = max(self.peak_memory_kb, anonymous_kb + max(shared_kb, tmpfs_kb))
 
     def measure_usage(self) -> Usage:
         pids = self.list_descendants()
@@ -88,7 +95,26 @@ def _read_file(pid: int, file_name: str) -> bytes:
 
 
 def _sum_fields(pid: int, file_name: str, prefixes: tuple[bytes, ...]) -> int:
-    return sum(int(line.split()[1]) for line in _read_file(pid, file_name).split(b"\n") if line.startswith(prefixes))
+    return sum(_read_fields(pid, file_name, prefixes))
+
+
+def _read_fields(pid: int, file_name: str, prefixes: tuple[bytes, ...]) -> list[int]:
+    return [int(line.split()[1]) for line in _read_file(pid, file_name).split(b"\n") if line.startswith(prefixes)]
+
+
+def _measure_proportional_kb(pid: int) -> list[int]:
+    """Return the anonymous and the shared memory of pid.
+
+    A vfork child has none: it uses its parent's address space, and so reports the same sizes. The child of a fork does
+    not, because it inherits no resident page of a file.
+    """
+    is_vfork_child = _read_file(pid, "statm") == _read_file(_sum_fields(pid, "status", (b"PPid:",)), "statm")
+    return ([] if is_vfork_child else _read_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:"))) or [0, 0]
+
+
+def _measure_used_kb(path: str) -> int:
+    status = os.statvfs(path)
+    return (status.f_blocks - status.f_bfree) * status.f_frsize >> 10
 
 
 def _read_stat_fields(pid: int, file_name: str) -> list[bytes]:

@@ -1,17 +1,22 @@
 """The messages between a worker and a supervisor.
 
-The worker passes one end of a socket pair to the launcher, which forks a supervisor for it. The worker sends one
-Launch, and START_MESSAGE once a slot is free. The supervisor answers with one ProcessResult after every process of the
-command has ended. End of file from the worker, which its death also causes, makes the supervisor kill them.
+The worker passes one end of a socket pair to the launcher, which forks a supervisor for it.
+
+| The worker sends | The supervisor | and answers |
+| A Launch | stages the files and enters the sandbox, | None, or a ProcessResult if it cannot |
+| START_MESSAGE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
+| COLLECT_MESSAGE, after a success | hashes the outputs, | A Collection |
+
+End of file from the worker, which its death also causes, makes the supervisor stop and kill the command's processes.
 """
 
 import marshal
-from enum import IntEnum
 from typing import Literal, NamedTuple
 
 READY_MESSAGE = b"ready"
 INTERCEPTING_MESSAGE = b"intercepting"  # Replaces READY_MESSAGE if the supervisors intercept system calls.
-START_MESSAGE = b"s"
+START_MESSAGE, COLLECT_MESSAGE = b"s", b"c"
+LENGTH_BYTES = 8
 # The worker sends one of these with the descriptors. After the second, the launcher compares its /etc with the host's.
 FORK_MESSAGE, REFRESH_AND_FORK_MESSAGE = b"f", b"r"
 
@@ -29,12 +34,17 @@ GENERATED_CONFIGURATION = {
     "nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
 }
 
-# (kind, source on the host, destination in the sandbox). The source of a "symlink" is its target, and that of a "text"
-# is the content of a new file. A "mask" has none.
-Mount = tuple[Literal["read-only", "writable", "mask", "symlink", "text"], str, str]
+ROOT_NAME = "root"  # In an execution's directory, the subdirectory that holds everything that the command writes.
+OVERLAY_NAME = "overlay"  # Likewise, the overlay's workdir.
+TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
-FileIdentity = tuple[int, int]  # Device and inode.
-UNKNOWN_FILE = (0, 0)
+# (kind, source on the host, destination in the sandbox). The source of a "symlink" is its target. A "mask" has none.
+Mount = tuple[Literal["read-only", "mask", "symlink"], str, str]
+# A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
+# is a file's bytes, the path of a file that has them, or a link's target.
+Entry = tuple[str, int, bytes | str, int | None]
+# The fields of an OutputFile. Content that is not inline is in the execution's directory, named by its digest.
+CollectedFile = tuple[str, bytes, int, bool, bytes | None]
 
 Outcome = Literal[
     "exited",  # The script has exited, and so has every other process unless the script failed.
@@ -42,20 +52,11 @@ Outcome = Literal[
     "timeout",
     "memory",
     "idle",  # The script succeeded, but left processes that made no progress.
-    "blocked",  # The command was about to change a mounted input.
-    "interrupted",  # A signal may have made an intercepted call fail.
+    "not-staged",  # A read or write on the worker's disk failed.
     "no-sandbox",  # The host does not allow confinement.
     "not-started",
     "lost",  # The supervisor itself was killed.
 ]
-
-
-class InterceptionLevel(IntEnum):
-    """The most that is mounted in the working directory."""
-
-    NONE = 0
-    FILES = 1
-    DIRECTORIES = 2
 
 
 class Launch(NamedTuple):
@@ -67,7 +68,11 @@ class Launch(NamedTuple):
     memory_mb: int  # 0 means no limit.
     idle_timeout_s: float  # For the processes that outlive the script.
     mounts: list[Mount]  # In order. Empty for an unconfined command.
-    interception_level: int  # The value of a InterceptionLevel.
+    directory: str  # The execution's, on the host. The supervisor creates it.
+    entries: list[Entry]  # Below ROOT_NAME, parents first.
+    layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
+    outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.
+    inline_bytes: int = 0
 
 
 class ProcessResult(NamedTuple):
@@ -76,7 +81,6 @@ class ProcessResult(NamedTuple):
     exit_status: int | None = None  # Of the script; 128 + n after signal n.
     stdout_tail: bytes = b""
     stderr_tail: bytes = b""
-    blocked_file: FileIdentity = UNKNOWN_FILE
     duration_s: float = 0.0
     cpu_s: float = 0.0
     peak_memory_mb: float = 0.0
@@ -90,6 +94,13 @@ class ProcessResult(NamedTuple):
         return self.stderr_tail.decode(errors="replace")
 
 
-def encode_message(message: Launch | ProcessResult) -> bytes:
-    """Return what marshal.load decodes to the fields of message."""
-    return marshal.dumps(tuple(message))
+class Collection(NamedTuple):
+    files: list[CollectedFile]  # In path order.
+    violation: str = ""  # Why the outputs are invalid.
+    io_error: str = ""
+
+
+def encode_message(message: Launch | ProcessResult | Collection | None) -> bytes:
+    """Return the length of what marshal.loads decodes to the fields of message, and then that."""
+    data = marshal.dumps(tuple(message or ()))
+    return len(data).to_bytes(LENGTH_BYTES) + data

@@ -9,27 +9,61 @@ import signal
 import socket
 import sys
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
+from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept
 from forerun.worker.command.launcher.protocol import (
+    COLLECT_MESSAGE,
     INTERCEPTING_MESSAGE,
+    LENGTH_BYTES,
     READY_MESSAGE,
     REFRESH_AND_FORK_MESSAGE,
+    ROOT_NAME,
     START_MESSAGE,
-    InterceptionLevel,
+    Collection,
     Launch,
+    Outcome,
     ProcessResult,
     encode_message,
 )
 from forerun.worker.command.launcher.supervisor import Supervisor
+from forerun.worker.command.launcher.trees import create_tree
 
 _TIOCSCTTY = 0x540E
 _EXIT_DELAY_S = 0.025  # An exit unmounts the sandbox, which would compete for the CPU with the next command's start.
 _MAX_STARTING_COUNT = 4
 _START_TIMEOUT_S = 1.0  # A supervisor may be a stopped process.
 _SUSPEND_PERMIT, _RESUME_PERMIT = b"s", b"r"
+
+
+class _LaunchError(Exception):
+    """Its arguments are the leading fields of a ProcessResult."""
+
+
+class _Channel:
+    """A supervisor's connection to the worker."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.fd = connection.fileno()
+        self._connection = connection
+
+    def send_message(self, message: ProcessResult | Collection | None) -> None:
+        self._connection.sendall(encode_message(message))
+
+    def receive_bytes(self, size: int) -> bytearray:
+        data = bytearray()
+        while len(data) < size:
+            if not (part := self._connection.recv(size - len(data), socket.MSG_WAITALL)):
+                raise EOFError
+            data += part
+        return data
+
+    def raise_if_closed(self) -> None:
+        if _is_closed(self._connection):
+            raise EOFError
 
 
 class _StartLimiter:
@@ -139,41 +173,55 @@ def _serve_connection(
         os.set_inheritable(fd, False)
     if standard_fds and os.isatty(standard_fds[0]):
         fcntl.ioctl(standard_fds[0], _TIOCSCTTY)
+    channel = _Channel(connection)
+    collector = None
     try:
-        result = _run_command(connection, standard_fds, permit_fd, confinement, intercepts)
+        collector = _run_command(channel, standard_fds, permit_fd, confinement, intercepts)
+    except _LaunchError as error:
+        channel.send_message(ProcessResult(*error.args))
+    except EOFError:
+        pass
     except Exception as error:  # A supervisor has no stderr.
-        result = ProcessResult("lost", repr(error))
-    connection.sendall(encode_message(result))
+        channel.send_message(ProcessResult("lost", repr(error)))
     connection.shutdown(socket.SHUT_RDWR)
     time.sleep(_EXIT_DELAY_S)
+    if collector is not None:
+        collector.remove_files()
 
 
 def _run_command(
-    connection: socket.socket,
-    standard_fds: list[int],
-    permit_fd: int,
-    confinement: Confinement | None,
-    intercepts: bool,
-) -> ProcessResult:
-    try:
+    channel: _Channel, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
+) -> OutputCollector:
+    """Follow the protocol to its end, or raise EOFError where the worker leaves it."""
+    with _report_errors("no-sandbox"):
         if confinement is not None:
             confinement.create_sandbox()
-    except OSError as error:
-        return ProcessResult("no-sandbox", str(error))
-    os.write(permit_fd, _SUSPEND_PERMIT)  # The worker sends the Launch after staging, which can take minutes.
-    stream = connection.makefile("rb")
-    launch = Launch(*marshal.load(stream))
+    os.write(permit_fd, _SUSPEND_PERMIT)  # Staging can take minutes.
+    launch = Launch(*marshal.loads(channel.receive_bytes(int.from_bytes(channel.receive_bytes(LENGTH_BYTES)))))
+    with _report_errors("not-staged"):
+        staged_versions = create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, channel.raise_if_closed)
+        collector = OutputCollector(launch, staged_versions, channel.raise_if_closed)
     os.write(permit_fd, _RESUME_PERMIT)
-    try:
+    with _report_errors("no-sandbox"):
+        if confinement is not None:
+            confinement.mount_root(launch)
+    with _report_errors("not-started"):
         if confinement is not None:
             confinement.enter_sandbox(launch)
         os.close(permit_fd)
-        if standard_fds:  # A shell cannot be restarted, so a write to a mounted input fails instead.
-            launch = launch._replace(interception_level=InterceptionLevel.NONE)
-        supervisor = Supervisor(launch, connection.fileno(), Interceptor(launch) if intercepts else None)
-        if stream.read(len(START_MESSAGE)) != START_MESSAGE:
-            return ProcessResult("cancelled")
+        supervisor = Supervisor(launch, channel.fd, Interceptor(launch) if intercepts else None)
+        channel.send_message(None)
+        channel.receive_bytes(len(START_MESSAGE))
         supervisor.start_script(standard_fds)
+    channel.send_message(supervisor.wait_for_result())
+    channel.receive_bytes(len(COLLECT_MESSAGE))
+    channel.send_message(collector.collect_outputs())
+    return collector
+
+
+@contextmanager
+def _report_errors(outcome: Outcome) -> Iterator[None]:
+    try:
+        yield
     except (OSError, ValueError) as error:
-        return ProcessResult("not-started", str(error))
-    return supervisor.wait_for_result()
+        raise _LaunchError(outcome, str(error)) from error

@@ -12,7 +12,7 @@ from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.interception import Interceptor
 from forerun.worker.command.launcher.process_tree import ProcessTree
-from forerun.worker.command.launcher.protocol import UNKNOWN_FILE, FileIdentity, Launch, Outcome, ProcessResult
+from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
 
 _TAIL_BYTES = 4096
 _MAX_PIPE_BYTES = 1 << 20
@@ -29,10 +29,9 @@ class Supervisor:
         self._launch = launch
         self._worker_fd = worker_fd
         self._interceptor = interceptor
-        self._tree = ProcessTree()
+        self._tree = ProcessTree("/dev/shm" if launch.mounts else None)
         self._exit_status: int | None = None
         self._exited_at = 0.0
-        self._blocked_file: FileIdentity | None = None
         if os.getpid() != 1:
             linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
         self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
@@ -74,18 +73,18 @@ class Supervisor:
             self._kill_descendants()
         duration_s = time.monotonic() - self._started_at
         self._handle_events(timeout_s=0)
-        if outcome == "exited" and self._interceptor is not None and self._blocked_file is None:
-            self._interceptor.detect_lost_calls()
-            outcome = "interrupted" if self._interceptor.has_lost_call else outcome
+        if self._interceptor is not None:
+            os.close(
+                self._interceptor.fd
+            )  # From now on, an intercepted call of this process fails instead of blocking.
         usage = resource.getrusage(resource.RUSAGE_CHILDREN)
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
-            outcome if self._blocked_file is None else "blocked",
+            outcome,
             detail,
             self._exit_status,
             stdout_tail,
             stderr_tail,
-            self._blocked_file or UNKNOWN_FILE,
             round(duration_s, 6),
             round(usage.ru_utime + usage.ru_stime, 6),
             # Samples miss a short peak, and the kernel records only that of the largest process.
@@ -97,9 +96,7 @@ class Supervisor:
         measured_at = self._started_at
         limit_kb = launch.memory_mb * 1024 or math.inf
         detector = None
-        while self._reap_children() and self._blocked_file is None:
-            if self._interceptor is not None and self._interceptor.has_lost_call:
-                return "interrupted"
+        while self._reap_children():
             now = time.monotonic()
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
@@ -126,7 +123,7 @@ class Supervisor:
         ready_fds = dict(self._poller.poll(1000 * timeout_s))
         for fd in ready_fds.keys() - {self._worker_fd}:
             if self._interceptor is not None and fd == self._interceptor.fd:
-                self._blocked_file = self._blocked_file or self._interceptor.handle_call()
+                self._interceptor.handle_call()
             elif not ready_fds[fd] & select.POLLIN:
                 self._poller.unregister(fd)
             elif fd in self._tails:

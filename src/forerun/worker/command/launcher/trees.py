@@ -1,0 +1,102 @@
+"""Creates and deletes directory trees. All functions block, and check_cancellation interrupts one by raising."""
+
+import fcntl
+import os
+import stat
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from forerun.worker.command.launcher.protocol import Entry
+
+# A smaller file is always copied. That costs less than an overlay's layer, or than the flush that a reflink needs.
+MIN_SHARED_BYTES = 4 << 20
+
+_COPY_CHUNK_BYTES = 64 << 20
+_FICLONE = 0x4004_9409
+_DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
+
+StagedVersion = tuple[int, int, int, int]  # Inode, size, mode and mtime_ns.
+
+
+def get_staged_version(status: os.stat_result) -> StagedVersion:
+    return status.st_ino, status.st_size, status.st_mode, status.st_mtime_ns
+
+
+def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[], None]) -> dict[str, StagedVersion]:
+    """Create the directory root with entries, whatever the umask is. Return their versions by name."""
+    os.makedirs(root)
+    for name, mode, content, _ in entries:
+        check_cancellation()
+        path = f"{root}/{name}"
+        if stat.S_ISLNK(mode):
+            os.symlink(content, path)
+            continue
+        if stat.S_ISDIR(mode):
+            os.mkdir(path)
+        else:
+            write_file(path, content, check_cancellation)
+        os.chmod(path, stat.S_IMODE(mode))
+    return date_entries(root, entries)
+
+
+def date_entries(root: str, entries: list[Entry]) -> dict[str, StagedVersion]:
+    """Set the modification times. Access times are the present, because sites purge scratch space by them."""
+    now_ns = time.time_ns()
+    versions = {}
+    for name, _, _, mtime_ns in entries:
+        if mtime_ns is not None:
+            os.utime(path := f"{root}/{name}", ns=(now_ns, mtime_ns), follow_symlinks=False)
+            versions[name] = get_staged_version(os.lstat(path))
+    return versions
+
+
+def write_file(
+    path: str, content: bytes | str, check_cancellation: Callable[[], None], dir_fd: int | None = None
+) -> None:
+    """Create a file. If content is a string, it is the path of a file that has the bytes."""
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644, dir_fd=dir_fd)
+    try:
+        if isinstance(content, str):
+            with open(content, "rb", buffering=0) as source:
+                _copy_content(source.fileno(), fd, check_cancellation)
+        else:
+            while content:
+                content = content[os.write(fd, content) :]
+    finally:
+        os.close(fd)
+
+
+def _copy_content(source_fd: int, destination_fd: int, check_cancellation: Callable[[], None]) -> None:
+    if os.fstat(source_fd).st_size >= MIN_SHARED_BYTES and clone_file(source_fd, destination_fd):
+        return
+    while os.sendfile(destination_fd, source_fd, None, _COPY_CHUNK_BYTES):
+        check_cancellation()
+
+
+def clone_file(source_fd: int, destination_fd: int) -> bool:
+    """Make a reflink, and return whether the filesystem could."""
+    with suppress(OSError):
+        fcntl.ioctl(destination_fd, _FICLONE, source_fd)
+        return True
+    return False
+
+
+def remove_directory(path: str, dir_fd: int | None = None) -> None:
+    """Delete a tree without following symbolic links. Raises OSError or RecursionError."""
+    with suppress(OSError):  # An empty directory need not be readable.
+        return os.rmdir(path, dir_fd=dir_fd)
+    try:
+        fd = os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
+    except PermissionError:
+        os.chmod(path, stat.S_IRWXU, dir_fd=dir_fd)
+        fd = os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
+    try:
+        for entry in list(os.scandir(fd)):
+            if entry.is_dir(follow_symlinks=False):
+                remove_directory(entry.name, fd)
+            else:
+                os.unlink(entry.name, dir_fd=fd)
+    finally:
+        os.close(fd)
+    os.rmdir(path, dir_fd=dir_fd)

@@ -1,0 +1,145 @@
+"""Lists what a working directory holds, with the same times on every worker. See journal/command-timestamps.md."""
+
+import stat
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+from forerun.job.format.directories import resolve_directory
+from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation, iterate_ancestors
+from forerun.job.format.spec import ExternalDirectory, ExternalFile
+from forerun.messages.worker import ErrorKind
+from forerun.outputs import FileSet
+from forerun.worker.command.launcher.protocol import Entry
+from forerun.worker.command.launcher.trees import MIN_SHARED_BYTES
+from forerun.worker.request import ExecutionError
+
+DIRECTORY_MODE = stat.S_IFDIR | 0o755
+FILE_MODES = {False: stat.S_IFREG | 0o644, True: stat.S_IFREG | 0o755}  # By whether the file is executable.
+
+_NS_PER_S = 10**9
+_LEVEL_INTERVAL_NS = 10**6  # Less than any command takes, so that no input is dated in the future.
+_INODE_COST_BYTES = 16 << 10  # Creating and deleting an inode takes about as long as copying this much.
+_INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
+
+
+class StagedFile(NamedTuple):
+    """A regular file, a directory or a symbolic link."""
+
+    name: str  # In the working directory; empty for that itself.
+    mode: int
+    mtime_ns: int
+    data: bytes | None = b""  # The content or the link's target; None if a blob has the content.
+    digest: bytes = b""
+    size: int = 0
+
+    @property
+    def is_large(self) -> bool:
+        return self.size >= MIN_SHARED_BYTES
+
+
+class DirectoryLayout:
+    """The entries of an external directory, summarized so that an execution need not visit each."""
+
+    def __init__(self, directory: ExternalDirectory, manifest_blob: bytes) -> None:
+        manifest = resolve_directory(directory, manifest_blob)
+        files = add_parents(list_external_files(manifest.files, manifest.mtimes_ns))
+        files = [file for file in files if len(file.name) >= len(directory.name)]
+        self.directory = directory
+        self.root = files[0]
+        self.latest_mtime_ns = max(file.mtime_ns for file in files)
+        self.large_files = [file for file in files if file.is_large]
+        self.other_files = [file for file in files if not file.is_large]
+        self.has_many_files = sum(file.size + _INODE_COST_BYTES for file in self.other_files) >= MIN_SHARED_BYTES
+        self.large_sources = [file for file in manifest.files if file.size >= MIN_SHARED_BYTES]
+        self.small_sources = [file for file in manifest.files if file.size < MIN_SHARED_BYTES and not file.is_directory]
+
+
+def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, int]) -> list[StagedFile]:
+    staged = {name: StagedFile(name, DIRECTORY_MODE, mtime_ns) for name, mtime_ns in mtimes_ns.items()}
+    for file in files:
+        name = _check_path(file.name.removesuffix("/"))
+        if file.link_target is not None:
+            staged[name] = StagedFile(name, stat.S_IFLNK, mtimes_ns[name], file.digest)
+        elif not file.is_directory:
+            staged[name] = StagedFile(name, FILE_MODES[file.executable], mtimes_ns[name], None, file.digest, file.size)
+    return list(staged.values())
+
+
+def list_input_files(
+    inputs: Sequence[FileSet], levels: Sequence[int], submitted_at: float, latest_external_ns: int
+) -> list[StagedFile]:
+    """Date each input's files from the submission by its level, and after latest_external_ns unless that is later."""
+    submission_ns = round(submitted_at * _NS_PER_S)
+    files = []
+    for file_set, level in zip(inputs, levels or [0] * len(inputs), strict=True):
+        prefix = f"{INPUTS_DIRECTORY}/{_check_path(file_set.task_id)}"
+        mtime_ns = submission_ns + level * _LEVEL_INTERVAL_NS
+        if not file_set.files:
+            files.append(StagedFile(prefix, DIRECTORY_MODE, mtime_ns))
+        for file in file_set.files:
+            name = f"{prefix}/{_check_path(file.path.removesuffix('/'))}"
+            mode = DIRECTORY_MODE if file.is_directory else FILE_MODES[file.executable]
+            size = file.size if file.data is None else len(file.data)
+            files.append(StagedFile(name, mode, mtime_ns, file.data, b"" if file.is_directory else file.digest, size))
+    return _separate_equal_sizes(files, submission_ns - latest_external_ns)
+
+
+def _separate_equal_sizes(files: list[StagedFile], available_ns: int) -> list[StagedFile]:
+    """Date different files of one size a second apart, or rsync and Python's filecmp would take them for equal.
+
+    Times move only into the past, by less than available_ns if that is positive, and levels keep their order.
+    """
+    if len({file.size for file in files}) == len(files):
+        return files
+    files.sort(key=_get_age_order, reverse=True)
+    step_counts = []
+    step_count = 0
+    digests_by_size: dict[int, bytes] = {}  # Of the files with the present step_count.
+    for file in files:
+        if file.digest and digests_by_size.setdefault(file.size, file.digest) != file.digest:
+            step_count, digests_by_size = step_count + 1, {file.size: file.digest}
+        step_counts.append(step_count)
+    step_ns = min(_NS_PER_S, available_ns // (step_count + 1)) if available_ns > 0 else _NS_PER_S
+    return [
+        file._replace(mtime_ns=file.mtime_ns - count * step_ns) for file, count in zip(files, step_counts, strict=True)
+    ]
+
+
+def _get_age_order(file: StagedFile) -> tuple[int, str, bool, str]:
+    """A companion, such as x.bai or x.bam.md5, is never older than x.bam."""
+    root, _, suffix = file.name.rpartition("/")[2].rpartition(".")
+    return file.mtime_ns, root or suffix, suffix in _INDEX_SUFFIXES, file.name
+
+
+def add_parents(files: Iterable[StagedFile]) -> list[StagedFile]:
+    """Return files and the directories above them, parents first. Each added one is as old as its newest entry."""
+    files_by_name: dict[str, StagedFile] = {}
+    parent_mtimes: dict[str, int] = {}
+    for file in files:
+        if (other := files_by_name.setdefault(file.name, file)) is not file and {other.mode, file.mode} != {
+            DIRECTORY_MODE
+        }:
+            raise _build_collision_error(file.name)
+        for name in (*iterate_ancestors(file.name), ""):
+            parent_mtimes[name] = max(parent_mtimes.get(name, file.mtime_ns), file.mtime_ns)
+    for name, mtime_ns in parent_mtimes.items():
+        if files_by_name.setdefault(name, StagedFile(name, DIRECTORY_MODE, mtime_ns)).mode != DIRECTORY_MODE:
+            raise _build_collision_error(name)
+    return [files_by_name[name] for name in sorted(files_by_name)]
+
+
+def list_directory_entries(paths: Iterable[str]) -> list[Entry]:
+    """Return the entries that create the absolute paths of a sandbox as directories."""
+    names = {name for path in paths for name in iterate_ancestors(f"{path[1:]}/")}
+    return [(name, DIRECTORY_MODE, b"", None) for name in sorted(names)]
+
+
+def _build_collision_error(name: str) -> ExecutionError:
+    return ExecutionError(ErrorKind.PERMANENT, f"the files of two inputs collide at {name!r}")
+
+
+def _check_path(path: str) -> str:
+    """Return path if it is a safe relative path. Input paths come from other workers, which may be faulty."""
+    if violation := find_path_violation(path):
+        raise ExecutionError(ErrorKind.PERMANENT, f"input path {path!r} {violation}")
+    return path

@@ -1,0 +1,102 @@
+"""The immutable directory trees that concurrent executions share: large inputs, and unpacked images."""
+
+import asyncio
+import itertools
+import math
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from forerun.blocking import run_blocking
+from forerun.worker.cache.blob_files import BlobCopy, BlobFiles
+from forerun.worker.command.directory import remove_tree
+
+IDLE_TIMEOUT_S = 30.0
+
+
+@dataclass(eq=False)
+class SharedTree:
+    path: Path  # The function that builds the tree creates this directory.
+    sources: dict[bytes, BlobCopy]  # The tree is valid while the cache has these.
+    idle_timeout_s: float
+    lent_paths: dict[bytes, str] = field(default_factory=dict)  # Of those sources whose own files are in the tree.
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # Held while the tree is built.
+    created_at: float = field(default_factory=time.monotonic)
+    is_built: bool = False
+    user_count: int = 0
+    expires_at: float = 0.0
+
+
+class SharedTrees:
+    """Builds each tree once, below root. Only the event loop calls its methods."""
+
+    def __init__(self, blobs: BlobFiles, root: Path) -> None:
+        self._blobs = blobs
+        self._root = root
+        self._trees: dict[Hashable, SharedTree] = {}
+        self._retired_trees: list[SharedTree] = []  # No further execution gets one of these.
+        self._numbers = itertools.count()
+
+    def __len__(self) -> int:
+        return len(self._trees) + len(self._retired_trees)
+
+    @asynccontextmanager
+    async def hold_tree(
+        self,
+        key: Hashable,
+        digests: Iterable[bytes],
+        build: Callable[[SharedTree], Awaitable[None]],
+        is_kept: bool = False,
+    ) -> AsyncIterator[SharedTree]:
+        """Yield the tree of key, which is made from the held blobs digests. Unless is_kept, it expires when idle."""
+        if key in self._trees and not self._is_valid(self._trees[key]):
+            self._retired_trees.append(self._trees.pop(key))
+        if (tree := self._trees.get(key)) is None:
+            path, timeout_s = self._root / f"tree-{next(self._numbers)}", math.inf if is_kept else IDLE_TIMEOUT_S
+            tree = self._trees[key] = SharedTree(path, self._blobs.get_copies(digests), timeout_s)
+        tree.user_count += 1
+        try:
+            async with tree.lock:
+                if not tree.is_built:
+                    await self._build_tree(tree, build)
+            yield tree
+        finally:
+            tree.user_count -= 1
+            tree.expires_at = time.monotonic() + tree.idle_timeout_s if tree.is_built else 0.0
+
+    def retire_trees(self) -> None:
+        """Have every tree built again before its next use."""
+        self._retired_trees += self._trees.values()
+        self._trees.clear()
+
+    async def remove_unused_trees(self, is_forced: bool = False) -> None:
+        """Delete the trees without a user that have expired or are invalid, or all of them if is_forced."""
+        now = time.monotonic()
+        for key, tree in list(self._trees.items()):
+            if not tree.user_count and (is_forced or now >= tree.expires_at or not self._is_valid(tree)):
+                self._retired_trees.append(self._trees.pop(key))
+        if unused_trees := [tree for tree in self._retired_trees if not tree.user_count]:
+            self._retired_trees = [tree for tree in self._retired_trees if tree.user_count]
+            await run_blocking(self._delete_trees, unused_trees)
+
+    def _is_valid(self, tree: SharedTree) -> bool:
+        """The cache hashes its own files, but no copy of one, so suspecting a blob must replace its copies."""
+        return self._blobs.get_copies(tree.sources) == tree.sources and all(
+            copy.suspected_at < tree.created_at or digest in tree.lent_paths for digest, copy in tree.sources.items()
+        )
+
+    async def _build_tree(self, tree: SharedTree, build: Callable[[SharedTree], Awaitable[None]]) -> None:
+        try:
+            await build(tree)
+        except BaseException:
+            await run_blocking(self._delete_trees, [tree])
+            raise
+        tree.is_built = True
+
+    def _delete_trees(self, trees: list[SharedTree]) -> None:
+        for tree in trees:
+            while tree.lent_paths:
+                self._blobs.reclaim_file(*tree.lent_paths.popitem())
+            remove_tree(tree.path)

@@ -1,0 +1,38 @@
+"""The command with which a worker tries a staging method at start-up."""
+
+import os
+from pathlib import Path
+from tempfile import TemporaryFile
+
+from forerun.errors import InvalidInputError
+from forerun.worker.command.launcher.protocol import Entry
+from forerun.worker.command.launcher.trees import clone_file
+from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES
+from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, StagingMethod
+
+METHOD_VARIABLE = "FORERUN_STAGING"
+
+TRIAL_ENTRIES: list[Entry] = [
+    *((name, DIRECTORY_MODE, b"", None) for name in (TASK_DIRECTORY, WORKING_DIRECTORY, f"{WORKING_DIRECTORY}/input")),
+    (f"{WORKING_DIRECTORY}/input/file", FILE_MODES[True], b"", None),
+]
+TRIAL_SCRIPT = """
+fail() { echo "in the worker's data directory, a command cannot $1" >&2; exit 1; }
+[[ -x input/file ]] || fail 'execute files, probably because it is mounted noexec'
+[[ ! -e input/FILE ]] || fail 'tell names apart by case'
+echo >> input/file || fail 'change an input'
+ln input/file /tmp/link || fail 'make hard links'
+rm -r input && mkdir input && [[ ! -e input/file ]] || fail 'replace a directory'
+"""
+
+
+def list_candidate_methods(scratch_root: Path) -> list[StagingMethod]:
+    """Return the methods to try, in order. Blocks."""
+    if name := os.environ.get(METHOD_VARIABLE):
+        if name not in list(StagingMethod):
+            raise InvalidInputError(f"{METHOD_VARIABLE} is {name!r}; expected one of {', '.join(StagingMethod)}")
+        return [StagingMethod(name)]
+    with TemporaryFile(dir=scratch_root) as source, TemporaryFile(dir=scratch_root) as destination:
+        os.write(source.fileno(), b"x")
+        has_reflinks = clone_file(source.fileno(), destination.fileno())
+    return [method for method in StagingMethod if has_reflinks or method is not StagingMethod.REFLINK]

@@ -1,0 +1,5 @@
+"""On a worker's PYTHONPATH, this makes every nonempty file a lower layer, as only large ones otherwise are."""
+
+from forerun.worker.command.launcher import trees
+
+trees.MIN_SHARED_BYTES = 1
