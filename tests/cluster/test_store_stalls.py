@@ -1,6 +1,15 @@
-"""Stalled disks and the crash of a minority need no operator, and `recover` can exclude a store whose disk hangs."""
+"""Stalled disks and the crash of a minority need no operator, and `recover` can exclude a store whose disk hangs.
 
+For longer runs with other seeds: python -m tests.cluster.test_store_stalls STORE_COUNT SEED ROUND_COUNT
+"""
+
+import asyncio
+import random
+import signal
+import sys
+import tempfile
 from contextlib import suppress
+from pathlib import Path
 
 import psutil
 import pytest
@@ -90,3 +99,40 @@ async def test_recover_accepts_a_store_that_answers_but_whose_disk_hangs(tmp_pat
         stall_paths["store-0"].unlink()
         await cluster.wait_until_ready()
         await writer.check_log()
+
+
+@run_async
+async def test_minority_fails_at_random_steps_of_a_cold_start(tmp_path):
+    await run_random_rounds(tmp_path, store_count=3, seed=3, round_count=3)
+
+
+async def run_random_rounds(directory, store_count, seed, round_count):
+    """Every member stops, and soon a minority is paused, or killed to return with any disk."""
+    generator = random.Random(seed)
+    async with run_stores(directory, store_count) as cluster, run_load(cluster) as writers:
+        for _ in range(round_count):
+            victims = generator.sample(cluster.stores, store_count // 2)
+            fault = generator.choice(["pause", "crash", "old disk", "empty disk"])
+            images = {name: cluster.copy_disk(name) if fault == "old disk" else None for name in victims}
+            await wait_for_appends(writers)
+            for process in filter(None, list(map(cluster.get_etcd_process, cluster.stores))):
+                with suppress(psutil.NoSuchProcess):
+                    process.kill()
+            await asyncio.sleep(generator.uniform(0, 1) ** 2)
+            cluster.signal_nodes(signal.SIGSTOP, *victims)
+            if fault != "pause":
+                await cluster.kill_stores(*victims)
+            await wait_for_appends(writers)
+            if fault == "pause":
+                cluster.signal_nodes(signal.SIGCONT, *victims)
+            else:
+                for name in victims if fault != "crash" else ():
+                    cluster.replace_disk(name, images[name])
+                cluster.start_nodes(*victims)
+            await asyncio.sleep(1)  # A store that was paused may still call itself ready.
+            await cluster.wait_until_ready()
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        run_async(run_random_rounds)(Path(temporary_directory), *map(int, sys.argv[1:]))

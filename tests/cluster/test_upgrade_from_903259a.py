@@ -1,6 +1,7 @@
 """What the release 903259a stored opens whole. fixtures/write_903259a_stores.py describes it."""
 
 import json
+import shutil
 import tarfile
 from contextlib import closing
 from pathlib import Path
@@ -8,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from forerun import Client
+from forerun.sink.backup_directory import BackupDirectory
 from tests.cluster.fixtures.write_903259a_stores import (
     STORED_JOBS,
     WIDE_TASK_CPUS,
@@ -20,6 +22,11 @@ from tests.harness.support import read_ledger, run_forerun, wait_until
 
 REPORT_FIELDS = ["name", "state", "priority", "submitted_at", "failures"]
 REPORT_FIELDS += [f"{name}_count" for name in ("task", "committed", "failed", "blocked", "reused", "released_group")]
+
+
+def extract_archive(directory):
+    with tarfile.open(Path(__file__).with_name("fixtures") / "903259a-stores.tar.xz") as archive:
+        archive.extractall(directory, filter="data")
 
 
 def project_fields(actual, expected):
@@ -69,9 +76,9 @@ def check_finished_job(client, job_id, directory):
 @pytest.mark.parametrize("source", ["data directories", "backup"])
 def test_jobs_open_whole_and_finish_with_the_same_results(tmp_path, source):
     create_tool_directory()
-    with tarfile.open(Path(__file__).with_name("fixtures") / "903259a-stores.tar.xz") as archive:
-        members = [each for each in archive if source != "backup" or not each.name.startswith("data")]
-        archive.extractall(tmp_path, members, filter="data")
+    extract_archive(tmp_path)
+    if source == "backup":
+        shutil.rmtree(tmp_path / "data")
     with (
         closing(ProcessCluster(tmp_path, LoopbackNetwork(), 3, 1)) as cluster,
         Client(cluster.config_directory) as client,
@@ -98,3 +105,21 @@ def test_jobs_open_whole_and_finish_with_the_same_results(tmp_path, source):
             verify_export(tmp_path / name)
         assert not any("damage" in store.detail for store in client.get_status().stores)
         cluster.check_logs()
+
+
+def test_salvage_of_damaged_data_directories_equals_the_backup(tmp_path):
+    def load_jobs(name):
+        backup = BackupDirectory(tmp_path / name)
+        jobs = (backup.load_job(digest) for _, digest in backup.read_index(backup.list_numbers()[-1]))
+        return [(job.image.assignment.job, job.image.pin_sets, job.segments, set(blobs)) for job, blobs in jobs]
+
+    extract_archive(tmp_path)
+    copy, *others = sorted((tmp_path / "data").iterdir())
+    for path in copy.glob("blobs/groups/*/*"):
+        path.write_bytes(path.read_bytes().replace(b"reads of a", b"reads of A"))
+    arguments = "salvage", copy, tmp_path / "salvaged"
+    assert "no job with the id 'deleted'" in run_forerun(*arguments, "--job=deleted", expected_status=2).stderr
+    assert "no file named records" in run_forerun("salvage", tmp_path, expected_status=2).stderr
+    assert "--blobs-from" in run_forerun(*arguments, expected_status=2).stderr
+    run_forerun(*arguments, *(f"--blobs-from={other}" for other in others))
+    assert load_jobs("salvaged") == load_jobs("backup")

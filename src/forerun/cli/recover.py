@@ -10,7 +10,7 @@ import typer
 from forerun.cli.options import ClusterOption
 from forerun.cli.output import format_table, format_time, print_lines
 from forerun.config import ClusterConfig, load_cluster_config
-from forerun.errors import InvalidInputError
+from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.client import SinkClient
 from forerun.sink.pool import StorePool
@@ -78,7 +78,10 @@ def salvage_copy(
     if directory is None:
         asyncio.run(_print_jobs(sink))
     else:
-        summary = asyncio.run(back_up_sink(sink, directory))
+        try:
+            summary = asyncio.run(back_up_sink(sink, directory))
+        except BlobUnavailableError as error:  # No cluster is involved, so exit status 3 would mislead.
+            raise InvalidInputError(str(error)) from None
         print(f"wrote backup {summary.number} with {format_quantity(summary.job_count, 'job')}")
 
 

@@ -8,14 +8,17 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.store.ordering import startup
 from forerun.store.ordering.position import Head, LegacyLog, PositionTracker, rank_heads
 from forerun.store.ordering.startup import (
+    Join,
     MemberReport,
     Propose,
     StartGeneration,
     Wait,
+    Withdraw,
     decide_admission,
     decide_start,
     should_stop,
@@ -244,6 +247,27 @@ def test_exclusion_never_leaves_a_minority_and_sinks_are_never_mixed():
     assert isinstance(decide_start("a", {"a": report, "b": None, "c": None}, "bc"), Wait)
     foreign = MemberReport("stopped", Head(2, records_hash=b"\1"))
     assert "different clusters" in decide_start("a", {"a": report, "b": report, "c": foreign}).reason
+
+
+def test_restarted_store_joins_a_minority_only_if_no_majority_can_have_left_it():
+    proposer = MemberReport("running", generation=2, sink_id=1, has_quorum=True, knows_promises=True, is_current=True)
+    restarted = MemberReport("stopped", create_head(1, b""), promised_generation=2)
+
+    def decide_step(own, third):
+        return decide_start("b", {"a": proposer, "b": own, "c": third})
+
+    for third in (None, MemberReport("inspecting"), replace(restarted, promised_generation=3)):
+        assert isinstance(decide_step(restarted, third), Wait)
+        assert isinstance(decide_step(replace(restarted, knows_promises=True), third), Join)
+    assert isinstance(decide_step(restarted, restarted), Join)
+
+
+def test_store_withdraws_its_support_before_it_returns_to_an_earlier_generation():
+    serving = dict.fromkeys("abc", MemberReport("running", generation=1, sink_id=1, has_quorum=True))
+    supporter = MemberReport("stopped", create_head(1, b""), promised_generation=2, proposal_id=7, knows_promises=True)
+    assert decide_start("d", {**serving, "d": supporter, "e": None}) == Withdraw()
+    supporter = startup.apply_decision(supporter, Withdraw(), 0)
+    assert isinstance(decide_start("d", {**serving, "d": supporter, "e": None}), Join)
 
 
 def test_learner_is_removed_only_once_its_store_has_stopped_joining():

@@ -131,7 +131,6 @@ class Supervisor:
         async def serve_with_majority() -> NoReturn:
             await majority_reached.wait()
             self._exchange.update_report(failure_count=0, may_bootstrap=False)
-            self._exchange.chosen_head = None
             await serve()
 
         async def monitor_and_report_stop() -> str:
@@ -157,6 +156,7 @@ class Supervisor:
             if has_flushed := not self._records.last_error:
                 exchange.update_report(is_current=True)
             if self.has_majority:
+                exchange.chosen_head = None
                 if majority_reached.is_set() and not had_majority:
                     exchange.excluded_stores.clear()  # The outage has ended without a cold start.
                 if has_flushed:
