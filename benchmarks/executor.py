@@ -8,7 +8,6 @@ python -m benchmarks.executor slot      # commands like those of `lab` back to b
 
 import argparse
 import asyncio
-import math
 import os
 import statistics
 import subprocess
@@ -123,7 +122,7 @@ def measure_mount(harness: Harness, root: Path) -> None:
 
     def read_fingerprint() -> None:
         fingerprints.update(
-            harness.runner.run(harness.workers[-1].executor.get_mount_fingerprints([str(root)])).values()
+            harness.runner.run(harness.workers[-1].executor.read_tool_versions([str(root)], repeat_count=1)).values()
         )
 
     time.sleep(1)  # Digests of newer files are not saved.
@@ -148,8 +147,7 @@ def measure_mounts(harness: Harness) -> None:
             path.parent.mkdir(parents=True, exist_ok=True)
             with open(path, "wb") as file:
                 file.truncate(size)
-        with patch("forerun.worker.mounts.monitor.MIN_REHASH_DELAY_S", math.inf):  # Repeated queries suggest a misread.
-            measure_mount(harness, root)
+        measure_mount(harness, root)
 
 
 def main() -> None:

@@ -1,8 +1,17 @@
 """Text for terminals: quantities, and the escaping of users' ids, paths and stderr."""
 
+from collections.abc import Collection
+
+MAX_NAME_COUNT = 10
+
 
 def format_quantity(count: int, noun: str) -> str:
     return f"{count:,} {noun}" if count == 1 else f"{count:,} {noun}s"
+
+
+def join_names(names: Collection[str]) -> str:
+    listed = ", ".join(sorted(names)[:MAX_NAME_COUNT])
+    return listed if len(names) <= MAX_NAME_COUNT else f"{listed} and {len(names) - MAX_NAME_COUNT} others"
 
 
 def escape_text(text: str) -> str:

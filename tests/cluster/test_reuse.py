@@ -80,7 +80,7 @@ def test_bad_sample_is_omitted_then_fixed_and_joined_by_a_late_one(client, tmp_p
 
 
 def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
-    (tmp_path / "no-bash.tar").write_bytes(create_image([create_tar({"file": b""})]))
+    (tmp_path / "s390x.tar").write_bytes(create_image([create_tar({"bin/bash": b""})], architectures=["s390x"]))
     samples = [
         {"id": "timeout", "command": "sleep 60", "timeout_s": 0.1},
         {"id": "killed", "command": "kill -KILL $$"},
@@ -88,7 +88,7 @@ def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
         {"id": "nfs", "command": "echo 'cat: reads: Stale file handle' >&2; exit 1"},
         {"id": "tool", "command": "missing-tool"},
         {"id": "quiet-tool", "command": "missing-tool 2> /dev/null"},
-        {"id": "image", "command": "true", "image": "no-bash.tar"},
+        {"id": "image", "command": "true", "image": "s390x.tar"},
         {"id": "exit", "command": "timeout 0.1 sleep 60"},
     ]
     cohorts = [
@@ -165,8 +165,32 @@ def test_changed_mount_prevents_reuse(client, tmp_path):
 
     (mount / "genome").write_text("ACGA")
 
-    assert [each.reason for each in client.preview_reuse(job, first).reasons] == ["mounts"]
+    (reason,) = client.preview_reuse(job, first).reasons
+    assert reason.reason == "mounts" and reason.details[0].startswith(f"{mount}/genome differs on worker-")
     assert [each.read_text() for each in client.iterate_results(run_job(client, job, first)[0])] == ["ACGA"]
+
+
+def test_use_of_a_mount_and_a_new_tag_or_timeout_do_not_prevent_reuse(client, tmp_path):
+    mount = tmp_path / "environment"
+    for name in "lib", "bin":
+        (mount / name).mkdir(parents=True)
+        (mount / name / "tool.py").write_text(name)
+
+    def create_job(tag, timeout_s, archive_format, **process):
+        (tmp_path / "image.tar").write_bytes(create_image([create_base_layer()], archive_format, tag, **process))
+        job = Job("night", mounts=[mount], image=tmp_path / "image.tar")
+        job.add_command("read", "cat {path}/*/*.py > out", path=str(mount), outputs="out", timeout_s=timeout_s)
+        return job
+
+    first, _ = run_job(client, create_job("lab/tool:1", 100, "docker"))
+    assert client.explain_task(first, "read").tools.image_tag == "lab/tool:1"
+    (mount / "lib/__pycache__").mkdir()
+    (mount / "lib/__pycache__/tool.pyc").touch()
+    (tmp_path / "link").hardlink_to(mount / "bin/tool.py")
+
+    assert run_job(client, create_job("lab/tool:stable", 200, "oci"), first)[1] == set()
+    changed_job = create_job("lab/tool:1", 100, "docker", Env=["A=1"])
+    assert [each.reason for each in client.preview_reuse(changed_job, first).reasons] == ["image"]
 
 
 def test_changes_that_keep_the_fingerprint_of_a_mount_prevent_reuse(client, tmp_path):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from forerun.errors import FencedError, InvalidInputError
 from forerun.net.tls import Role
 from forerun.sink import protocol
-from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry
+from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, PinTools
 from forerun.sink.records import Assignment, CommitBatch, Ownership, PartitionSummary, PinSet
 from forerun.store import commands, tables
 from forerun.store.metadata import MAX_PAGE_BYTES, MAX_PAGE_ENTRIES
@@ -54,15 +54,15 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
             return (await scheduler.watch_assignments(0)).jobs[0].mount_fingerprints
 
         job = await cluster.submit_job("job")
-        await scheduler.pin_mounts(job, {"/tools": b"first"})
-        await scheduler.pin_mounts(job, {"/tools": b"second"})
+        await scheduler.pin_tools(PinTools(job, [{"/tools": b"first"}]))
+        await scheduler.pin_tools(PinTools(job, [{"/tools": b"second"}]))
         await client.cancel_job("job")
         assert (await scheduler.watch_assignments(0)).resumable_keys == [job.key]
         writer = await cluster.claim_partition(await client.retry_job("job"))
         assert await get_fingerprints() == {"/tools": b"first"}
 
         assert await client.retry_job("job", accept_changed_mounts=True) == replace(job, run=3)
-        await scheduler.pin_mounts(writer.job, {"/tools": b"from an earlier run"})
+        await scheduler.pin_tools(PinTools(writer.job, [{"/tools": b"from an earlier run"}]))
         assert await get_fingerprints() == {}
         with pytest.raises(FencedError, match="run 2 has ended"):
             await writer.append_batch()
@@ -140,7 +140,7 @@ async def restore_copy(cluster, job, job_id, summaries, pin_sets):
 @run_async
 async def test_job_with_many_pins_and_shared_groups_is_restored(tmp_path):
     async with run_stores(tmp_path) as cluster:
-        pin_sets = {"/mount": PinSet(b"id", b"".join(sorted(os.urandom(16) for _ in range(90_000))))}
+        pin_sets = {"": PinSet(b"".join(sorted(os.urandom(16) for _ in range(90_000))))}
         summaries = [PartitionSummary(committed_count=7, shared_groups=os.urandom(25_000))] * 32
         image = await restore_copy(cluster, await cluster.submit_job("job"), "copy", summaries, pin_sets)
         assert image.pin_sets == pin_sets and {each.committed_count for each in image.summaries} == {7}
@@ -151,6 +151,6 @@ async def test_job_with_many_pins_and_shared_groups_is_restored(tmp_path):
 async def test_job_that_was_saved_without_its_pins_does_not_get_an_older_copy_of_them(tmp_path):
     async with run_stores(tmp_path) as cluster:
         job, summaries = await cluster.submit_job("job"), [PartitionSummary()]
-        await restore_copy(cluster, job, "saved earlier", summaries, {"/mount": PinSet(b"id", bytes(16))})
-        image = await restore_copy(cluster, job, "saved later", summaries, {"/mount": PinSet(b"id", None)})
-        assert image.pin_sets["/mount"].id != b"id"
+        await restore_copy(cluster, job, "saved earlier", summaries, {"/mount": PinSet(bytes(16))})
+        image = await restore_copy(cluster, job, "saved later", summaries, {"/mount": PinSet(None)})
+        assert image.pin_sets == {"": PinSet(None)}

@@ -2,12 +2,19 @@
 
 from msgspec.structs import replace
 
+from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
+from forerun.sink.records import CommandRecord
+from forerun.tools.names import ABSENT, PROGRAM, is_mount
+from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs
 
 HANG_DURATION_S = 1e9
+PROGRAM_TOOL = f"{PROGRAM}/usr/bin/tool"
+REFERENCE_VERSION = b"v1"  # The checker takes the outputs of any other version for wrong ones.
+BROKEN_VERSION = b"broken"
 COLLECTION_DURATION_S = 0.0005
 
 
@@ -27,6 +34,7 @@ class Executor:
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
         self.mount_fingerprint = b"v1"
+        self.program_version = None  # If set, every command runs PROGRAM_TOOL, and its output shows this version.
         self._cluster = cluster
         self._rng = cluster.loop.rng
         self._worker_name = worker_name
@@ -71,12 +79,31 @@ class Executor:
         self.release_pins([])
 
     def run_request(self, request, role, slowdown):
-        """A routine that returns (output, input digest) or raises ExecutionError."""
+        """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
+        is_command = isinstance(request.spec, CommandSpec)
+        tools = [*request.settings.mounts, *[PROGRAM_TOOL] * bool(self.program_version)] * is_command
+        record = None
+        if tools or (is_command and self.program_version == ABSENT):
+            record = CommandRecord(
+                0, 0, 0, b"", b"", b"", 0, tool_set=encode_tool_set(ToolSet(self.get_tool_versions(tools)))
+            )
+        try:
+            return *(
+                yield from self._compute_output(request, role, slowdown, is_command and self.program_version)
+            ), record
+        except ExecutionError as error:
+            error.command = record
+            raise
+
+    def get_tool_versions(self, tools):
+        return {tool: self.mount_fingerprint if is_mount(tool) else self.program_version or ABSENT for tool in tools}
+
+    def _compute_output(self, request, role, slowdown, program_version):
         job = self._cluster.sink.jobs.get(request.job_key) or self._cluster.find_early_job(self._worker_name, request)
         task = job[request.spec.id]
         input_digests = list(map(compute_output_digest, request.inputs))
         has_corrupt_input = not job.correct_digests.issuperset(input_digests)
-        if task.program.version in self.missing_versions:
+        if task.program.version in self.missing_versions or program_version in (ABSENT, BROKEN_VERSION):
             yield COLLECTION_DURATION_S
             raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
         hangs = has_corrupt_input and task.program.behavior is Behavior.HANGS_ON_CORRUPT_INPUT
@@ -84,6 +111,8 @@ class Executor:
         request.slot.release()
         yield COLLECTION_DURATION_S
         corruption = self._apply_behavior(job, task, request, role, has_corrupt_input) or request.corruption
+        if program_version not in (None, False, REFERENCE_VERSION):
+            corruption = corruption or program_version
         output = task.program.compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)
@@ -131,8 +160,6 @@ class Executor:
 
     def _apply_behavior(self, job, task, request, role, has_corrupt_input):
         """Raise the task's error, or return bytes that make its output differ, or return None."""
-        if any(each != self.mount_fingerprint for each in request.mount_fingerprints.values()):
-            raise ExecutionError(ErrorKind.MOUNT_CHANGED, "a mount has changed")
         if self.error_kind is not None:
             raise ExecutionError(self.error_kind, "the machine is broken")
         match task.program.behavior:

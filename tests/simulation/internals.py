@@ -96,6 +96,14 @@ class PartitionProbe:
         return self._parts.commits._log_length
 
     @property
+    def known_pins(self):
+        return self._parts.tools.table.pins
+
+    @property
+    def has_tool_differences(self):
+        return any(self._parts.tools.table.describe_differences())
+
+    @property
     def hub_aliases(self):
         return self._table.hub_table._aliases
 
@@ -184,7 +192,7 @@ def find_scheduler_leaks(core):
         waiting=executions.waiting.execution_count,
         executions=[name for name, assigned in executions.by_worker.items() if assigned],
         demands=[load.worker.name for load, asked in core.tables.demands._asked.items() if asked],
-        mounts=core.tables.registry.mounts,
+        tools=core.tables.registry.tools._jobs,
         early_offers=core._early_starter.offers,
     )
 

@@ -167,6 +167,7 @@ class Job:
         self.owners = []
         self.logs = []
         self.summaries = []
+        self.pins = {}
         self.mount_fingerprints = {}
 
     def __getitem__(self, task_id):

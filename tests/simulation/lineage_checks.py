@@ -11,6 +11,7 @@ from forerun.messages.status import ExplainTasks
 from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
+from forerun.tools.sets import decode_tool_set
 from tests.simulation.internals import PartitionProbe
 from tests.simulation.jobs import list_blobs
 from tests.simulation.violations import require
@@ -24,6 +25,14 @@ MIN_SYNTHETIC_MISMATCH_COUNT = 64
 MAX_RETRY_COUNT = 300
 
 
+def get_tool_versions(outcome):
+    return list(decode_tool_set(outcome.command.tool_set).versions.items()) if outcome.command else []
+
+
+def has_other_version(tool_versions, pins):
+    return any(pins.get(tool, version) != version for tool, version in tool_versions)
+
+
 class Progress:
     """The results that the owner of one epoch has accepted for an attempt."""
 
@@ -31,14 +40,17 @@ class Progress:
         self.executions = {}  # ObservedExecution by role.
         self.digests = {}  # By role.
         self._contents = {}  # What the audit compares, by role.
+        self.tool_versions = []  # Of both roles.
 
-    def accept_result(self, execution, input_digest, output):
+    def accept_result(self, execution, result):
         """Returns False if the role has a result already, or the other role has one from the same host."""
         if any(
             role == execution.role or each.worker.host == execution.worker.host
             for role, each in self.executions.items()
         ):
             return False
+        input_digest, output = result.input_digest, result.output
+        self.tool_versions += get_tool_versions(result)
         self.executions[execution.role] = execution
         self.digests[execution.role] = compute_output_digest(output)
         self._contents[execution.role] = input_digest, output.files if isinstance(output, FileSet) else output
@@ -145,6 +157,13 @@ class LineageChecker:
         self._error_counts = Counter()
         self._mismatch_counts = Counter()
 
+    @property
+    def known_pins(self):
+        return self._probe.known_pins
+
+    def _awaits_pins(self, attempt):
+        return any(tool not in self.known_pins for tool, _ in self.get_progress(attempt).tool_versions)
+
     def record_report(self, attempt):
         self._reported.append(attempt)
 
@@ -232,7 +251,7 @@ class LineageChecker:
                 attempt.compared_at = self._scheduler.loop.now
             if progress.is_audited:
                 self._audited[attempt.task.index] = attempt
-            elif progress.has_mismatch:
+            elif progress.has_mismatch and not self._awaits_pins(attempt):
                 require(not self.is_live(attempt), "rollback missed", "{} survives its failed audit", attempt)
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
@@ -253,6 +272,7 @@ class LineageChecker:
             elif self._is_own(attempt.task):
                 is_root = self.get_progress(attempt).has_mismatch or attempt.has_error or self._is_lost(attempt)
                 is_root = is_root or any(len(parent.primary_digests) > 1 for parent in attempt.parents)
+                is_root = is_root or has_other_version(self.get_progress(attempt).tool_versions, self.job.pins)
                 is_affected = is_root or not self._has_current_inputs(attempt)
                 require(
                     is_affected or self._is_preempted(attempt),
@@ -305,6 +325,8 @@ class LineageChecker:
 
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
+        if self._probe.has_tool_differences:  # Only the scenarios of test_tool_pins.py, which check their failures.
+            return
         ancestors = [self.job.tasks[index] for index in task.ancestors]
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT
         is_justified = (
@@ -323,12 +345,14 @@ class LineageChecker:
             attempt.verified_epochs.add(self.epoch)
         for attempt in verified:
             require(self.get_progress(attempt).is_audited, "P1", "{} is released without a passed audit", attempt)
+            is_pinned = self.job.pins.items() >= set(self.get_progress(attempt).tool_versions)
+            require(is_pinned, "P1", "{} is released with a tool that the sink has not pinned", attempt)
             for each in attempt.ancestors.values():
                 require(each.is_verified, "P1", "{} is released, but {} is not verified", attempt, each)
         for index, attempt in list(self._audited.items()):
             if not self.is_live(attempt):
                 del self._audited[index]
-            elif not attempt.task.has_published_blobs:
+            elif not (attempt.task.has_published_blobs or self._awaits_pins(attempt)):
                 require(
                     not self.has_released_inputs(attempt) or self._is_left_by_drain(attempt),
                     "release missed",

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.tools import ClusterTools
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.sink.records import CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs

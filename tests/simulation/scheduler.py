@@ -266,8 +266,12 @@ class SchedulerProcess(Process):
     def count_stores(self):
         return len(self._cluster.checkpoint_stores)
 
-    def pin_mounts(self, claim, fingerprints):
-        self.start_routine(self._repeat_request(self._sink.pin_mounts, claim.job, fingerprints))
+    def pin_tools(self, request):
+        def send_request():
+            pins = yield from self._repeat_request(self._sink.pin_tools, request)
+            self.core.confirm_pins(request, pins)
+
+        self.start_routine(send_request())
 
     def put_worker_record(self, worker, record):
         self.start_routine(self._repeat_request(self._sink.put_worker_record, worker, record))

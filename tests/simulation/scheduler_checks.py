@@ -7,7 +7,7 @@ from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKi
 from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
 from tests.simulation.jobs import list_blobs
-from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt
+from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt, get_tool_versions, has_other_version
 from tests.simulation.violations import require
 
 MIN_STARVATION_S = 4.0
@@ -155,6 +155,8 @@ class SchedulerChecker:
     def _record_outcome(self, lineage, outcome):
         """Returns whether the scheduler must accept outcome."""
         execution = self._executions[outcome.execution]
+        if has_other_version(get_tool_versions(outcome), lineage.known_pins):
+            return isinstance(outcome, Failure)  # A void error is dropped without being counted.
         if execution.role <= AUDIT:
             lineage.record_report(execution.attempt)
         if isinstance(outcome, Failure):
@@ -192,7 +194,7 @@ def _record_result(lineage, execution, result):
     if execution.role == RECOMPUTE:
         task.recomputation_counts["failed"] += is_wrong
         return True
-    return lineage.get_progress(attempt).accept_result(execution, result.input_digest, result.output)
+    return lineage.get_progress(attempt).accept_result(execution, result)
 
 
 def _has_wrong_size(output):

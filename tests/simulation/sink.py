@@ -5,6 +5,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
+from forerun.tools.names import is_mount
 from tests.simulation.sink_checks import check_append, check_outcome
 
 SINK_NAME = "sink"
@@ -141,11 +142,16 @@ class Sink:
         is_uneven = owner is not None and counts[owner] > 1 and not counts[claimant]
         return is_uneven and self._loop.now >= self._claim_times[owner] + SPREAD_DELAY_S
 
-    def pin_mounts(self, record, fingerprints):
-        job = self.jobs[record.key]
-        if job.record == record and not job.mount_fingerprints:
-            job.mount_fingerprints = fingerprints
+    def pin_tools(self, request):
+        if (job := self.jobs[request.job.key]).record != request.job:
+            return {}
+        for group in request.groups:
+            if all(version is not None and job.pins.get(tool, version) == version for tool, version in group.items()):
+                job.pins.update(group)
+        if (mounts := {tool: pin for tool, pin in job.pins.items() if is_mount(tool)}) != job.mount_fingerprints:
+            job.mount_fingerprints = mounts
             self._add_revision()
+        return {tool: job.pins[tool] for group in request.groups for tool in group if tool in job.pins}
 
     def put_worker_record(self, name, record):
         self.worker_records[name] = record

@@ -31,7 +31,7 @@ def test_hosts_that_fail_quickly_do_not_use_up_the_retries(kind, damaged_count):
 
 
 def test_job_with_an_empty_mount_starts_while_a_worker_is_paused():
-    from forerun.placement.mounts import EMPTY_FINGERPRINT
+    from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 
     cluster = start_cluster(tick_interval_s=0.1)
     for worker in cluster.list_workers():

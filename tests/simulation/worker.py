@@ -14,13 +14,13 @@ from forerun.messages.worker import (
     DrainProgress,
     EndedJobs,
     ErrorKind,
-    GetMounts,
+    GetToolVersions,
     Hello,
-    Mounts,
     Release,
     Replicate,
     Replicated,
     RetainedJobs,
+    ToolVersions,
     ToWorker,
 )
 from forerun.worker.drain import Handover
@@ -155,11 +155,11 @@ class WorkerProcess(Process):
         request, role = self._requests[execution], internals.get_execution_role(execution)
         request.slot = SimpleNamespace(release=lambda: self._release_slot(execution))
         try:
-            output, input_digest = yield from self.executor.run_request(request, role, self.options.slowdown)
+            result = yield from self.executor.run_request(request, role, self.options.slowdown)
         except ExecutionError as error:
             self.slots.fail_execution(execution, error)
         else:
-            self.slots.complete_execution(execution, output, input_digest)
+            self.slots.complete_execution(execution, *result)
         self._release_inputs(execution)
         del self._routines[execution]
         self._run_step()
@@ -214,10 +214,8 @@ class WorkerProcess(Process):
                 self.executor.release_pins([key for key in self.executor.pins if key[0] in job_keys])
             case DrainProgress():
                 self._handover.record_progress(scheduler, message, self.loop.now)
-            case GetMounts(job_key, paths):
-                self.slots.send_message(
-                    scheduler, Mounts(job_key, dict.fromkeys(paths, self.executor.mount_fingerprint))
-                )
+            case GetToolVersions(job_key, tools):
+                self.slots.send_message(scheduler, ToolVersions(job_key, self.executor.get_tool_versions(tools)))
             case Replicate():
                 self.start_routine(self._replicate_outputs(scheduler, message))
 

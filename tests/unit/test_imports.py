@@ -10,7 +10,7 @@ import forerun
 LAYERS = [
     ["atomic", "blocking", "concurrency", "errors", "lru", "machine", "outputs", "text"],
     ["formats", "locks", "programs", "sink.records", "spare_files", "workloads"],
-    ["host_cache"],
+    ["host_cache", "tools"],
     ["images"],
     ["job", "lineage.tags"],
     ["lineage", "net"],

@@ -83,9 +83,10 @@ def _format_definition(explanation: Explanation) -> Iterator[str]:
 
 def _format_tools(tools: Tools) -> Iterator[str]:
     if tools.image:
-        yield f"  image {tools.image}"
+        yield f"  image {tools.image} {tools.image_tag or ''}".rstrip()
     if tools.host_programs:
         yield f"  host programs {tools.host_programs}"
+    yield from (f"  program {program.describe_version()}" for program in tools.programs.values())
     yield from (f"  mount {path} {fingerprint}".rstrip() for path, fingerprint in tools.mounts.items())
     yield from (f"  large files of mount {path} {version}" for path, version in tools.large_files.items())
     if tools.environment:

@@ -7,6 +7,7 @@ import typer
 
 from forerun.cli.options import JobFileArgument, JsonOption
 from forerun.cli.output import print_value
+from forerun.client.submit.requirements import check_image_architectures
 from forerun.job.compile.compiler import compile_job_file
 from forerun.job.compile.shape import JobShape, compute_shape
 
@@ -17,7 +18,8 @@ def validate_job(
     as_json: JsonOption = False,
 ) -> None:
     """Check a job file and print its shape, without a cluster. Exits 2 if it is invalid."""
-    print_value(compute_shape(compile_job_file(job_file, schedulers)), format_shape, as_json)
+    check_image_architectures(job := compile_job_file(job_file, schedulers))
+    print_value(compute_shape(job), format_shape, as_json)
 
 
 def format_shape(shape: JobShape) -> Iterator[str]:

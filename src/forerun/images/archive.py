@@ -72,10 +72,14 @@ class ProcessConfiguration(Struct, rename="pascal", frozen=True):
     env: list[str] | None = None
     entrypoint: list[str] | None = None
     user: str | None = None
+    working_dir: str | None = None
 
     def list_entrypoint(self) -> list[str]:
         """`ENTRYPOINT [""]` removes the entry point of a base image."""
-        return self.entrypoint if self.entrypoint and any(self.entrypoint) else []
+        program, *arguments = self.entrypoint or [""]
+        if "/" in program:  # A command has another working directory.
+            program = os.path.join("/", self.working_dir or "", program)
+        return [program, *arguments] if program else []
 
 
 class _RootFilesystem(Struct, frozen=True):

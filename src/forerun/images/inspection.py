@@ -2,19 +2,11 @@
 
 from pathlib import Path
 
-from msgspec import Struct
-
 from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
 from forerun.images.archive import MISSING_SHELL_MESSAGE, ArchivedImage, ImageArchive, open_archive
+from forerun.images.summary import ImageSummary
 from forerun.machine import ARCHITECTURE
-
-
-class ImageSummary(Struct):
-    ids: dict[str, bytes]  # By architecture.
-    tag: str
-    entrypoint: list[str]
-
 
 _SUMMARY_FORMAT = StoredFormat("image-summary", 1, ImageSummary)
 

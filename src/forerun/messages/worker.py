@@ -61,7 +61,6 @@ class DefinePartition(Message):
     run: int  # The executions and results of an earlier run are dropped.
     settings: bytes  # Encoded JobSettings.
     shared_inputs: dict[int, bytes]
-    mount_fingerprints: dict[str, bytes]
     submitted_at: float = 0  # JobRecord.submitted_at.
 
 
@@ -244,11 +243,12 @@ class Recheck(Message):
     tasks: list[int]
 
 
-class GetMounts(Message):
-    """Answered by Mounts."""
+class GetToolVersions(Message):
+    """Answered by ToolVersions."""
 
     job_key: int
-    paths: list[str]
+    tools: list[str]
+    repeat_count: int = 0  # The answers in a row that have differed from the pins, or from the other workers'.
 
 
 class EndedJobs(Message):
@@ -305,7 +305,7 @@ class ErrorKind(IntEnum):
     INPUT_UNAVAILABLE = 3
     WORKER_FAULT = 4  # A full disk or another fault of the worker.
     OUT_OF_SPACE = 5  # The task filled a disk that has room without it.
-    MOUNT_CHANGED = 6  # A mount is missing, or differs from its pinned fingerprint.
+    MOUNT_CHANGED = 6  # A mount is missing, or its fingerprint changed during the execution.
     BAD_IN_PLACE_FILE = 7  # An in-place file is unreadable here, or differs from its pinned digest.
     TERMINATED = 8  # The command got a SIGTERM, SIGINT or SIGHUP that the worker did not send.
 
@@ -369,9 +369,9 @@ class Replicated(Message):
     replicas: list[tuple[int, bytes]]  # Empty after a failure.
 
 
-class Mounts(Message):
+class ToolVersions(Message):
     job_key: int
-    fingerprints: dict[str, bytes]  # Empty bytes stand for a missing mount.
+    versions: dict[str, bytes]
 
 
 class Occupancy(Message):
@@ -419,7 +419,7 @@ class Pong(Message):
     disk_usage: float = 0  # As in Report.
 
 
-CacheMessage = Release | Replicate | Recheck | GetMounts | EndedJobs | DrainProgress
+CacheMessage = Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress
 ToWorker = (
     DefinePartition
     | ForgetPartition
@@ -438,7 +438,7 @@ FromWorker = (
     | Report
     | Inventory
     | Replicated
-    | Mounts
+    | ToolVersions
     | Occupancy
     | Grant
     | Contained

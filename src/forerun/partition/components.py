@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 
 from forerun.costs.estimates import CostEstimates
-from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.reuse import ReusePlan
+from forerun.job.format.spec import decode_settings
 from forerun.lineage.tasks import TaskTable, narrow_integers
 from forerun.messages.worker import DefinePartition
 from forerun.partition.checkpoints.policy import CheckpointPolicy
@@ -35,6 +36,7 @@ from forerun.partition.state.statistics import Statistics
 from forerun.partition.state.steps import StepTable
 from forerun.partition.takeover.adoption import Adoption
 from forerun.partition.takeover.replay import replay_log
+from forerun.partition.tools.checks import ToolChecks
 from forerun.sink.records import CommitBatch, Counters
 
 
@@ -85,6 +87,8 @@ class Components:
         self.rollbacks = rollbacks = Rollbacks(
             tasks, attempts, outputs, holds, exports, commits, statistics, instructions
         )
+        settings, has_commands = decode_settings(manifest.settings), bool((graph.flags & COMMAND_FLAG).any())
+        self.tools = ToolChecks(settings, has_commands, specs, attempts, rollbacks, instructions)
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
         absent = AbsentOutputs(
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
@@ -98,7 +102,7 @@ class Components:
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics
         )
         definition = DefinePartition(
-            claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, {}, claim.job.submitted_at
+            claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, claim.job.submitted_at
         )
         self.builder = DispatchBuilder(
             graph, claim.job.task_count, definition, specs, tasks, outputs, self.recovery, failures, replicas

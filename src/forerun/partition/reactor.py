@@ -130,8 +130,9 @@ class PartitionReactor:
     ) -> list[int]:
         """Apply a worker's results, given the current execution of each. Returns the refused execution ids."""
         parts = self.parts
+        valid_executions = parts.tools.remove_void_executions(site, executions, results)
         produced, outputs, compared, unrecorded = parts.attempts.record_results(
-            site, executions, results, parts.outputs.values, now
+            site, valid_executions, results, parts.outputs.values, now
         )
         if has_file_sets := FileSet in {type(result.output) for result in results}:
             outputs = list(map(self._name_output, produced, outputs))
@@ -150,7 +151,7 @@ class PartitionReactor:
         if produced:
             parts.costs.record_outputs(vertices, [attempt.duration_s for attempt in produced], outputs)
             self._announce_produced(produced, vertices)
-        if compared:
+        if compared := parts.tools.select_decidable(compared):
             self._apply_verdicts(compared, now)
         return refused
 
@@ -223,7 +224,8 @@ class PartitionReactor:
             parts.failures.handle_wrong_recomputation(attempt, site, digest)
 
     def accept_error(self, site: Site, execution: EndedExecution, failure: Failure) -> None:
-        self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
+        if any(self.parts.tools.remove_void_executions(site, [execution], [failure])):
+            self.parts.failures.handle_error(execution.attempt, execution.role, site, failure)
 
     def count_executions(self, started_count: int, stale_count: int) -> None:
         self.parts.statistics.add_counts(execution_count=started_count, stale_result_count=stale_count)
@@ -292,12 +294,17 @@ class PartitionReactor:
         return apply_envelope(self.parts, scheduler, envelope)
 
     def apply_assignment(self, assignment: Assignment, reachable_schedulers: Container[str | None]) -> None:
-        self.parts.builder.set_mount_fingerprints(assignment.mount_fingerprints)
-        self.parts.commits.set_mount_fingerprints(assignment.mount_fingerprints)
-        if self._reuse:
-            self._reuse.set_mount_fingerprints(assignment.mount_fingerprints)
         self.parts.imports.update_owners(assignment.owners)
         self.parts.imports.send_subscriptions(reachable_schedulers)
+
+    def apply_pins(self, now: float) -> None:
+        """Catch up with the job's ToolTable."""
+        tools = self.parts.tools
+        self.parts.commits.set_mount_fingerprints(tools.table.mount_pins)
+        if self._reuse:
+            self._reuse.set_mount_fingerprints(tools.table.mount_pins)
+        if attempts := tools.take_released():
+            self._apply_verdicts(attempts, now)
 
     def add_aliases(self, aliases: dict[bytes, bytes]) -> None:
         self.parts.tasks.hub_table.add_aliases(aliases)

@@ -7,15 +7,14 @@ from contextlib import contextmanager
 from math import inf
 from typing import Any, NamedTuple
 
-from forerun.job.format.spec import JobSettings
-from forerun.messages.worker import GetMounts, Hello, Mounts, Ping, Pong
+from forerun.messages.worker import Hello, Ping, Pong
 from forerun.net.clocks import RemoteClock
 from forerun.partition.failures.attribution import CapableWorker
 from forerun.partition.failures.retries import Site
 from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.health import WorkerHealth
-from forerun.placement.mounts import JobMounts
 from forerun.placement.outbox import WorkerOutbox
+from forerun.placement.tools import ToolRegistry
 
 logger = logging.getLogger(__name__)
 
@@ -26,7 +25,6 @@ SUSPECT_CHECKS = 5
 PERIODIC_PING_CHECKS = 20
 TIMEOUT_CHECKS = 10
 MAX_TIMEOUT_CHECKS = 80
-MOUNT_QUERY_CHECKS = 8
 
 RECONNECTION_S = 1.2  # Workers redial within this time, so after an outage the first one announces the others.
 MEMBERSHIP_EXPIRY_S = 3600.0
@@ -72,8 +70,8 @@ class WorkerRegistry:
         self.workers: dict[str, Worker] = {}  # Disconnected ones included, until they expire.
         self.by_blob_address: dict[str, Worker] = {}
         self.health = WorkerHealth()
-        self.mounts: dict[int, JobMounts] = {}  # By job key, for the jobs that have mounts.
-        self.version = 0  # Grows whenever is_eligible or the quarantines may have changed.
+        self.tools = ToolRegistry(outbox)
+        self._version = 0
         self.responsive_count = 0
         self.created_at = get_time()
         self.outage_ended_at = -inf  # When the first worker connected, or returned after all had been absent.
@@ -88,14 +86,18 @@ class WorkerRegistry:
         self._verdict_counts: defaultdict[str, int] = defaultdict(int)  # Not yet passed to `health`.
         self._ignores_verdicts = False
 
+    @property
+    def version(self) -> int:
+        """Grows whenever is_eligible or the quarantines may have changed."""
+        return self._version + self.tools.version
+
     def is_eligible(self, worker: Worker, job_key: int | None = None, size: Size | None = None) -> bool:
         """Return whether worker may get executions of that job and size. Quarantine only ranks it last."""
-        mounts = None if job_key is None else self.mounts.get(job_key)
         return (
             worker.is_responsive
             and not (worker.is_draining or worker.fault)
             and (size is None or worker.size.can_fit(size.slots, size.memory_mb))
-            and (mounts is None or mounts.matches_pins(worker.name, size.mounts if size else ()))
+            and self.tools.is_usable(worker.name, job_key, size.mounts if size else ())
         )
 
     def list_eligible(self, job_key: int | None = None, size: Size | None = None) -> list[Worker]:
@@ -107,7 +109,7 @@ class WorkerRegistry:
 
     def list_capable(self, job_key: int, size: Size) -> list[CapableWorker]:
         """Like list_eligible, but with the workers that are absent, draining or in a backoff."""
-        now, mounts = self._get_time(), self.mounts.get(job_key)
+        now = self._get_time()
         return [
             CapableWorker(
                 worker.site,
@@ -116,11 +118,14 @@ class WorkerRegistry:
             )
             for worker in self.workers.values()
             if worker.size.can_fit(size.slots, size.memory_mb)
-            if not (mounts and worker.is_connected) or mounts.matches_pins(worker.name, size.mounts)
+            if not worker.is_connected or self.tools.is_usable(worker.name, job_key, size.mounts)
         ]
 
     def list_connected(self) -> list[Worker]:
         return [worker for worker in self.workers.values() if worker.is_connected]
+
+    def map_responsive_domains(self) -> dict[str, str]:
+        return {name: worker.site.domain for name, worker in self.workers.items() if worker.is_responsive}
 
     def is_reconnecting(self) -> bool:
         """Return whether no worker responds, or the first one has only just returned."""
@@ -142,7 +147,7 @@ class WorkerRegistry:
         self._mark_present(worker)
         self._outbox.open_connection(worker.name)
         self._outbox.queue_message(worker.name, Ping(self._get_time()))
-        self._query_mounts([worker])
+        self.tools.forget_worker(worker.name)
         return worker
 
     def _find_domain(self, hello: Hello) -> str:
@@ -157,12 +162,11 @@ class WorkerRegistry:
         worker.is_connected = False
         self._outbox.close_connection(worker.name)
         self._mark_absent(worker)
-        for mounts in self.mounts.values():
-            mounts.forget_worker(worker.name)
+        self.tools.forget_worker(worker.name)
 
     def start_drain(self, worker: Worker) -> None:
         worker.is_draining = True
-        self.version += 1
+        self._version += 1
 
     def _mark_present(self, worker: Worker) -> None:
         now = self._get_time()
@@ -173,14 +177,14 @@ class WorkerRegistry:
         worker.returned_at = now if worker.absent_since < inf else -inf
         worker.is_responsive, worker.absent_since, worker.silent_checks = True, inf, 0
         self.responsive_count += 1
-        self.version += 1
+        self._version += 1
 
     def _mark_absent(self, worker: Worker) -> None:
         if worker.is_responsive:
             worker.is_responsive, worker.absent_since = False, self._get_time()
             self.responsive_count -= 1
             self._has_had_outage |= not self.responsive_count
-            self.version += 1
+            self._version += 1
 
     def _forget_address(self, worker: Worker) -> None:
         if self.by_blob_address.get(worker.hello.blob_address) is worker:
@@ -194,7 +198,7 @@ class WorkerRegistry:
         if expired:
             names = {name for each in self.workers.values() for name in (each.hello.kernel_id, each.hello.host)}
             self._domains = {name: domain for name, domain in self._domains.items() if name in names}
-            self.version += 1
+            self._version += 1
         return expired
 
     # Liveness
@@ -223,14 +227,12 @@ class WorkerRegistry:
         for index, worker in enumerate(responsive):
             if worker.fault and worker.backoff_until <= now:
                 worker.fault = ""
-                self.version += 1
+                self._version += 1
             is_ping_due = (self._check_count + index) % PERIODIC_PING_CHECKS == 0
             if worker.silent_checks or has_suspect or is_ping_due or is_busy(worker.name):
                 worker.silent_checks += 1
             if worker.silent_checks == BUSY_PING_CHECKS or is_ping_due:
                 self._outbox.queue_message(worker.name, ping)
-        if self._check_count % MOUNT_QUERY_CHECKS == 0:
-            self._query_mounts(responsive)
         timed_out = [worker for worker in responsive if worker.silent_checks > worker.timeout_checks]
         if timed_out:
             suspects = (each for each in responsive if SUSPECT_CHECKS < each.silent_checks <= each.timeout_checks)
@@ -249,7 +251,7 @@ class WorkerRegistry:
             is_repeated = now < worker.backoff_until + REPEATED_FAULT_WINDOW_S
             worker.backoff_s = min(2 * worker.backoff_s, MAX_BACKOFF_S) if is_repeated else FIRST_BACKOFF_S
             worker.fault, worker.backoff_until = fault, now + worker.backoff_s
-            self.version += 1
+            self._version += 1
 
     def record_outcome(self, worker: Worker, is_error: bool) -> None:
         if is_error:
@@ -291,41 +293,5 @@ class WorkerRegistry:
         previous = self.health.quarantined.copy()
         responsive_names = {name for name, worker in self.workers.items() if worker.is_responsive}
         changes = self.health.update_quarantines(self._get_wall_time(), responsive_names, stored_records)
-        self.version += self.health.quarantined != previous
+        self._version += self.health.quarantined != previous
         return changes
-
-    # Mounts
-
-    def track_mounts(self, job_key: int, settings: JobSettings, pinned: dict[str, bytes]) -> None:
-        if (settings.mounts or settings.task_mounts) and job_key not in self.mounts:
-            self.mounts[job_key] = JobMounts(settings)
-            self.version += 1
-            self._query_mounts(self.list_connected())
-        if job_key in self.mounts and self.mounts[job_key].pinned != pinned:
-            self.mounts[job_key].set_pinned(pinned)
-            self.version += 1
-
-    def take_mount_proposal(self, job_key: int) -> dict[str, bytes] | None:
-        mounts = self.mounts.get(job_key)
-        return mounts.take_proposal(lambda name: self.workers[name].is_responsive, self._get_time()) if mounts else None
-
-    def forget_mounts(self, job_key: int) -> None:
-        self.mounts.pop(job_key, None)
-        self.version += 1
-
-    def record_mounts(self, worker: Worker, reply: Mounts) -> None:
-        if mounts := self.mounts.get(reply.job_key):
-            previous_paths = mounts.list_matching_paths(worker.name)
-            mounts.record_fingerprints(worker.site, reply.fingerprints)
-            self.version += mounts.list_matching_paths(worker.name) != previous_paths
-
-    def invalidate_mounts(self, worker: Worker, job_key: int) -> None:
-        if mounts := self.mounts.get(job_key):
-            mounts.forget_worker(worker.name)
-            self.version += 1
-
-    def _query_mounts(self, workers: list[Worker]) -> None:
-        for job_key, mounts in self.mounts.items():
-            for worker in workers:
-                if mounts.start_query(worker.name):
-                    self._outbox.queue_message(worker.name, GetMounts(job_key, mounts.paths))

@@ -36,7 +36,6 @@ from forerun.messages.worker import (
     Grant,
     Hello,
     Inventory,
-    Mounts,
     Occupancy,
     PartitionKey,
     Ping,
@@ -45,6 +44,7 @@ from forerun.messages.worker import (
     Replicated,
     Report,
     RetainedJobs,
+    ToolVersions,
     list_replicas,
 )
 from forerun.net.clocks import RemoteClock
@@ -64,6 +64,8 @@ from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
 from forerun.scheduler.partitions import OwnedPartitions
 from forerun.scheduler.reports import apply_inventory, apply_report
 from forerun.scheduler.routing import PeerOutbox
+from forerun.scheduler.tool_shortages import ToolShortages
+from forerun.sink.protocol import PinTools
 from forerun.sink.records import Assignments, Heartbeat
 
 TICK_INTERVAL_S = 0.02
@@ -87,6 +89,7 @@ class Scheduler:
         self._disks = DiskPressure(tables, active)
         self._dispatcher = Dispatcher(tables, self._disks, active)
         self._duplicator = Duplicator(tables, active)
+        self._tool_shortages = ToolShortages(self.tables)
         self._replicator = Replicator(tables, active)
         self._preemptor = Preemptor(tables, active)
         self._early_starter = EarlyStarter(tables)
@@ -150,8 +153,8 @@ class Scheduler:
                     self._active[message.partition_key].reactor.record_containment(message, now)
                 case Replicated():
                     self._replicator.end_request(name, message)
-                case Mounts():
-                    registry.record_mounts(worker, message)
+                case ToolVersions():
+                    registry.tools.record_versions(worker.site, message)
                 case RetainedJobs(job_keys) if now - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case EarlyOffers(offers):
@@ -345,6 +348,7 @@ class Scheduler:
         self.complete_takeovers()
         while local_messages := self._peers.flush_messages():
             self.receive_from_peer(self.name, local_messages)
+        self._update_tools(now)
         self._dispatcher.dispatch_executions(now, self._has_ticked, self.effects.is_sending)
         self._has_ticked = False
         self.tables.outbox.flush_messages()
@@ -355,6 +359,17 @@ class Scheduler:
             self.stale_result_count += self.partitions.complete_takeovers(self.effects.get_time())
             if len(self.partitions.takeovers) < takeover_count:
                 self._update_shares()
+
+    def confirm_pins(self, request: PinTools, pins: dict[str, bytes]) -> None:
+        self.tables.registry.tools.record_pins(request, pins)
+        self._update_tools(self.effects.get_time())
+
+    def _update_tools(self, now: float) -> None:
+        registry = self.tables.registry
+        for reactor, _ in self._active.values():
+            reactor.apply_pins(now)
+        for request in registry.tools.exchange_messages(registry.map_responsive_domains, now):
+            self.effects.pin_tools(request)
 
     def _write_to_sink(self, now: float) -> None:
         free_count, due = MAX_APPENDS_IN_FLIGHT, []
@@ -375,13 +390,12 @@ class Scheduler:
             self._costs.exchange_samples()
             self._check_workers(now)
             self._exchange_progress(now)
+            self._tool_shortages.check_partitions([each.reactor for each in self._active.values()], now)
         if now >= self._next_ping_at:
             self._next_ping_at = now + PEER_PING_INTERVAL_S
             self._peers.broadcast_message(Ping(now))
         for reactor, _ in self._active.values():
             reactor.run_tick(now, self._peers.reachable)
-            if fingerprints := self.tables.registry.take_mount_proposal(reactor.key.job_key):
-                self.effects.pin_mounts(reactor.claim, fingerprints)
         if is_check_due or self.tables.registry.health.has_new_evidence:
             self._update_quarantines()
         self._duplicator.duplicate_absent()

@@ -7,6 +7,7 @@ from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import PeerMessage
 from forerun.messages.worker import ToWorker
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
+from forerun.sink.protocol import PinTools
 
 
 class SchedulerEffects(Protocol):
@@ -46,8 +47,8 @@ class SchedulerEffects(Protocol):
 
     def count_stores(self) -> int: ...
 
-    def pin_mounts(self, claim: Claim, fingerprints: dict[str, bytes]) -> None:
-        """Propose the job's mount fingerprints. The winning proposal shows in Scheduler.apply_assignments."""
+    def pin_tools(self, request: PinTools) -> None:
+        """Answered by Scheduler.confirm_pins."""
 
     def put_worker_record(self, worker: str, record: bytes | None) -> None:
         """Write or delete a record, which every scheduler then sees in Scheduler.apply_assignments."""

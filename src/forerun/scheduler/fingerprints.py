@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from itertools import count
 
 from forerun.messages.fingerprints import GetFingerprints, WorkerFingerprints
-from forerun.messages.worker import FromWorker, GetMounts, Hello, Mounts, ToWorker
+from forerun.messages.worker import FromWorker, GetToolVersions, Hello, ToolVersions, ToWorker
 from forerun.placement.registry import WorkerRegistry
 
 POLL_INTERVAL_S = 0.02
@@ -32,7 +32,7 @@ class FingerprintQueries:
                 for worker in awaited:
                     if asked.get(worker.name) is not worker.hello:
                         asked[worker.name] = worker.hello
-                        self._send_to_worker(worker.name, [GetMounts(key, request.paths)])
+                        self._send_to_worker(worker.name, [GetToolVersions(key, request.tools)])
                 await asyncio.sleep(POLL_INTERVAL_S)
         finally:
             del self._answers[key]
@@ -40,6 +40,6 @@ class FingerprintQueries:
 
     def record_answers(self, worker: str, messages: Sequence[FromWorker]) -> None:
         for message in messages if self._answers else ():
-            if isinstance(message, Mounts) and message.job_key in self._answers:
+            if isinstance(message, ToolVersions) and message.job_key in self._answers:
                 domain = self._registry.workers[worker].site.domain
-                self._answers[message.job_key][worker] = WorkerFingerprints(domain, message.fingerprints)
+                self._answers[message.job_key][worker] = WorkerFingerprints(worker, domain, message.versions)

@@ -1,6 +1,7 @@
 """Answers clients' read-only questions about a scheduler's state."""
 
 from collections.abc import Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -17,10 +18,11 @@ from forerun.messages.status import (
 from forerun.messages.worker import AUDIT, PartitionKey
 from forerun.partition.commit.groups import encode_task_bitmap
 from forerun.partition.introspection import build_partition_status, explain_task, find_live_attempt
-from forerun.placement.mounts import MAX_NAMED_WORKERS
 from forerun.placement.registry import Worker
 from forerun.placement.tables import PlacementTables
 from forerun.scheduler.core import Scheduler
+from forerun.text import MAX_NAME_COUNT
+from forerun.tools.names import describe_tool
 
 MAX_EXPLAINED_ATTEMPTS = 100_000  # Per request, so that an explanation cannot stall scheduling.
 
@@ -70,9 +72,10 @@ def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatu
 
 def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[str]:
     registry, selector, waiting = tables.registry, tables.selector, tables.executions.waiting
-    if mounts := registry.mounts.get(key.job_key):
-        yield from mounts.describe_differences()
-    for worker in [each for each in registry.list_connected() if each.fault][:MAX_NAMED_WORKERS]:
+    if tools := registry.tools.get_table(key.job_key):
+        yield from islice(tools.describe_unpinned_mounts(), MAX_NAME_COUNT)
+        yield from islice(tools.describe_differences(), MAX_NAME_COUNT)
+    for worker in [each for each in registry.list_connected() if each.fault][:MAX_NAME_COUNT]:
         yield f"{worker.name} is not used for a while because {worker.fault}."
     if (domain_count := selector.count_domains(key, None)) < 2:
         yield f"An attempt needs usable workers in two failure domains, not {domain_count}."
@@ -82,7 +85,7 @@ def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[s
             domain_count = selector.count_domains(key, group_key.size)
             if domain_count < (2 if group_key.role <= AUDIT else 1):
                 requirements = attempt.requirements
-                mounted = "".join(f" and the mount {path}" for path in requirements.mounts)
+                mounted = "".join(f" and the {describe_tool(tool)}" for tool in requirements.mounts)
                 yield (
                     f"A task with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} waits for "
                     f"such workers in two failure domains; the cluster has them in {domain_count}."

@@ -12,9 +12,6 @@
 import logging
 from collections.abc import Callable
 
-from msgspec import msgpack
-
-from forerun.job.format.spec import JobSettings
 from forerun.messages.worker import PartitionKey
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
@@ -120,8 +117,8 @@ class OwnedPartitions:
         for reactor in self._list_reactors():
             assignment = assignments[reactor.key.job_key]
             reactor.apply_assignment(assignment, self._peers.reachable if reactor.key in self.active else ())
-            settings = msgpack.decode(reactor.get_definition().settings, type=JobSettings)
-            self._tables.registry.track_mounts(reactor.key.job_key, settings, assignment.mount_fingerprints)
+            tools = reactor.parts.tools
+            tools.attach_table(self._tables.registry.tools.track_job(assignment, tools.table))
 
     def _drop_partition(self, claim: Claim) -> None:
         """Workers keep the executions of a run that continues, and the committed outputs of one that can be retried."""
@@ -141,4 +138,4 @@ class OwnedPartitions:
                 )
         tables.outbox.forget_partition(key, has_ended=runs.get(key.job_key) != claim.job.run)
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
-            tables.registry.forget_mounts(key.job_key)
+            tables.registry.tools.forget_job(key.job_key)

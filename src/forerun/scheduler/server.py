@@ -44,7 +44,7 @@ from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from forerun.scheduler.preloading import Preloader
 from forerun.scheduler.stored_outputs import store_outputs
 from forerun.sink.client import SinkClient
-from forerun.sink.protocol import STATUS_INTERVAL_S
+from forerun.sink.protocol import STATUS_INTERVAL_S, PinTools
 
 P = ParamSpec("P")
 
@@ -233,8 +233,8 @@ class SchedulerServer:
     def count_stores(self) -> int:
         return len(self._config.stores)
 
-    def pin_mounts(self, claim: Claim, fingerprints: dict[str, bytes]) -> None:
-        self._tasks.create_task(_log_failure(self._sink.pin_mounts(claim.job, fingerprints), "pin a job's mounts"))
+    def pin_tools(self, request: PinTools) -> None:
+        self._tasks.create_task(self._pin_tools(request))
 
     def put_worker_record(self, worker: str, record: bytes | None) -> None:
         self._tasks.create_task(
@@ -291,6 +291,14 @@ class SchedulerServer:
             self._deliver_event(self._core.abandon_partition, claim)
         else:
             self._deliver_event(self._core.confirm_commit, claim)
+
+    async def _pin_tools(self, request: PinTools) -> None:
+        while True:
+            try:
+                return self._deliver_event(self._core.confirm_pins, request, await self._sink.pin_tools(request))
+            except ForerunError as error:
+                logger.warning("cannot pin the tools of job %s: %s", request.job.id, error)
+                await asyncio.sleep(RETRY_INTERVAL_S)
 
     async def _publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs)

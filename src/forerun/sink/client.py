@@ -111,7 +111,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     async def retry_job(self, job_id: str, accept_changed_mounts: bool = False) -> JobRecord:
         """Start the next run of a failed or cancelled job. A running job is left as it is.
 
-        accept_changed_mounts clears the pinned mounts, and starts the next run of a running job too.
+        accept_changed_mounts clears the job's pins, and starts the next run of a running job too.
         """
         return _require_job(
             job_id, await self._change_job(lambda job: protocol.RetryJob(job, accept_changed_mounts), job_id)
@@ -222,9 +222,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             jobs += page.jobs
         return replace(first, jobs=[each for each in jobs if each.job.key <= first.revision])
 
-    async def pin_mounts(self, job: JobRecord, fingerprints: dict[str, bytes]) -> None:
-        """Pin each path that has no fingerprint yet. Has no effect if job.run has ended. Outlasts outages."""
-        await retry_write(math.inf, lambda: self._pool.call_any(protocol.PinMounts(job, fingerprints), None))
+    async def pin_tools(self, request: protocol.PinTools) -> dict[str, bytes]:
+        """Outlasts outages."""
+        pins: dict[str, bytes] = await retry_write(math.inf, lambda: self._pool.call_any(request, dict[str, bytes]))
+        return pins
 
     async def put_worker_record(self, name: str, value: bytes | None) -> None:
         """Write an entry of Assignments.worker_records, or delete it with None. Outlasts outages."""

@@ -69,7 +69,7 @@ class JobImage(Struct, frozen=True):
     summaries: list[PartitionSummary]
     log_lengths: list[int]
     history: bytes = b""
-    pin_sets: dict[str, PinSet] = {}  # By mount path.
+    pin_sets: dict[str, PinSet] = {}
 
 
 class GetJobImage(Struct, tag=True):
@@ -105,7 +105,7 @@ class SubmitJob(Struct, tag=True):
     job: JobRecord  # The store sets key and submitted_at, and adds its own time to submit_s.
     blobs: BlobSet
     deletion_revision: int  # Keeps a delayed copy of this request from restoring a deleted job.
-    pin_sets: dict[str, PinSet] = {}  # Of the results that the job reuses, by mount path.
+    pin_sets: dict[str, PinSet] = {}  # Of the results that the job reuses.
 
 
 class CancelJob(Struct, tag=True):
@@ -144,9 +144,14 @@ class FindPreviousJob(Struct, tag=True):
     before_key: int
 
 
-class PinMounts(Struct, tag=True):
+class PinTools(Struct, tag=True):
+    """Answered by the pins that the tools in groups have afterwards, or by none if job.run has ended.
+
+    Each group pins all of its unpinned tools, or none if one of its versions differs from a pin. None only asks.
+    """
+
     job: JobRecord
-    fingerprints: dict[str, bytes]
+    groups: list[dict[str, bytes | None]]
 
 
 class PutWorkerRecord(Struct, tag=True):

@@ -3,8 +3,11 @@
 from typing import Literal
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from forerun.outputs import Output
+
+MAX_PIN_SET_SIZE = 90_000  # These fit into the command that creates a job.
 
 JobState = Literal["running", "succeeded", "failed", "cancelled"]
 
@@ -57,19 +60,32 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     tools: bytes  # The image's digest, or the fingerprint of the host's programs. Empty if that changed meanwhile.
     sandbox_version: int
     mount_stamps: tuple[bytes, ...] = ()  # MountState.stamp of each of the task's mounts, in the order of their paths.
-    # The rest is empty unless the command may have opened large files of its mounts. See sink/file_pins.py.
-    pin_sets: tuple[bytes, ...] = ()  # In the same order: the id of the mount's pin set, or b"" if it opened none.
-    file_checksums: tuple[tuple[bytes, bytes], ...] = ()  # Prefixes of the key and the digest of some of those files.
+    pin_sets: tuple[bytes, ...] = ()  # Only commit-batch 2 has this, for the ledger's large_files, and the next.
+    file_checksums: tuple[tuple[bytes, bytes], ...] = ()
+    tool_set: bytes = b""  # An encoded ToolSet.
 
-    def has_other_files(self, other: "CommandRecord") -> bool:
-        """Return whether the two executions read different versions of a large mounted file."""
-        checksums = dict(other.file_checksums)
-        return any(checksums.get(key, checksum) != checksum for key, checksum in self.file_checksums)
+
+Commands = dict[int, CommandRecord]
+ToolSets = dict[bytes, list[int]]  # The keys of the Commands that have each tool_set.
+
+
+def split_tool_sets(commands: Commands) -> tuple[Commands, ToolSets]:
+    """Prepare commands for storage. The tasks of a step mostly have equal tool sets."""
+    stored_commands = commands.copy()
+    tool_sets: ToolSets = {}
+    for key, record in commands.items():
+        if record.tool_set:
+            stored_commands[key] = replace(record, tool_set=b"")
+            tool_sets.setdefault(record.tool_set, []).append(key)
+    return stored_commands, tool_sets
+
+
+def join_tool_sets(commands: Commands, tool_sets: ToolSets) -> Commands:
+    return commands | {key: replace(commands[key], tool_set=data) for data, keys in tool_sets.items() for key in keys}
 
 
 class PinSet(Struct, frozen=True):
-    id: bytes
-    pins: bytes | None  # The key and the digest of each file. None if they are too many for a message.
+    pins: bytes | None  # See pack_pins. None if there are more than MAX_PIN_SET_SIZE.
 
 
 class TaskFailure(Struct, frozen=True):
@@ -117,6 +133,7 @@ class CommitBatch(Struct):
     step_costs: bytes = b""  # The partition's samples (costs/samples.py), unless they are those of an earlier entry.
     job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
     launches: Launches | None = None
+    tool_sets: ToolSets = {}  # Of commands.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

@@ -15,9 +15,9 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobImage, JobVersion, LogEntry, Segment
 from forerun.sink.records import Assignment, JobRecord, JobState, Ownership, PartitionSummary
 from forerun.store import tables
-from forerun.store.file_pins import RecordVotes, attach_pin_sets, detach_pin_sets
 from forerun.store.ordering.table import RecordReader, Transaction
 from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
+from forerun.store.tool_pins import JobPins, delete_pin_sets, import_pin_sets
 
 MAX_WORKER_RECORDS = 4096
 _MIN_FINAL_SEGMENT_LENGTH = 4  # Fewer entries take about as much space as the record of their segment.
@@ -55,7 +55,7 @@ class CreateJob(Struct, tag=True):
             )
             put_log_state(transaction, job, partition, LogState(length, length, summary))
         transaction.put_record(tables.HISTORIES, format_job_key(job.key), self.image.history or None)
-        attach_pin_sets(transaction, job.key, self.image.pin_sets)
+        import_pin_sets(transaction, job.key, self.image.pin_sets)
         put_assignment(transaction, replace(assignment, job=job, owners=_release_partitions(assignment.owners)))
         return job
 
@@ -84,7 +84,7 @@ class RetryJob(Struct, tag=True):
             summary = replace(log.summary, settled=False, failed_count=0, blocked_count=0)
             put_log_state(transaction, job, partition, replace(log, summary=summary))
         if self.accept_changed_mounts:
-            detach_pin_sets(transaction, job.key)
+            delete_pin_sets(transaction, job.key)
         fingerprints = {} if self.accept_changed_mounts else current.mount_fingerprints
         put_assignment(transaction, Assignment(job, _release_partitions(current.owners), fingerprints))
         return job
@@ -103,7 +103,7 @@ class DeleteJob(Struct, tag=True):
             log_key = format_log_key(job.key, partition)
             _delete_entries(transaction, log_key, log.sealed_length, log.length)
             transaction.delete_records(log_key, tables.LOG_STATES, tables.SEGMENTS, tables.SEALABLE_LOGS)
-        detach_pin_sets(transaction, job.key)
+        delete_pin_sets(transaction, job.key)
         transaction.delete_records(job.id, tables.JOB_KEYS)
         transaction.delete_records(format_job_key(job.key), tables.JOBS, tables.RESUMABLE_JOBS, tables.HISTORIES)
         transaction.put_record(tables.TOMBSTONES, format_job_key(job.key), job)
@@ -127,15 +127,17 @@ class ClaimPartition(Struct, tag=True):
         return current.owners[self.partition] == self.ownership
 
 
-class PinMounts(Struct, tag=True):
+class PinTools(Struct, tag=True):
     job: JobRecord
-    fingerprints: dict[str, bytes]
+    groups: list[dict[str, bytes | None]]
 
-    def execute(self, transaction: Transaction) -> None:
-        current = _get_same_run(transaction, self.job)
-        if current and current.job.state == "running" and self.fingerprints.keys() - current.mount_fingerprints.keys():
-            fingerprints = self.fingerprints | current.mount_fingerprints
-            put_assignment(transaction, replace(current, mount_fingerprints=fingerprints))
+    def execute(self, transaction: Transaction) -> dict[str, bytes]:
+        if (current := _get_same_run(transaction, self.job)) is None or current.job.state != "running":
+            return {}
+        pins = (table := JobPins(transaction, current)).pin_versions(self.groups)
+        if table.assignment is not current:
+            put_assignment(transaction, table.assignment)
+        return pins
 
 
 class PutHistory(Struct, tag=True):
@@ -268,7 +270,7 @@ class PutWorkerRecord(Struct, tag=True):
         return None
 
 
-_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinMounts | RecordVotes | PutHistory
+_JobCommand = CreateJob | CancelJob | RetryJob | DeleteJob | PinTools | PutHistory
 Command = _JobCommand | ClaimPartition | AppendEntry | SealEntries | RegisterIncarnation | PutWorkerRecord
 _COMMAND_DECODER: "msgpack.Decoder[Command]" = msgpack.Decoder(Command)
 

@@ -16,11 +16,11 @@ from forerun.sink.records import Assignment, JobRecord, Ownership, PartitionSumm
 from forerun.store import commands, tables
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Acknowledgements, ChangeReader, RetainedJob
 from forerun.store.etcd.client import MAX_VALUE_BYTES
-from forerun.store.file_pins import export_pin_sets, mark_lost_pin_sets
 from forerun.store.job_follower import JobFollower
 from forerun.store.ordering.replication import ReplicatedRecords
 from forerun.store.ordering.table import RecordReader
 from forerun.store.references import BlobLoader
+from forerun.store.tool_pins import export_pin_sets
 
 T = TypeVar("T")
 
@@ -141,12 +141,11 @@ class Metadata(JobReader):
     async def restore_job(self, request: RestoreJob, acknowledgements: Acknowledgements) -> JobRecord | None:
         """Like create_job, for a job that has logs."""
         check_job_id(request.image.assignment.job.id)
-        image = replace(request.image, pin_sets=mark_lost_pin_sets(request.image.pin_sets))
         command = commands.CreateJob(
-            image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced
+            request.image, request.segments, request.deletion_revision, dict(acknowledgements), request.replaced
         )
         if len(msgpack.encode(command)) > MAX_VALUE_BYTES:
-            command = replace(command, image=_remove_status_data(image))
+            command = replace(command, image=_remove_status_data(request.image))
         return await self._records.run_command(command)
 
     async def append_entry(self, request: AppendBatch, acknowledgements: Acknowledgements) -> bool:

@@ -22,7 +22,6 @@ from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink import protocol
-from forerun.sink.file_pins import VoteDigests
 from forerun.sink.heartbeats import AgedHeartbeats, HeartbeatTable
 from forerun.sink.pool import StorePool
 from forerun.sink.records import StoreState, StoreStatus
@@ -33,7 +32,6 @@ from forerun.store.coordinator import Coordinator
 from forerun.store.etcd.credentials import read_expiry_time
 from forerun.store.etcd.directories import MemberDirectories
 from forerun.store.etcd.process import find_etcd
-from forerun.store.file_pins import RecordVotes
 from forerun.store.histories import HistoryService
 from forerun.store.metadata import Metadata
 from forerun.store.ordering.service import OrderingService
@@ -92,9 +90,6 @@ class _Store:
         self._register_node_handlers()
         self._register_client_handlers()
         self._register_scheduler_handlers()
-        self._register_sink_handler(
-            VoteDigests, lambda vote: self._records.run_command(RecordVotes(**asdict(vote))), [Role.WORKER]
-        )
 
     def close(self) -> None:
         self.server.close()
@@ -158,7 +153,7 @@ class _Store:
         register(protocol.AppendBatch, self._coordinator.append_batch, roles)
         register(protocol.WatchAssignments, partial(wait_for_assignments, self._records), roles)
         register(protocol.ClaimPartition, lambda claim: run_command(commands.ClaimPartition(**asdict(claim))), roles)
-        register(protocol.PinMounts, lambda pin: run_command(commands.PinMounts(**asdict(pin))), roles)
+        register(protocol.PinTools, lambda pin: run_command(commands.PinTools(**asdict(pin))), roles)
         register(protocol.PutWorkerRecord, lambda put: run_command(commands.PutWorkerRecord(**asdict(put))), roles)
 
     def _register_sink_handler(

@@ -30,11 +30,11 @@ from forerun.worker.cache.pins import PinTable
 from forerun.worker.command.directory import create_scratch_root
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
-from forerun.worker.mounts.table import MountTable
 from forerun.worker.mounts.tree import CACHE_MARKER
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, ProducedOutput
 from forerun.worker.synthetic.large import SyntheticTaskRunner
 from forerun.worker.synthetic.small import SmallTaskRunner
+from forerun.worker.tools import ToolObserver
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
 
@@ -76,9 +76,9 @@ class Executor:
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self._pins, self._fetcher, self._address)
-        self._mounts = MountTable(self._config, self._node, self._root / "mounts", private_paths)
+        self._tools = ToolObserver(self._root / "mounts", private_paths)
         self._command_runner = CommandRunner(
-            self._cache, self._hold_files, self._mounts.host_programs, private_paths, scratch_root
+            self._cache, self._hold_files, self._tools.host_programs, private_paths, scratch_root
         )
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
         self._background_tasks.start_task(self._pins.maintain_log())
@@ -86,7 +86,7 @@ class Executor:
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
         if self._node.scans_host_at_start:
-            self._mounts.host_programs.get_current_scan()
+            self._tools.host_programs.get_current_scan()
         return self._address
 
     async def run_request(self, request: ExecutionRequest) -> ExecutionResult:
@@ -131,16 +131,16 @@ class Executor:
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
-            self._mounts.guard_mounts(request) as mount_guard,
+            self._tools.guard_tools(request) as tool_guard,
         ):
             started_at = time.monotonic()
             async with task as produced:
-                await mount_guard.check_mounts()
+                await tool_guard.check_tools()
                 await self._fetcher.check_inputs(plan, copies)
                 output = await self._pin_output(request, produced)
         if time.monotonic() - max(started_at, request.slot.acquired_at) >= MIN_SYNCED_DURATION_S:
             self._pins.schedule_sync(produced.blob_paths)
-        record = mount_guard.complete_record(produced.command)
+        record = tool_guard.complete_record(produced.command)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
     async def replicate_outputs(self, key: PartitionKey, tasks: list[int], outputs: Sequence[Output]) -> None:
@@ -198,7 +198,6 @@ class Executor:
     def release_job(self, job_key: int) -> None:
         """Unpin every output and external file of the job."""
         self._pins.release_job(job_key)
-        self._mounts.release_job(job_key)
         self._manifests.clear()
         for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
             self.take_transferred_bytes(key)
@@ -219,9 +218,9 @@ class Executor:
         """Return the size of the blobs that were fetched for the partition since the last call."""
         return self._fetcher.transferred_bytes.pop(key, 0)
 
-    async def get_mount_fingerprints(self, paths: list[str], job_key: int = 0) -> dict[str, bytes]:
-        """Return the current fingerprint of each path, or b"" if it is missing, unreadable or hanging."""
-        return await self._mounts.get_fingerprints(paths, job_key)
+    async def read_tool_versions(self, tools: list[str], repeat_count: int = 0) -> dict[str, bytes]:
+        """A tool that is missing, unreadable or hanging is ABSENT. repeat_count is as in GetToolVersions."""
+        return await self._tools.read_versions(tools, repeat_count)
 
     async def close(self) -> None:
         """Stop serving and save the pins. The caller has ended its executions."""
@@ -229,7 +228,7 @@ class Executor:
         self._server.close()
         await self.small_tasks.close()
         await self._fetcher.close()
-        self._mounts.close()
+        self._tools.close()
         await self._background_tasks.cancel_tasks()
         await self._cache.packs.close()
         await asyncio.gather(self._pins.sync_pins(), self._cache.wait_for_deletions(), self._command_runner.close())

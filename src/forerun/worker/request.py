@@ -47,6 +47,13 @@ class Slot:
         """Call this once the task's last process has ended. The end of the execution implies it."""
 
 
+class MountLinks(Struct):
+    """The symbolic links that may leave a mount."""
+
+    paths: list[str]  # Below the mount, each with a leading slash.
+    checked_views: set[object] = set()  # The sandboxes that are known to show their targets.
+
+
 class ExecutionRequest(Struct):
     """One execution. Its blobs stay pinned under (job_key, partition, task index, output digest) until released."""
 
@@ -60,9 +67,8 @@ class ExecutionRequest(Struct):
     cpus: int
     memory_mb: int  # 0 means no limit.
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
-    mount_fingerprints: dict[str, bytes] = {}  # What each path of settings.mounts must hold.
+    mount_links: dict[str, MountLinks] = {}  # By mount. The ToolObserver sets it.
     slot: Slot = Slot()
-    run: int = 0  # JobRecord.run.
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from forerun.client.reuse.encoding import attach_plans
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.log_columns import LogColumns
 from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.tools import ClusterTools
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT
 from forerun.job.format.spec import SANDBOX_VERSION
@@ -81,7 +81,6 @@ def find_reasons(tmp_path):
         ({"outputs": ["x", "y"]}, "outputs"),
         ({"cpus": 2}, "resources"),
         ({"memory_mb": 100}, "resources"),
-        ({"timeout_s": 5}, "resources"),
         ({"environment": {"MODE": "lenient"}}, "environment"),
         ({"mounts": ["/panel"]}, "mounts"),
     ],
@@ -137,7 +136,7 @@ def test_records_of_version_1_are_never_reused(find_reasons):
 
 
 def test_what_a_command_cannot_see_does_not_matter(find_reasons):
-    call = {"files": {"r": "copy"}, "group": "sample", "publish": False, "max_failed_inputs": 1}
+    call = {"files": {"r": "copy"}, "group": "sample", "publish": False, "max_failed_inputs": 1, "timeout_s": 5}
     assert find_reasons(call, header={"name": "tuesday", "inject": {"seed": 2}}) == {}
 
 

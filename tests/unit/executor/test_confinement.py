@@ -159,7 +159,7 @@ def test_keys_and_data_are_masked_inside_a_mount(worker, tmp_path):
 
 
 def test_keys_and_data_are_masked_inside_a_system_directory(worker, tmp_path, monkeypatch):
-    monkeypatch.setattr(sandbox, "_SYSTEM_DIRECTORIES", (*sandbox._SYSTEM_DIRECTORIES, str(tmp_path)))
+    monkeypatch.setattr(sandbox, "SYSTEM_DIRECTORIES", (*sandbox.SYSTEM_DIRECTORIES, str(tmp_path)))
     mount_table = worker.read_stdout("cat /proc/self/mounts")
     assert f"tmpfs {tmp_path}/cluster tmpfs ro" in mount_table
     assert f"tmpfs {worker.data_dir} tmpfs ro" in mount_table
@@ -174,7 +174,7 @@ def test_reserved_and_private_mounts_are_refused(worker, tmp_path, mount):
 
 def test_missing_mount_is_named(worker, tmp_path):
     error = worker.get_error("touch out", mounts=[str(tmp_path / "absent")])
-    assert f"cannot mount '{tmp_path}/absent': not found on this worker" in str(error)
+    assert f"mount '{tmp_path}/absent' is unreadable on this worker: [Errno 2]" in str(error)
 
 
 def test_unavailable_confinement_is_refused_with_the_remedy(worker, tmp_path, monkeypatch):

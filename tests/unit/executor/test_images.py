@@ -1,7 +1,7 @@
 """Commands whose root directory is an image."""
 
 import gzip
-import os
+from pathlib import Path
 
 import pytest
 
@@ -41,6 +41,23 @@ def test_layer_may_have_devices_and_refer_to_the_files_and_links_of_lower_layers
     upper = {"t/link": ("./t/file",), "t/device": None, "t/same-device": ("t/device",), "alias/new": b"", "dev/x": None}
     stdout = worker.read_stdout("cd /t; echo *; cat link", image=store_image(harness, lower, upper, {"t/file": b"x"}))
     assert stdout == "file link new\ncontent"
+
+
+@pytest.mark.parametrize(("entrypoint", "expected"), [(True, "conda --quiet\n"), (False, "system\n")])
+def test_script_is_passed_through_the_entry_point_on_request(harness, worker, entrypoint, expected):
+    files = {"usr/bin/tool": b"echo system", "opt/conda/tool": b"echo conda $OPTION"}
+    files["usr/bin/activate"] = b'#!/bin/bash\nexport PATH=/opt/conda:$PATH OPTION=$1; shift; exec "$@"'
+    image = store_image(harness, files, Entrypoint=["activate", "--quiet"])
+    assert worker.read_stdout("tool", image=image, entrypoint=entrypoint) == expected
+
+
+@pytest.mark.parametrize(
+    ("process", "home"), [({}, "/root"), ({"User": "1000:1"}, "/home/lab"), ({"Env": ["HOME=/opt/home"]}, "/opt/home")]
+)
+def test_home_is_that_of_the_image_and_privately_writable(harness, worker, process, home):
+    files = {"etc/passwd": b"lab:x:1000:1000::/home/lab:/bin/sh", f"{home}/.toolrc": b"depth=30"}
+    command, image = "echo $HOME ~forerun; cat ~/.toolrc; echo x >> ~/.toolrc", store_image(harness, files, **process)
+    assert [worker.read_stdout(command, image=image) for _ in range(2)] == [f"{home} {home}\ndepth=30"] * 2
 
 
 def test_index_yields_the_image_for_this_architecture(harness, worker):
@@ -92,8 +109,9 @@ def test_unpacked_image_is_deleted_with_its_archive(harness, worker):
 def test_links_of_an_image_are_resolved_inside_it(harness, worker, tmp_path, method):
     (host_directory := tmp_path / "host").mkdir()
     links = {"etc": str(host_directory), "var/tmp": "/tmp", "usr/share": "/opt/share", "opt/share/own": b""}
-    mount = next(entry for entry in os.scandir("/usr/share") if entry.is_dir())
-    stdout = worker.read_stdout("ls /usr/share/", image=store_image(harness, links), mounts=[mount.path])
+    directories = (path for path in Path("/usr/share").iterdir() if path.is_dir())
+    mount = next(path for path in directories if not any(map(Path.is_symlink, [path, *path.rglob("*")])))
+    stdout = worker.read_stdout("ls /usr/share/", image=store_image(harness, links), mounts=[str(mount)])
     assert sorted(stdout.split()) == sorted([mount.name, "own"])
     assert not list(host_directory.iterdir())
 

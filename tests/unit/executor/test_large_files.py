@@ -1,29 +1,27 @@
-"""The files of a mount that its fingerprint does not cover, and that are hashed and pinned when commands open them."""
+"""The files of a mount that its fingerprint does not cover, and that are hashed when commands open them."""
 
 import os
+import time
 
 import pytest
+from msgspec.structs import replace
 
 from forerun import host_cache
-from forerun.messages.fingerprints import DIFFERING_FILE_PREFIX
-from forerun.messages.worker import ErrorKind
-from forerun.worker.mounts import content, inotify, large_files, monitor, votes
+from forerun.tools.names import LARGE_FILE, name_large_file
+from forerun.worker.mounts import content, large_files, watcher
 from forerun.worker.request import ExecutionError
-from tests.unit.executor.harness import JOB_KEY
-from tests.unit.executor.test_mounts import create_pinned_command, rewrite_file, write_file
-from tests.unit.store.job_records import JobRecords
+from tests.unit.executor.test_mounts import (
+    create_mounting_command,
+    get_seen_versions,
+    read_version,
+    rewrite_file,
+    write_file,
+)
 
 
 @pytest.fixture
 def root(tmp_path, monkeypatch):
-    """A mount whose files are all large. Each worker is a failure domain."""
-    job = (records := JobRecords()).create_job("job")
-
-    async def send_votes(client, key, digests, queried_keys):
-        return records.cast_votes(job, key.path, [str(id(client))], digests, queried_keys)
-
-    monkeypatch.setattr(votes.VoteClient, "send_votes", send_votes)
-    monkeypatch.setattr(votes, "REPEAT_INTERVAL_S", 0.01)
+    """A mount whose files are all large."""
     monkeypatch.setattr(content, "DATA_BUDGET_BYTES", 0)
     monkeypatch.setattr(content, "PROGRAM_BUDGET_BYTES", 0)
     monkeypatch.setattr(host_cache, "user_cache_path", lambda _: tmp_path)
@@ -44,36 +42,31 @@ def hashed_names(monkeypatch):
     return names
 
 
-def query_mount(worker, path):
-    return worker.runner.run(worker.executor.get_mount_fingerprints([str(path)], JOB_KEY))[str(path)]
+def get_seen_files(worker, request):
+    return {tool: version for tool, version in get_seen_versions(worker, request).items() if LARGE_FILE in tool}
 
 
 @pytest.mark.parametrize(
     ("mounted_path", "command"),
-    [(".", "cat {}/link"), (".", "{}/data/read"), (".", "cd {}/data; grep v1 read"), ("data/read", "cat {}")],
+    [(".", "cat {}/link"), (".", "{}/data/read"), (".", "cd {}/data; grep v read"), ("data/read", "cat {}")],
 )
-def test_opened_file_is_hashed_once_per_host_and_pinned(
-    harness, worker, peer, root, hashed_names, mounted_path, command
-):
+def test_opened_file_is_hashed_once_per_host_and_reported(worker, peer, root, hashed_names, mounted_path, command):
     mount = root / mounted_path
-    request = create_pinned_command(worker, mount, f"exec > out; ls -lR {mount}; {command.format(mount)}")
-    assert len({each.run(request).command.pin_sets for each in (worker, peer, worker)}) == 1
+    request = create_mounting_command(mount, f"exec > out; ls -lR {mount}; {command.format(mount)}")
+    tool = name_large_file(str(mount), b"/data/read" if mounted_path == "." else b"")
+    expected = {tool: (version := get_seen_files(worker, request)[tool])}
+    assert [get_seen_files(each, request) for each in (peer, worker)] == [expected] * 2
     assert hashed_names == [b"read"]
 
     rewrite_file(root / "data/read", "v1", "v2")
-    with pytest.raises(ExecutionError, match=f"mounted file '{root}/data/read' differs") as caught:
-        worker.run(request)
-    assert caught.value.kind == ErrorKind.MOUNT_CHANGED
-    assert query_mount(worker, mount).startswith(DIFFERING_FILE_PREFIX)
-
+    assert version != get_seen_files(worker, request)[tool] == read_version(peer, tool)
     rewrite_file(root / "data/read", "v2", "v1")
-    harness.wait_until(lambda: query_mount(worker, mount) == request.mount_fingerprints[str(mount)])
-    assert worker.run(request).output.files[0].data.endswith(b"v1\n")
+    assert read_version(worker, tool) == version
 
 
 def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkeypatch):
-    monkeypatch.setattr(inotify._LIBC, "inotify_init1", lambda _: -1)
-    worker.run(create_pinned_command(worker, root, "touch out"))
+    monkeypatch.setattr(watcher._LIBC, "inotify_init1", lambda _: -1)
+    worker.run(create_mounting_command(root, "touch out"))
     assert sorted(hashed_names) == [b"read", b"unread"]
 
 
@@ -81,19 +74,18 @@ def test_file_that_is_restored_before_it_is_hashed_is_refused(worker, root, monk
     rewrite_file(root / "data/read", "v1", "v2")
     monkeypatch.setattr(large_files, "_hash_blocks", lambda _: rewrite_file(root / "data/read", "v2", "v1") or bytes(8))
     with pytest.raises(ExecutionError, match="was written to while the task ran"):
-        worker.run(create_pinned_command(worker, root, f"{root}/data/read > out"))
+        worker.run(create_mounting_command(root, f"{root}/data/read > out"))
 
 
-def test_misread_digest_is_replaced(harness, worker, peer, root, monkeypatch):
-    monkeypatch.setattr(monitor, "MIN_REHASH_DELAY_S", 0)
-    request = create_pinned_command(worker, root, f"{root}/data/read > out")
-    for each in (peer, harness.start_worker()):
-        each.run(request)
-    with monkeypatch.context() as patch, pytest.raises(ExecutionError, match="differs"):
+def test_misread_digest_is_replaced(worker, root, monkeypatch):
+    request = create_mounting_command(root, f"{root}/data/read > out")
+    ((tool, version),) = get_seen_files(worker, request).items()
+    with monkeypatch.context() as patch:
         patch.setattr(large_files, "_hash_blocks", lambda _: bytes(8))
         (root / "data/read").touch()
-        worker.run(request)
-    harness.wait_until(lambda: query_mount(worker, root) == request.mount_fingerprints[str(root)])
+        assert get_seen_files(worker, request) == {tool: bytes(8)}
+    assert [read_version(worker, tool, count) for count in (1, 2)] == [bytes(8), version]
+    assert get_seen_files(worker, request) == {tool: version}
 
 
 def test_digest_does_not_depend_on_holes(tmp_path):
@@ -106,18 +98,9 @@ def test_digest_does_not_depend_on_holes(tmp_path):
     assert digests[0] == digests[1] != digests[2]
 
 
-def test_update_of_two_files_is_refused_although_no_command_opens_both(harness, worker, peer, root):
-    first = create_pinned_command(worker, root, f"cat {root}/data/read > out")
-    second = create_pinned_command(worker, root, f"cat {root}/data/unread > out")
-    for each in worker, peer:
-        each.run(first)
+def test_update_of_two_files_is_reported_although_no_command_opens_both(worker, root):
+    ((tool, version),) = get_seen_files(worker, create_mounting_command(root, f"cat {root}/data/read > out")).items()
+    second = replace(create_mounting_command(root, f"cat {root}/data/unread > out"), submitted_at=time.time())
     for name in "read", "unread":
         rewrite_file(root / "data" / name, "v1", "v2")
-    late_worker = harness.start_worker()
-    with pytest.raises(ExecutionError, match=f"mounted file '{root}/data/read' differs"):
-        late_worker.run(second)
-
-    for name in "read", "unread":
-        rewrite_file(root / "data" / name, "v2", "v1")
-    harness.wait_until(lambda: query_mount(late_worker, root) == second.mount_fingerprints[str(root)])
-    assert late_worker.run(second).output.files[0].data.endswith(b"v1\n")
+    assert get_seen_files(worker, second)[tool] != version

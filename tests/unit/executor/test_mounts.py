@@ -6,12 +6,14 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
+from forerun.tools.sets import decode_tool_set
 from forerun.worker.mounts import monitor, scanner, snapshot, tree, watcher
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import create_command
@@ -67,13 +69,21 @@ CHANGES = {
 }
 
 
-def get_fingerprint(worker, path):
-    return worker.runner.run(worker.executor.get_mount_fingerprints([str(path)]))[str(path)]
+def read_version(worker, tool, repeat_count=1):
+    """The default relies on the watches, as an execution does."""
+    return worker.runner.run(worker.executor.read_tool_versions([tool], repeat_count))[tool]
 
 
-def create_pinned_command(worker, root, command):
-    request = create_command(command, mounts=[str(root)])
-    return replace(request, mount_fingerprints={str(root): get_fingerprint(worker, root)})
+def get_fingerprint(worker, path, repeat_count=1):
+    return read_version(worker, str(path), repeat_count)
+
+
+def get_seen_versions(worker, request):
+    return decode_tool_set(worker.run(request).command.tool_set).versions
+
+
+def create_mounting_command(root, command):
+    return replace(create_command(command, mounts=[str(root)]), submitted_at=time.time() + 3600)
 
 
 def run_during_change(harness, worker, request, change):
@@ -97,8 +107,7 @@ def filesystem(request, monkeypatch):
         scanner, "_list_filesystems", lambda root: {root: "nfs4" if request.param == "network" else "ext4"}
     )
     if request.param == "no_watches_left":
-        monkeypatch.setattr(watcher, "MAX_WATCHED_FILES", 0)
-        monkeypatch.setattr(watcher, "MAX_WATCHED_DIRECTORIES", 1)
+        monkeypatch.setattr(watcher, "MAX_WATCH_COUNT", 0)
 
 
 @pytest.fixture
@@ -147,7 +156,7 @@ def test_equal_installations_agree(worker, peer, root, tmp_path):
 def test_change_alters_the_fingerprint(worker, root, filesystem, change):
     fingerprint = get_fingerprint(worker, root)
     CHANGES[change](root)
-    assert get_fingerprint(worker, root) != fingerprint
+    assert get_fingerprint(worker, root, repeat_count=change != "hard_link") != fingerprint
 
 
 def test_mount_may_be_a_file_a_link_or_missing(worker, root, tmp_path, filesystem):
@@ -164,19 +173,18 @@ def test_mount_may_be_a_file_a_link_or_missing(worker, root, tmp_path, filesyste
     assert len({b"", *fingerprints}) == 7
 
 
-def test_changed_mount_is_refused_until_it_is_restored(harness, worker, root, filesystem):
-    request = create_pinned_command(worker, root, f"{root}/bin/tool > out")
+def test_execution_reports_the_fingerprint_that_it_saw(worker, root, filesystem, monkeypatch):
+    monkeypatch.setattr(monitor, "RECENT_STATE_S", 0)
+    request, fingerprint = create_mounting_command(root, f"{root}/bin/tool > out"), get_fingerprint(worker, root)
     CHANGES["tool"](root)
-    with pytest.raises(ExecutionError, match=f"mount '{root}' has fingerprint") as caught:
-        worker.run(request)
-    assert caught.value.kind == ErrorKind.MOUNT_CHANGED
+    assert fingerprint != get_seen_versions(worker, request)[str(root)] == get_fingerprint(worker, root)
     rewrite_file(root / "bin" / "tool", "v2", "v1")
-    assert worker.run(request).output.files[0].data == b"v1\n"
+    assert get_seen_versions(worker, request)[str(root)] == fingerprint
 
 
 @pytest.mark.parametrize("change", ["tool", "mode", "removal"])
 def test_change_during_the_execution_replaces_its_result_or_error(harness, worker, root, filesystem, change):
-    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; ({root}/bin/tool; seq 5000) > out")
+    request = create_mounting_command(root, f"{WAIT_FOR_TEST}; ({root}/bin/tool; seq 5000) > out")
     task = run_during_change(harness, worker, request, lambda: CHANGES[change](root))
     assert task.exception().kind == ErrorKind.MOUNT_CHANGED
     assert worker.executor.list_job_keys() == []
@@ -195,26 +203,25 @@ def add_and_remove(root):
 @pytest.mark.parametrize(
     "change", [edit_and_revert, add_and_remove, lambda root: root.rename(root.with_name("old")).rename(root)]
 )
-def test_undone_change_is_refused_and_uses_retries_if_it_keeps_recurring(harness, worker, root, filesystem, change):
-    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+def test_undone_change_is_refused_with_an_error_whose_attempts_are_limited(harness, worker, root, filesystem, change):
+    request = create_mounting_command(root, f"{WAIT_FOR_TEST}; touch out")
     errors = [run_during_change(harness, worker, request, lambda: change(root)).exception() for _ in range(4)]
-    assert [error and error.kind for error in errors] == [ErrorKind.MOUNT_CHANGED] * 3 + [ErrorKind.TASK_FAILED]
+    assert [error and error.kind for error in errors] == [ErrorKind.TERMINATED] * 4
 
 
 @pytest.mark.parametrize("filesystem", ["local"], indirect=True)
 def test_repeated_touch_cannot_stop_every_task(harness, worker, root, filesystem):
-    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; touch out")
+    request = create_mounting_command(root, f"{WAIT_FOR_TEST}; touch out")
     errors = [run_during_change(harness, worker, request, (root / "bin" / "tool").touch).exception() for _ in range(4)]
     assert errors[-1] is None
 
 
 @pytest.mark.parametrize("filesystem", ["local"], indirect=True)
-def test_write_through_a_hard_link_to_an_unwatched_file_is_refused(worker, root, filesystem, monkeypatch):
-    monkeypatch.setattr(watcher, "MAX_WATCHED_FILES", 0)
-    request = create_pinned_command(worker, root, f"{root}/bin/tool > out")
+def test_write_through_a_hard_link_is_refused(worker, root, filesystem):
+    request = create_mounting_command(root, f"{root}/bin/tool > out")
     worker.run(request)
     write_through_hard_link(root)
-    with pytest.raises(ExecutionError, match="has fingerprint"):
+    with pytest.raises(ExecutionError, match="changed while the task ran"):
         worker.run(request)
 
 
@@ -223,12 +230,12 @@ def test_use_of_a_tool_is_no_change(harness, worker, root, filesystem):
         write_file(root / "bin" / "__pycache__" / "tool.pyc")
         os.link(root / "bin" / "tool", root.parent / "other-environment")
 
-    request = create_pinned_command(worker, root, f"{WAIT_FOR_TEST}; {root}/bin/tool > out")
+    request = create_mounting_command(root, f"{WAIT_FOR_TEST}; {root}/bin/tool > out")
     assert run_during_change(harness, worker, request, use_tool).result().output.files[0].data == b"v1\n"
 
 
 def test_mount_does_not_change_with_the_cluster_and_the_workers_in_it(harness, worker, root, filesystem):
-    request = create_pinned_command(worker, harness.directory, "seq 5000 > out")
+    request = create_mounting_command(harness.directory, "seq 5000 > out")
     write_file(harness.directory / "cluster" / "logs" / "store.log")
     assert worker.run(request).output.files == harness.start_worker().run(request).output.files
 
@@ -236,7 +243,7 @@ def test_mount_does_not_change_with_the_cluster_and_the_workers_in_it(harness, w
 def test_mount_that_the_sandbox_refuses_keeps_its_error(harness, worker):
     for path in ("/", "/tmp", "/proc", harness.directory / "cluster"):
         with pytest.raises(ExecutionError, match="cannot mount") as caught:
-            worker.run(create_pinned_command(worker, path, "touch out"))
+            worker.run(create_mounting_command(path, "touch out"))
         assert caught.value.kind == ErrorKind.PERMANENT
 
 
@@ -270,7 +277,7 @@ def test_restarted_worker_reads_only_changed_directories(harness, worker, root, 
 
 @pytest.mark.parametrize("filesystem", ["local"], indirect=True)
 def test_local_mount_is_not_scanned_for_each_execution(worker, root, filesystem, walk_gate):
-    request = create_pinned_command(worker, root, "touch out")
+    request = create_mounting_command(root, "touch out")
     for _ in range(20):
         worker.run(request)
     assert walk_gate.walk_count < 20  # Any change of this machine's mount table causes a scan.
@@ -281,10 +288,10 @@ def test_callers_share_a_scan_that_starts_after_their_calls(harness, worker, roo
     fingerprints = {str(root): get_fingerprint(worker, root)}
     walk_gate.clear()
     walk_gate.walk_count = 0
-    first = harness.start_task(worker.executor.get_mount_fingerprints([str(root)]))
+    first = harness.start_task(worker.executor.read_tool_versions([str(root)]))
     harness.wait_until(lambda: walk_gate.walk_count)
     CHANGES["new_file"](root)
-    others = [harness.start_task(worker.executor.get_mount_fingerprints([str(root)])) for _ in range(20)]
+    others = [harness.start_task(worker.executor.read_tool_versions([str(root)])) for _ in range(20)]
     harness.runner.run(asyncio.sleep(0))
     others.pop().cancel()
     walk_gate.set()
@@ -325,8 +332,8 @@ def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
         import ctypes, sys
         from pathlib import Path
         from forerun.worker.mounts.scanner import MountScanner
-        from forerun.worker.mounts.watcher import ChangeWatcher
-        scanner = MountScanner(sys.argv[1], [], Path(sys.argv[2]), ChangeWatcher())
+        from forerun.worker.mounts.watcher import Watcher
+        scanner = MountScanner(sys.argv[1], [], Path(sys.argv[2]), Watcher(), Watcher())
         fingerprint = scanner.read_state().fingerprint
         assert ctypes.CDLL(None).mount(b"none", sys.argv[1].encode() + b"/share", b"tmpfs", 0, None) == 0
         print(scanner.read_state().fingerprint in (b"", fingerprint))
@@ -338,12 +345,11 @@ def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
 
 def test_misread_digest_is_replaced_while_the_scheduler_keeps_asking(harness, tmp_path, monkeypatch):
     monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
-    monkeypatch.setattr(monitor, "MIN_REHASH_DELAY_S", 0)
     root, worker = install_tool(tmp_path / "tools"), harness.start_worker()
     pinned = get_fingerprint(harness.start_worker(), root)
     with monkeypatch.context() as patch:
         patch.setattr(snapshot, "hash_entry", lambda *_: b"misread")
         assert get_fingerprint(worker, root) != pinned
-    assert [get_fingerprint(worker, root) == pinned for _ in range(3)] == [False, False, True]
+    assert [get_fingerprint(worker, root, count) == pinned for count in range(3)] == [False, False, True]
     (root / "share" / "tool" / "data").touch()  # The digests of bin now come from the saved file.
     assert get_fingerprint(worker, root) == pinned

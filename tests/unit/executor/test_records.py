@@ -6,8 +6,9 @@ import shutil
 import pytest
 
 from forerun import host_cache
-from forerun.job.format.spec import HOST_PROGRAMS, SANDBOX_VERSION
-from forerun.worker.mounts import host_scan
+from forerun.job.format.spec import SANDBOX_VERSION
+from forerun.tools.names import CHANGE, HOST_PROGRAMS
+from forerun.worker.host import scan as host_scan
 from tests.unit.executor.harness import create_command
 
 PACKAGE_MTIME_S = 1_600_000_000
@@ -32,7 +33,7 @@ def install_programs(root):
 
 
 def query_fingerprint(worker):
-    return worker.runner.run(worker.executor.get_mount_fingerprints([HOST_PROGRAMS]))[HOST_PROGRAMS]
+    return worker.runner.run(worker.executor.read_tool_versions([HOST_PROGRAMS]))[HOST_PROGRAMS]
 
 
 def record_fingerprint(worker):
@@ -59,7 +60,7 @@ def test_failure_has_a_record(worker):
 def test_equal_installations_have_equal_fingerprints(worker, peer, host_root):
     fingerprint = record_fingerprint(worker)
     shutil.rmtree(host_root)
-    shutil.rmtree(host_root.parent / "hosts")  # Another host has no history of this one.
+    shutil.rmtree(host_root.parent / "hosts")  # Another host has no scan of this one.
     install_programs(host_root)
     (host_root / "etc/machine-id").write_text("other")
     assert query_fingerprint(peer) == record_fingerprint(peer) == fingerprint != b""
@@ -80,30 +81,22 @@ def test_query_sees_a_change_outside_the_watched_directories(worker, host_root, 
     assert fingerprint != query_fingerprint(worker) == record_fingerprint(worker)
 
 
-def test_undone_edit_does_not_restore_the_fingerprint_that_a_command_recorded_meanwhile(worker, peer, host_root):
-    record_fingerprint(worker)
-    (host_root / "usr/lib/a/b/module").write_text("v2")
+def test_fingerprint_ignores_hard_links_bytecode_and_files_that_are_gone(worker, host_root):
     fingerprint = record_fingerprint(worker)
-    (host_root / "usr/lib/a/b/module").write_text("v1")
-    assert fingerprint != query_fingerprint(worker) == query_fingerprint(peer)
-
-
-@pytest.mark.parametrize("is_scanned", [False, True])
-def test_file_that_is_added_and_removed_does_not_restore_the_fingerprint(worker, host_root, is_scanned):
-    record_fingerprint(worker)
-    (host_root / "usr/lib/a/b/plugin").touch()
-    fingerprint = record_fingerprint(worker)
-    if is_scanned:
-        query_fingerprint(worker)
-    (host_root / "usr/lib/a/b/plugin").unlink()
+    os.link(host_root / "usr/bin/tool", host_root / "link")
+    (host_root / "usr/lib/a/b/__pycache__").mkdir()
+    (host_root / "usr/lib/a/b/__pycache__/module.pyc").touch()
+    (host_root / "usr/local/temporary").touch()
     assert query_fingerprint(worker) != fingerprint
+    (host_root / "usr/local/temporary").unlink()
+    assert query_fingerprint(worker) == record_fingerprint(worker) == fingerprint
 
 
-def test_bytecode_cache_keeps_the_fingerprint(worker, host_root):
-    (cache := host_root / "usr/lib/a/b/__pycache__").mkdir()
-    fingerprint = query_fingerprint(worker)
-    (cache / "module.pyc").touch()
-    assert query_fingerprint(worker) == fingerprint
+@pytest.mark.parametrize("name", ["usr/bin/tool", "usr/lib/a/b/library", "usr/lib/new", "etc/tool.conf"])
+def test_worker_names_the_file_that_has_changed_since_a_fingerprint(worker, peer, host_root, name):
+    query = f"{CHANGE}{HOST_PROGRAMS}\0{record_fingerprint(peer).hex()}"
+    (host_root / name).write_text("v2")
+    assert worker.runner.run(worker.executor.read_tool_versions([query])) == {query: bytes(host_root / name)}
 
 
 def test_command_sees_the_configuration_that_its_fingerprint_covers(harness, host_root, monkeypatch):

@@ -1,23 +1,25 @@
 """The fields that choose a task's tools: image, mounts and environment."""
 
-import io
 import os
-import tarfile
 from hashlib import sha256
 
 import pytest
 from msgspec import msgpack
 
+from forerun.cli.validate import validate_job
 from forerun.errors import InvalidInputError
+from forerun.images.archive import zstd
 from forerun.job.builder.job import Job
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.codec import decode_graph
 from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
+from tests.images import create_image, create_tar
+
+SHELL_LAYER = create_tar({"bin/bash": b"depth=30"})
 
 
-def write_archive(path, member_name="manifest.json"):
-    with tarfile.open(path, "w") as archive:
-        archive.addfile(tarfile.TarInfo(member_name), io.BytesIO())
+def write_archive(path, archive_format="docker", **options):
+    path.write_bytes(create_image([SHELL_LAYER], archive_format, **options))
     return sha256(path.read_bytes()).digest()
 
 
@@ -34,7 +36,7 @@ def decode_tasks(job):
 
 
 def test_task_fields_extend_the_header(tmp_path):
-    digests = write_archive(tmp_path / "a.tar"), write_archive(tmp_path / "b.tar", "./index.json")
+    digests = write_archive(tmp_path / "a.tar"), write_archive(tmp_path / "b.tar", "oci")
     builder = Job(image=tmp_path / "a.tar", mounts=["/opt/a"], environment={"A": "1", "B": "1"})
     builder.add_command("default", "true")
     builder.add_command("own", "true", image=tmp_path / "b.tar", mounts=["/opt/b", "/opt/a"], environment={"B": "2"})
@@ -45,6 +47,34 @@ def test_task_fields_extend_the_header(tmp_path):
     assert (own.image.digest, own.mounts, own.environment) == (digests[1], ["/opt/a", "/opt/b"], {"A": "1", "B": "2"})
     assert settings.task_mounts == ["/opt/b"]
     assert job.manifest.file_digests == sorted(digests) == sorted(job.files)
+
+
+@pytest.mark.parametrize("default", [None, False, True])
+def test_task_overrides_the_entrypoint_of_the_header(tmp_path, default):
+    write_archive(path := tmp_path / "a.tar", Entrypoint=["/activate"])
+    builder = Job(image=path, entrypoint=default)
+    for value in (False, True) if default is None else (False, True, None):
+        builder.add_command(str(value), "true", entrypoint=value, files={"data": path})
+    settings = msgpack.decode((job := builder.compile()).manifest.settings, type=JobSettings)
+    for name, (spec, _) in decode_tasks(job).items():
+        assert get_task_settings(settings, spec).entrypoint == {"False": False, "True": True, "None": default}[name]
+
+
+@pytest.mark.parametrize(
+    ("archive", "message"),
+    [
+        (create_image([create_tar({"bin/sh": b""})]), "none of /bin/bash"),
+        (zstd.compress(create_image([SHELL_LAYER, create_tar({".wh.bin": b""})], "oci")), "none of /bin/bash"),
+        (create_image([SHELL_LAYER], architectures=["s390x"]), "built for the architecture s390x"),
+        (create_image([SHELL_LAYER]).replace(b"=30", b"=10"), "'0/layer.tar' is damaged"),
+    ],
+    ids=["no-bash", "deleted-bash", "architecture", "damaged"],
+)
+def test_validate_reports_an_unusable_image(tmp_path, archive, message):
+    (tmp_path / "image.tar").write_bytes(archive)
+    (tmp_path / "job.jsonl").write_text('{"id": "a", "command": "true", "image": "image.tar"}')
+    with pytest.raises(InvalidInputError, match=message):
+        validate_job(tmp_path / "job.jsonl")
 
 
 def test_each_partition_has_the_mount_sets_of_its_tasks():
@@ -78,6 +108,9 @@ def test_modification_times_are_pinned_outside_the_content_digest(tmp_path):
     [
         ({}, {"image": "ubuntu:24.04"}, "line 2: task 'a': image: cannot read 'ubuntu:24.04'.*docker save"),
         ({"image": "other.tar"}, {}, "header: image: .* neither index.json nor manifest.json"),
+        ({"image": "conda.tar"}, {}, r"task 'a': the image .*conda.tar' has the entry point \['/activate'\]"),
+        ({}, {"image": "conda.tar"}, 'set "entrypoint" to true'),
+        ({}, {"command": None, "synthetic": {}, "entrypoint": False}, "a synthetic task cannot have `entrypoint`"),
         ({"image": "text"}, {}, "not a complete tar archive"),
         ({"image": ""}, {}, "not a regular file"),
         ({"confined": False}, {"image": "image.tar"}, "needs the sandbox"),
@@ -88,7 +121,8 @@ def test_modification_times_are_pinned_outside_the_content_digest(tmp_path):
 )
 def test_invalid_field_is_refused(tmp_path, header, fields, message):
     write_archive(tmp_path / "image.tar")
-    write_archive(tmp_path / "other.tar", "data")
+    write_archive(tmp_path / "conda.tar", Entrypoint=["/activate"])
+    (tmp_path / "other.tar").write_bytes(create_tar({"data": b""}))
     (tmp_path / "text").write_text("text")
     with pytest.raises(InvalidInputError, match=message):
         compile_tasks([{"id": "a", "command": "true", **fields}], header=header, base_directory=tmp_path)

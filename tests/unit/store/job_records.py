@@ -4,11 +4,9 @@ from msgspec import msgpack
 
 from forerun.job.compile.compiler import compile_tasks
 from forerun.sink.client import _build_job_record
-from forerun.sink.file_pins import MountKey
 from forerun.sink.protocol import JobImage
 from forerun.sink.records import Assignment, Ownership, PartitionSummary
 from forerun.store.commands import CreateJob, execute_command
-from forerun.store.file_pins import RecordVotes
 from forerun.store.ordering.position import Head
 from forerun.store.ordering.table import Transaction
 
@@ -25,6 +23,3 @@ class JobRecords:
         job = _build_job_record(job_id, compile_tasks([{"id": "task", "synthetic": {}}], 1, 1, {}), True, 0)
         image = JobImage(Assignment(job, [Ownership()]), [PartitionSummary()], [0], pin_sets=pin_sets or {})
         return self.run_command(CreateJob(image, [[]], 0, {}))
-
-    def cast_votes(self, job, path, domain_names, digests, queried_keys=()):
-        return self.run_command(RecordVotes(MountKey(job.key, job.run, path), domain_names, digests, queried_keys))

@@ -60,9 +60,7 @@ class WorkerHarness:
 
     def define_partition(self, scheduler, key=PARTITION_KEY, epoch=1, run=1):
         """Returns the execution ids of the latest inventory."""
-        self.send_message(
-            DefinePartition(key, epoch, run, msgpack.encode(JobSettings()), {1: b"shared"}, {}), scheduler
-        )
+        self.send_message(DefinePartition(key, epoch, run, msgpack.encode(JobSettings()), {1: b"shared"}), scheduler)
         inventory = [message for message in self.sent if isinstance(message, Inventory)][-1]
         return sorted(entry.execution for entry in inventory.entries)
 

@@ -170,7 +170,7 @@ class _Session:
 
     async def _compare_mounts(self, task: int, paths: list[str]) -> None:
         async for batch in self._index.read_records([task] if paths else []):
-            for path, fingerprint in (await self._executor.get_mount_fingerprints(paths)).items():
+            for path, fingerprint in (await self._executor.read_tool_versions(paths)).items():
                 if batch.mount_fingerprints.get(path, fingerprint) != fingerprint:
                     self._print_note(f"the mount {path!r} differs on this machine from what the task saw")
 

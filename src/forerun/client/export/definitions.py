@@ -1,6 +1,8 @@
 """What a job says about a command task, in the form that the ledger shows."""
 
+from collections import defaultdict
 from collections.abc import Sequence
+from hashlib import sha256
 
 from msgspec import Struct
 
@@ -8,6 +10,8 @@ from forerun.client.export.ledger import ExternalSource, Tools
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
 from forerun.sink.records import CommandRecord
+from forerun.tools.names import LARGE_FILE, VERSION_BYTES, get_requirement
+from forerun.tools.sets import ToolSet, decode_tool_set
 
 
 class Definition(Struct, frozen=True, gc=False):
@@ -33,6 +37,7 @@ def describe_command(
     assert isinstance(spec, CommandSpec)
     settings = get_task_settings(job_settings, spec)
     pin_sets = zip(sorted(set(settings.mounts)), record.pin_sets if record else (), strict=False)
+    tool_set = decode_tool_set(record.tool_set if record else b"")
     tools = Tools(
         image=settings.image.digest.hex() if settings.image else None,
         host_programs=record.tools.hex() if record and record.tools and not settings.image else None,
@@ -40,10 +45,20 @@ def describe_command(
         environment=sorted(settings.environment),
         sandbox_version=record.sandbox_version if record else None,
         confined=settings.confined,
-        large_files={path: pin_set.hex() for path, pin_set in pin_sets if pin_set},
+        large_files={path: pin_set.hex() for path, pin_set in pin_sets if pin_set} | _hash_large_files(tool_set),
+        programs=tool_set.programs,
+        image_tag=settings.image_summary.tag or None if settings.image_summary else None,
     )
     files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}
     return Definition(spec.command, files, tools)
+
+
+def _hash_large_files(tool_set: ToolSet) -> dict[str, str]:
+    listings = defaultdict[str, bytearray](bytearray)
+    for tool, version in tool_set.versions.items():
+        if tool.startswith(LARGE_FILE):
+            listings[get_requirement(tool)] += tool.encode() + version
+    return {mount: sha256(listing).digest()[:VERSION_BYTES].hex() for mount, listing in listings.items()}
 
 
 def _list_sources(spec: CommandSpec) -> Sequence[tuple[str, str | None, bytes]]:

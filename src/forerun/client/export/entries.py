@@ -10,7 +10,7 @@ from forerun.client.export.ledger import LEDGER_VERSION, VERSION_WITHOUT_DOMAINS
 from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
 from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.outputs import DIGEST_BYTES, SYNTHETIC_FILE_NAME, FileSet, OutputFile
-from forerun.sink.records import CommitBatch
+from forerun.sink.records import CommitBatch, join_tool_sets
 
 
 def select_rows(batch: CommitBatch, rows: list[int]) -> CommitBatch:
@@ -82,9 +82,10 @@ def _add_commands(
     catalog: JobCatalog, partition: PartitionInputs, batch: CommitBatch, entries: dict[int, LedgerEntry]
 ) -> None:
     fingerprints = {path: fingerprint.hex() for path, fingerprint in batch.mount_fingerprints.items()}
+    records = join_tool_sets(batch.commands, batch.tool_sets)
     for task, entry in entries.items():
         assert partition.command_graph
-        record = batch.commands.get(task)
+        record = records.get(task)
         definition = describe_command(partition.command_graph, task, catalog.settings, fingerprints, record)
         entry.command, entry.external_files, entry.tools = astuple(definition)
         if record:

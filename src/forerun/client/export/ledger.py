@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from forerun.errors import InvalidInputError
 from forerun.outputs import SYNTHETIC_FILE_NAME
+from forerun.tools.sets import Program
 
 LEDGER_VERSION = 2
 # A commit record without failure domains keeps the line that it has always had, so an existing ledger can be resumed.
@@ -33,7 +34,9 @@ class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
     environment: list[str] = []  # Names only, because a value may be a secret.
     sandbox_version: int | None = None
     confined: bool = True
-    large_files: dict[str, str] = {}  # Mount path -> the pinned version of its large files, if any was opened.
+    large_files: dict[str, str] = {}  # Mount path -> a digest of its large files that were opened, if any was.
+    programs: dict[str, Program] = {}  # Without an image: by the word of the script.
+    image_tag: str | None = None
 
 
 class ExternalSource(Struct, frozen=True, gc=False):

@@ -130,6 +130,8 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
         entry.tools,
         mounts={f"{MASK}/{index}" if other_names.occur_in(path) else path: value for index, (path, value) in mounts},
         large_files={path: each for path, each in entry.tools.large_files.items() if not other_names.occur_in(path)},
+        programs={word: each for word, each in entry.tools.programs.items() if not other_names.occur_in(each.path)},
+        image_tag=None if other_names.occur_in(entry.tools.image_tag or "") else entry.tools.image_tag,
         environment=[name for name in entry.tools.environment if not other_names.occur_in(name)],
     )
 

@@ -145,7 +145,7 @@ class _CrateGraph:
             result=self._results[entry.id],
             endTime=_format_time(entry.committed_at),
             actionStatus=_COMPLETED,
-            containerImage=tools.image and self._add_image(tools.image),
+            containerImage=tools.image and self._add_image(tools.image, tools.image_tag),
             environment=[
                 self._add_entity(f"#variable/{quote(name)}", "PropertyValue", name=name) for name in tools.environment
             ],
@@ -166,16 +166,17 @@ class _CrateGraph:
         fingerprints = {"host programs": tools.host_programs, **tools.mounts}
         kind = ["File", "SoftwareSourceCode"]
         platform = [f"{name}: fingerprint {value}" for name, value in fingerprints.items() if value]
+        platform += [program.describe_version() for program in tools.programs.values()]
         properties = {"name": entry.id, "runtimePlatform": platform}
         if entry.command is None:  # Redacted, or a synthetic task.
             return self._add_entity(f"#script/{quote(entry.id)}", kind, sha256=entry.command_digest, **properties)
         path = f"{SCRIPTS_DIRECTORY}/{len(self.documents):03}.sh"
         return self._add_document(path, kind, entry.command.encode(), encodingFormat="text/x-shellscript", **properties)
 
-    def _add_image(self, digest: str) -> Reference:
+    def _add_image(self, digest: str, tag: str | None) -> Reference:
         kind = {"@id": f"{_RUN_NAMESPACE}DockerImage"}
         return self._add_entity(
-            f"#image/{digest}", "ContainerImage", name="Image archive", additionalType=kind, sha256=digest
+            f"#image/{digest}", "ContainerImage", name=tag or "Image archive", additionalType=kind, sha256=digest
         )
 
     def _add_file(self, task_id: str, file: OutputFile) -> Reference:

@@ -9,16 +9,19 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.identity import ClusterTools
 from forerun.client.reuse.log_columns import IN_SINK, NOT_KEPT
 from forerun.client.reuse.planner import Selection
 from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.tools import ClusterTools
 from forerun.job.arrays import Array
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.codec import pack_column
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
+from forerun.sink.records import PinSet, split_tool_sets
+from forerun.tools.names import compute_pin_key
+from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
 
 
@@ -28,7 +31,8 @@ def attach_plans(
     """Return compiled with one ReusePlan per partition, or unchanged if every task will run."""
     if selection.preview.run_count == len(job):
         return compiled
-    compiled = replace_fields(compiled, pin_sets=tools.pin_sets)
+    pins = {compute_pin_key(tool, tools.mount_fingerprints): version for tool, version in selection.pins.items()}
+    compiled = replace_fields(compiled, pin_sets={"": PinSet(pack_pins(pins))})
 
     def encode_plan(partition: int) -> tuple[bytes, bytes]:
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))
@@ -84,6 +88,7 @@ def _build_plan(
     for row in np.flatnonzero(needs_file & ~job.is_command[start + vertices]).tolist():
         if type(output := other_outputs.get(row)) is bytes:
             other_outputs[row] = wrap_as_file(job.read_task_id(start + vertices[row]), output)
+    records, tool_sets = split_tool_sets(dict(zip(command_rows.tolist(), commands.tolist(), strict=True)))
     return ReusePlan(
         mount_fingerprints=tools.mount_fingerprints,
         is_urgent=not selection.is_certain[start:stop].all() or bool(selection.is_certain.all()),
@@ -94,7 +99,8 @@ def _build_plan(
         has_short_output=is_packed.view(np.uint8).data,
         short_outputs=gather_column(short_columns, is_packed).view(np.uint8).data,
         other_outputs=other_outputs,
-        commands=dict(zip(command_rows.tolist(), commands.tolist(), strict=True)),
+        commands=records,
+        tool_sets=tool_sets,
         attempts=pack_column(gather_column([each.attempts for each in sources])),
         origins=pack_column(gather_column([each.origins for each in sources]) + job_offsets),
         workers=pack_column(gather_column([each.workers for each in sources]) + site_offsets),

@@ -1,9 +1,9 @@
 """Compares everything that a task could see in an earlier job and can see now, apart from the content of its inputs."""
 
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cache
-from itertools import chain, compress, zip_longest
+from itertools import chain, compress
 from operator import ne
 
 import numpy as np
@@ -13,10 +13,10 @@ from msgspec.structs import astuple
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.preview import Reason
 from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.tools import ClusterTools, compare_tools
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.strings import StringColumn
-from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, get_task_settings
-from forerun.sink.records import CommandRecord, PinSet
+from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
 FIELD_REASONS = {
@@ -31,25 +31,18 @@ FIELD_REASONS = {
     "mtime_ranks": Reason.SANDBOX,
     "real_mtimes": Reason.SANDBOX,
     "outputs": Reason.OUTPUTS,
-    "timeout_s": Reason.RESOURCES,
+    "timeout_s": Reason.NONE,  # A command cannot see it.
     "environment": Reason.ENVIRONMENT,
-    "image": Reason.IMAGE,
+    "image": Reason.NONE,  # See _identify_image.
+    "image_summaries": Reason.NONE,
+    "entrypoint": Reason.NONE,
+    "inverts_entrypoint": Reason.NONE,
     "mounts": Reason.MOUNTS,
     "confined": Reason.UNCONFINED,
     "audit_failure_rate": Reason.NONE,
     "seed": Reason.NONE,
     "task_mounts": Reason.NONE,  # Those of other tasks.
 }
-
-
-@dataclass(frozen=True)
-class ClusterTools:
-    """What a command would see on the workers now."""
-
-    mount_fingerprints: dict[str, bytes] = field(default_factory=dict)
-    host_fingerprints: frozenset[bytes] = frozenset()  # One for each distinct set of programs.
-    mount_stamps: dict[str, frozenset[bytes]] = field(default_factory=dict)  # One for each distinct copy.
-    pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Those that the new job takes over, by mount path.
 
 
 @dataclass(frozen=True)
@@ -60,19 +53,8 @@ class Comparison:
     reasons: Array  # Reason.NONE if that result is a candidate.
 
 
-def select_pin_sets(sources: list[SourceJob], tools: ClusterTools) -> dict[str, PinSet]:
-    """For each mount, take the pin set of the first source that read its large files from a copy that is unchanged."""
-    selected: dict[str, PinSet] = {}
-    for source in sources:
-        records = filter(None, source.commands.tolist() if source.pin_sets else ())
-        used = {pair for record in records for pair in zip(record.pin_sets, record.mount_stamps, strict=False)}
-        for path, pin_set in source.pin_sets.items():
-            if any((pin_set.id, stamp) in used for stamp in tools.mount_stamps.get(path, ())):
-                selected.setdefault(path, pin_set)
-    return selected
-
-
-def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Comparison:
+def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools, pins: dict[str, bytes]) -> Comparison:
+    """Also add the pins of the candidates to pins."""
     earlier = source.graph
     counterparts = _match_ids(job, earlier)
     rows = np.where(counterparts < 0, -1, source.rows[counterparts])
@@ -102,7 +84,7 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools) -> Compa
     tasks = np.flatnonzero(reasons == Reason.NONE)
     add_reason(tasks[~source.has_domains[source.batch_indices[rows[tasks]]]], Reason.SANDBOX)
     if len(commands := tasks[job.is_command[tasks]]):
-        add_reason(commands, _compare_tools(job, commands, source, rows[commands], tools))
+        add_reason(commands, compare_tools(job, commands, source, rows[commands], tools, pins))
     return Comparison(rows, reasons)
 
 
@@ -145,8 +127,15 @@ def _compare_definitions(job: JobGraph, task: int, earlier: JobGraph, earlier_ta
     reason = _compare_fields(spec, earlier_spec)
     if isinstance(spec, CommandSpec) and isinstance(earlier_spec, CommandSpec):
         settings = get_task_settings(job.settings, spec), get_task_settings(earlier.settings, earlier_spec)
+        if ne(*map(_identify_image, settings)):
+            reason = min(reason, Reason.IMAGE)
         return min(reason, _compare_fields(*settings))
     return reason
+
+
+def _identify_image(settings: JobSettings) -> object:
+    summary = settings.image_summary
+    return (summary.ids, summary.entrypoint if settings.entrypoint else []) if summary else settings.image
 
 
 def _compare_fields(current: Struct, earlier: Struct) -> Reason:
@@ -158,37 +147,3 @@ def _compare_fields(current: Struct, earlier: Struct) -> Reason:
 @cache
 def _find_reason(*changed_fields: str) -> Reason:
     return min((FIELD_REASONS.get(name, Reason.DEFINITION) for name in changed_fields), default=Reason.NONE)
-
-
-def _compare_tools(job: JobGraph, tasks: Array, source: SourceJob, rows: Array, tools: ClusterTools) -> list[Reason]:
-    # Programs that the source never ran with may be an upgrade that has not reached every worker yet.
-    has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.commands.tolist() if record})
-
-    job_mounts = frozenset(job.settings.mounts)
-
-    @cache
-    def has_same_mounts(
-        paths: frozenset[str], stamps: tuple[bytes, ...], pin_sets: tuple[bytes, ...], batch: int
-    ) -> bool:
-        fingerprints = source.mount_fingerprints[batch]
-        for path, stamp, pin_set in zip_longest(sorted(paths), stamps, pin_sets):
-            if pin_set and not (path in tools.pin_sets and tools.pin_sets[path].id == pin_set):
-                return False
-            if stamp not in tools.mount_stamps.get(path, ()):
-                return False
-            if not fingerprints.get(path) or fingerprints[path] != tools.mount_fingerprints.get(path):
-                return False
-        return True
-
-    def compare_result(task: int, record: CommandRecord | None, batch: int) -> Reason:
-        if record is None or record.sandbox_version != SANDBOX_VERSION:
-            return Reason.SANDBOX
-        mounts = frozenset(job.get_settings(task).mounts) if job.settings.task_mounts else job_mounts
-        if not has_same_mounts(mounts, record.mount_stamps, record.pin_sets, batch):
-            return Reason.MOUNTS
-        has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
-        return Reason.NONE if has_same_programs or job.get_settings(task).image else Reason.HOST_PROGRAMS
-
-    return list(
-        map(compare_result, tasks.tolist(), source.commands[rows].tolist(), source.batch_indices[rows].tolist())
-    )

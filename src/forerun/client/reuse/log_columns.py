@@ -10,7 +10,7 @@ from msgspec import msgpack
 from forerun.concurrency import split_batches
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommandRecord, CommitBatch
+from forerun.sink.records import CommandRecord, Commands, CommitBatch, ToolSets, join_tool_sets, split_tool_sets
 
 BATCHES_PER_READ = 64
 SHORT_OUTPUT_BYTES = DIGEST_BYTES  # The size of job.reuse.SHORT_OUTPUT_TYPE.
@@ -48,13 +48,14 @@ class LogColumns:
     def __getstate__(self) -> tuple[dict[str, Any], bytes]:
         """pickle takes many times as long as MessagePack for a Struct."""
         state = vars(self).copy()
-        return state, msgpack.encode((state.pop("other_outputs"), state.pop("commands")))
+        return state, msgpack.encode((state.pop("other_outputs"), *split_tool_sets(state.pop("commands"))))
 
     def __setstate__(self, state: tuple[dict[str, Any], bytes]) -> None:
         vars(self).update(state[0])
-        self.other_outputs, self.commands = msgpack.decode(
-            state[1], type=tuple[dict[int, Output], dict[int, CommandRecord]]
+        self.other_outputs, commands, tool_sets = msgpack.decode(
+            state[1], type=tuple[dict[int, Output], Commands, ToolSets]
         )
+        self.commands = join_tool_sets(commands, tool_sets)
 
     def add_batch(self, batch: CommitBatch) -> None:
         self.tasks.fromlist(batch.tasks)
@@ -63,7 +64,7 @@ class LogColumns:
         self.input_digests += batch.input_digests
         self._add_outputs(batch)
         self.locations.extend([INLINE if type(each) is bytes else _locate_output(each) for each in batch.outputs])
-        self.commands |= batch.commands
+        self.commands |= join_tool_sets(batch.commands, batch.tool_sets)
         self.batch_sizes.append(len(batch.tasks))
         self.mount_fingerprints.append(batch.mount_fingerprints)
         self.has_domains.append(bool(batch.domains))

@@ -6,10 +6,11 @@ from itertools import pairwise
 import numpy as np
 
 from forerun.client.reuse.graph import JobGraph, compute_closure
-from forerun.client.reuse.identity import ClusterTools, compare_jobs
+from forerun.client.reuse.identity import compare_jobs
 from forerun.client.reuse.log_columns import INLINE, NOT_KEPT, ON_WORKERS
 from forerun.client.reuse.preview import DESCRIPTIONS, Reason, ReusePreview, RunReason
 from forerun.client.reuse.sources import SourceJob
+from forerun.client.reuse.tools import ClusterTools
 from forerun.job.arrays import Array, compute_offsets, sort_indices
 from forerun.job.format.graph import HUB_FLAG, PUBLISH_FLAG
 from forerun.job.format.reuse import DELAYED_FLAG, DIGEST_TYPE, UNNEEDED_FLAG, VERIFIED_INPUTS_FLAG
@@ -24,14 +25,16 @@ class Selection:
     is_certain: Array  # By task index: it descends from no task that will run.
     flags: Array  # Of ReusePlan.flags, by task index.
     preview: ReusePreview
+    pins: dict[str, bytes]  # Those of the candidates, with which the new job starts.
 
 
 def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterTools) -> Selection:
     """Of several candidates that read the same inputs, that of the first source is taken."""
     shape = len(sources), len(job)
     rows, reasons, locations = np.empty(shape, np.int32), np.empty(shape, np.uint8), np.zeros(shape, np.uint8)
+    pins: dict[str, bytes] = {}
     for index, source in enumerate(sources):
-        comparison = compare_jobs(job, source, tools)
+        comparison = compare_jobs(job, source, tools, pins)
         rows[index], reasons[index] = comparison.rows, comparison.reasons
         locations[index, comparison.rows >= 0] = source.locations[comparison.rows[comparison.rows >= 0]]
     is_published, is_gone = job.flags & PUBLISH_FLAG > 0, locations == NOT_KEPT
@@ -74,7 +77,7 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
     is_hub = job.flags & HUB_FLAG > 0
     readers = job.list_consumers(np.flatnonzero(is_hub & (job.levels <= MAX_AWAITED_LEVEL) & ~may_change & ~is_delayed))
     flags[readers[~is_hub[readers] & ~may_change[readers] & ~is_delayed[readers]]] |= VERIFIED_INPUTS_FLAG
-    return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview)
+    return Selection(np.where(reasons == Reason.NONE, rows, -1), ~may_change, flags, preview, pins)
 
 
 def _select_tasks(tasks: Array, mask: Array) -> Array:

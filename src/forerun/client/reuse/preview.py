@@ -24,6 +24,7 @@ class Reason(IntEnum):
     SANDBOX = auto()
     MOUNTS = auto()
     HOST_PROGRAMS = auto()
+    PINS = auto()
     INPUT_CONTENT = auto()
     OUTPUT_GONE = auto()
     NONE = auto()
@@ -36,7 +37,7 @@ DESCRIPTIONS = {
     Reason.FILE_ORDER: "the order of the files' modification times has changed",
     Reason.OUTPUTS: "the declared outputs have changed",
     Reason.INPUTS: "the list of inputs has changed",
-    Reason.RESOURCES: "cpus, memory_mb or timeout_s has changed",
+    Reason.RESOURCES: "cpus or memory_mb has changed",
     Reason.ENVIRONMENT: "the environment has changed",
     Reason.IMAGE: "the image has changed",
     Reason.DEFINITION: "the task's definition has changed",
@@ -45,6 +46,7 @@ DESCRIPTIONS = {
     Reason.SANDBOX: "the result comes from another version of forerun's sandbox",
     Reason.MOUNTS: "the mounts or their content have changed",
     Reason.HOST_PROGRAMS: "the workers' programs have changed",
+    Reason.PINS: "the result's tools cannot be pinned together with those of the other reused results",
     Reason.INPUT_CONTENT: "the content of an input has changed",
     Reason.OUTPUT_GONE: "the result is needed, but its bytes were not kept",
 }
@@ -55,6 +57,7 @@ class RunReason(Struct, frozen=True):
     description: str
     task_count: int
     examples: list[str]  # Task ids.
+    details: list[str] = []  # For mounts and host programs: the workers that differ, and in which file.
 
 
 class ReusePreview(Struct, frozen=True):
@@ -75,5 +78,6 @@ class ReusePreview(Struct, frozen=True):
         for each in self.reasons:
             examples = ", ".join(each.examples) + ", ..." * (each.task_count > len(each.examples))
             yield f"  {each.task_count:,} will run because {each.description}: {examples}"
+            yield from (f"    {detail}" for detail in each.details)
         if self.cached_count:
             yield f"  {self.cached_count:,} of the reused tasks will run again if no worker still has their files"

@@ -15,7 +15,7 @@ class SourceJob:
     def __init__(self, graph: JobGraph, parts: list[LogColumns], pin_sets: dict[str, PinSet] | None = None) -> None:
         tasks = np.concatenate([part.tasks for part in parts])
         self.graph = graph
-        self.pin_sets = pin_sets or {}  # By mount path.
+        self.pin_sets = pin_sets or {}
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.
         self.rows[tasks] = np.arange(len(tasks))
         self.attempts = np.concatenate([part.attempts for part in parts])

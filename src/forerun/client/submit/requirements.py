@@ -6,6 +6,7 @@ from forerun.cluster.options import ClusterSize
 from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.spec import decode_settings
+from forerun.machine import ARCHITECTURE
 
 
 def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
@@ -17,7 +18,18 @@ def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
             f"a task has memory_mb={job.max_memory_mb}, but each of the {size.workers} local workers has "
             f"memory_mb={size.memory_mb}"
         )
+    check_image_architectures(job)
     settings = decode_settings(job.manifest.settings)
     for mount in settings.mounts + settings.task_mounts if job.has_commands else ():
         if not os.path.exists(mount):
             raise InvalidInputError(f"mounts: {mount!r} does not exist on this machine")
+
+
+def check_image_architectures(job: CompiledJob) -> None:
+    """Raise InvalidInputError unless a machine like this one can run each image."""
+    for digest, summary in decode_settings(job.manifest.settings).image_summaries.items():
+        if ARCHITECTURE not in summary.ids:
+            raise InvalidInputError(
+                f"image: {str(job.files[digest])!r} is built for the architecture {' and '.join(summary.ids)}, "
+                f"but this machine is {ARCHITECTURE}"
+            )

@@ -66,6 +66,7 @@ class TaskGroup:
         mounts: Sequence[str | os.PathLike[str]] | None = None,
         environment: Mapping[str, str] | None = None,
         step: str | None = None,
+        entrypoint: bool | None = None,
         **values: Value,
     ) -> Task:
         """Add a task that runs a bash script.
@@ -74,8 +75,8 @@ class TaskGroup:
         values becomes an input, and a File or a path object becomes an external file. inputs and files add those that
         the command does not name. {name:raw} inserts a value without quotes, and {name:file} inserts the path of a
         file that lists it, one item per line. An output is a name, {"pattern": "*.vcf"}, or
-        {"path": "cnv.txt", "optional": True}. image, mounts and environment are like those of Job, for this task,
-        and step is the job file's field, unless command has a placeholder of that name.
+        {"path": "cnv.txt", "optional": True}. image, entrypoint, mounts and environment are like those of Job, for this
+        task, and step is the job file's field, unless command has a placeholder of that name.
         """
         task_id = self._prefix + id
         input_ids = dict.fromkeys(_list_ids(inputs)) if inputs else {}
@@ -83,8 +84,10 @@ class TaskGroup:
         tools: dict[str, Any] | None = None
         try:
             template = parse_template(command)
-            if image is not None or mounts is not None or environment is not None:
-                tools = _separate_tools(values, template, image=image, mounts=mounts, environment=environment)
+            if image is not None or mounts is not None or environment is not None or entrypoint is not None:
+                tools = _separate_tools(
+                    values, template, image=image, mounts=mounts, environment=environment, entrypoint=entrypoint
+                )
             if step is not None and "step" in template.names:
                 values["step"], step = step, None
             if "cpus" in template.names:
@@ -176,6 +179,7 @@ class Job(TaskGroup):
         audit_failure_rate: float = 0,
         seed: int = 0,
         image: str | os.PathLike[str] | None = None,
+        entrypoint: bool | None = None,
     ) -> None:
         header = Header(
             name=name,
@@ -184,6 +188,7 @@ class Job(TaskGroup):
             environment=dict(environment or {}),
             confined=confined,
             image=UNSET if image is None else create_source(image).path,
+            entrypoint=entrypoint,
         )
         super().__init__(_JobState(header), None)
 
@@ -217,7 +222,9 @@ def _set_tools(
     image: str | os.PathLike[str] | None = None,
     mounts: Sequence[str | os.PathLike[str]] | None = None,
     environment: Mapping[str, str] | None = None,
+    entrypoint: bool | None = None,
 ) -> None:
+    line.entrypoint = entrypoint
     line.image = None if image is None else create_source(image).path
     line.mounts = _convert_mounts(mounts) if mounts else None
     line.environment = dict(environment) if environment else None

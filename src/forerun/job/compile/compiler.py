@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar
 
 import numpy as np
-from msgspec import json, msgpack
+from msgspec import json, msgpack, structs
 
 from forerun.errors import InvalidInputError
 from forerun.job.arrays import Array
@@ -30,7 +30,7 @@ from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH
 from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
 from forerun.job.format.schema import ParsedHeader
-from forerun.job.format.spec import ExternalFile, JobSettings, encode_settings
+from forerun.job.format.spec import ExternalFile, JobSettings, decode_settings, encode_settings
 from forerun.machine import get_core_count
 from forerun.sink.records import PinSet
 
@@ -63,7 +63,7 @@ class CompiledJob:
     max_memory_mb: int
     # Computes the content digest of job-manifest 1, which covers a directory's files once for each task.
     compute_expanded_digest: Callable[[], bytes] | None = field(default=None, compare=False)
-    pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses, by mount path.
+    pin_sets: dict[str, PinSet] = field(default_factory=dict)  # Of the results that it reuses.
 
     def has_content(self, content_digest: bytes) -> bool:
         """Return whether a stored job with content_digest, of any release, is this job."""
@@ -142,8 +142,7 @@ def _compile_table(
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
     images = ImagePinner(header, base_directory)
-    images.pin_task_images(table)
-    settings = _encode_settings(header, table.tool_declarations, images.pin_default_image())
+    settings = _encode_settings(header, table.tool_declarations, images.pin_images(table))
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
     try:
@@ -183,7 +182,7 @@ def _compile_table(
             graph_digests=list(graphs),
             names_digests=list(names),
             file_digests=sorted(files.keys() | directory_blobs.keys()),
-            settings=settings,
+            settings=encode_settings(structs.replace(decode_settings(settings), image_summaries=images.summaries)),
             level_count=int(levels.max()) + 1,
             group_count=groups.result().group_count,
             step_names=table.steps.names,
@@ -207,6 +206,7 @@ def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], ima
         header.confined,
         sorted(task_mounts.difference(header.mounts)),
         image,
+        bool(header.entrypoint),
     )
     return encode_settings(settings)
 

@@ -1,18 +1,17 @@
-"""Pins the image archives of a job by digest."""
+"""Checks the image archives of a job, and pins them by digest."""
 
-import os
-import zlib
 from pathlib import Path
 
+import numpy as np
 from msgspec import UNSET
 
+from forerun.images.summary import ImageSummary
 from forerun.job.compile.sources import hash_file
 from forerun.job.compile.table import TaskTable
 from forerun.job.format.schema import LineError, ParsedHeader, quote_value
 from forerun.job.format.spec import CommandSpec, ExternalFile, encode_command
 
 _IMAGE_NAME = "image"  # Not the path, so that a moved archive is the same image.
-_INDEX_NAMES = ("index.json", "manifest.json")
 
 
 class ImagePinner:
@@ -20,41 +19,60 @@ class ImagePinner:
 
     def __init__(self, header: ParsedHeader, base_directory: Path) -> None:
         self.paths: dict[bytes, Path] = {}  # By SHA-256, for the stores.
+        self.summaries: dict[bytes, ImageSummary] = {}
         self._header = header
         self._base_directory = base_directory
         self._images: dict[str, ExternalFile] = {}
 
-    def pin_default_image(self) -> ExternalFile | None:
+    def pin_images(self, table: TaskTable) -> ExternalFile | None:
+        """Write the choices of single tasks into table.specs, and return the header's image."""
+        header, specs = self._header, {}
         try:
-            return None if self._header.image is UNSET else self._pin_image(self._header.image)
+            default_image = None if header.image is UNSET else self._pin_image(header.image)
         except ValueError as error:
-            raise LineError(self._header.line_number, f"header: {error}") from error
-
-    def pin_task_images(self, table: TaskTable) -> None:
-        """Write the images of single tasks into table.specs."""
-        specs = {}
-        for (path, _), rows in table.tool_declarations.items():
-            if path is None:
+            raise LineError(header.line_number, f"header: {error}") from error
+        follows_header = table.is_command.astype(np.bool_)
+        for ((path, entrypoint), _), rows in table.tool_declarations.items():
+            if path is None and entrypoint is None:
                 continue
+            follows_header[rows] = False
             try:
-                image = self._pin_image(path)
+                image = None if path is None else self._pin_image(path)
             except ValueError as error:
                 raise table.create_error(rows[0], str(error)) from error
+            if image and entrypoint is None:
+                self._check_header_suffices(image, table, rows[0])
             for row in rows:
                 spec = table.decode_spec(row)
                 assert isinstance(spec, CommandSpec)
-                spec.image = image
+                spec.image, spec.inverts_entrypoint = image, entrypoint not in (None, bool(header.entrypoint))
                 specs[row] = encode_command(spec)
+        if default_image and follows_header.any():
+            self._check_header_suffices(default_image, table, int(follows_header.argmax()))
         table.specs = table.replace_specs(specs)
+        return default_image
+
+    def _check_header_suffices(self, image: ExternalFile, table: TaskTable, row: int) -> None:
+        """The task at row has no `entrypoint`. No default fits both an activation script and a tool."""
+        if self._header.entrypoint is None and (entrypoint := self.summaries[image.digest].entrypoint):
+            raise table.create_error(
+                row,
+                f"the image {str(self.paths[image.digest])!r} has the entry point {quote_value(entrypoint)}; "
+                'in the task or the header, set "entrypoint" to true to pass the script through it, as `docker run` '
+                "does, or to false to ignore it",
+            )
 
     def _pin_image(self, declared_path: str) -> ExternalFile:
+        from forerun.images.inspection import inspect_archive  # Its imports would delay every first submission.
+
         if not self._header.confined:
             raise ValueError(f'image: {quote_value(declared_path)} needs the sandbox, but "confined" is false')
         if declared_path not in self._images:
             try:
-                path = (self._base_directory / declared_path).resolve(strict=True)
-                _validate_archive(path)
+                if not (path := (self._base_directory / declared_path).resolve(strict=True)).is_file():
+                    raise ValueError("it is not a regular file")
                 content = hash_file(str(path))
+                self.summaries[content.digest] = inspect_archive(path, content.digest)
             except (OSError, RuntimeError, ValueError) as error:
                 raise ValueError(
                     f"image: cannot read {quote_value(declared_path)}: {error}; "
@@ -63,17 +81,3 @@ class ImagePinner:
             self._images[declared_path] = ExternalFile(_IMAGE_NAME, content.digest, content.size)
             self.paths[content.digest] = path
         return self._images[declared_path]
-
-
-def _validate_archive(path: Path) -> None:
-    import tarfile  # Most jobs have no image, and the import would delay a process's first submission.
-
-    if not path.is_file():
-        raise ValueError("it is not a regular file")
-    try:
-        with tarfile.open(path) as archive:
-            names = set(map(os.path.normpath, archive.getnames()))
-    except (tarfile.TarError, EOFError, zlib.error):
-        raise ValueError("it is not a complete tar archive") from None
-    if names.isdisjoint(_INDEX_NAMES):
-        raise ValueError(f"it contains neither {' nor '.join(_INDEX_NAMES)}")

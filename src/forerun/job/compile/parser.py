@@ -40,7 +40,7 @@ LINES_PER_BATCH = 256  # The objects of a batch stay in the L2 cache while each 
 
 FileItems = tuple[tuple[str, FileSource], ...]  # The items of a task's "files" field.
 FileDeclaration = tuple[FileItems, bytes]  # With an encoding of the fields that follow files in its spec.
-ToolDeclaration = tuple[str | None, tuple[str, ...]]  # A task's "image" and "mounts" fields.
+ToolDeclaration = tuple[tuple[str | None, bool | None], tuple[str, ...]]  # A task's (image, entrypoint) and mounts.
 
 # What bash would expand: braces, extglob and character classes. An optional pattern would silently match nothing.
 _UNSUPPORTED_PATTERN_SYNTAX = re.compile(r"\{(?!])|[?*+@!]\(|\[:[a-z]+:]|/\Z")
@@ -184,10 +184,14 @@ class _Columns:
         for index, task in enumerate(tasks, first_index):
             if task.command is None:
                 continue
-            if task.image is not None or task.mounts:
-                self._tool_declarations.setdefault((task.image, tuple(task.mounts or ())), []).append(index)
+            if task.image is not None or task.entrypoint is not None or task.mounts:
+                self._tool_declarations.setdefault(
+                    ((task.image, task.entrypoint), tuple(task.mounts or ())), []
+                ).append(index)
             if task.files:
-                later_fields = _encode_spec((task.timeout_s, task.image, task.mounts, task.environment))
+                later_fields = _encode_spec(
+                    (task.timeout_s, task.image, task.mounts, task.environment, task.entrypoint)
+                )
                 if (key := later_fields + _encode_spec(task.files)) not in self._file_declarations:
                     items = tuple(
                         (name, FileSource(source) if isinstance(source, str) else source)
@@ -278,6 +282,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 and task.files is None
                 and task.timeout_s is None
                 and task.image is None
+                and task.entrypoint is None
                 and task.mounts is None
                 and task.environment is None
             ):
@@ -292,7 +297,7 @@ def _encode_specs(tasks: list[TaskLine], line_numbers: Sequence[int]) -> list[by
                 )
                 specs.append(_encode_spec(spec))
             else:
-                names = ("command", "outputs", "files", "timeout_s", "image", "mounts", "environment")
+                names = ("command", "outputs", "files", "timeout_s", "image", "entrypoint", "mounts", "environment")
                 name = next(name for name in names if getattr(task, name) is not None)
                 raise ValueError(f"a synthetic task cannot have `{name}`; found {quote_value(getattr(task, name))}")
     except ValueError as error:

@@ -10,7 +10,7 @@ from msgspec import Struct
 from forerun.formats import StoredFormat
 from forerun.job.format.codec import Column
 from forerun.outputs import DIGEST_BYTES, Output
-from forerun.sink.records import CommandRecord
+from forerun.sink.records import CommandRecord, ToolSets
 
 UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
 DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
@@ -39,6 +39,7 @@ class ReusePlan(Struct):
     auditors: Column
     job_ids: list[str]
     sites: list[tuple[str, str]]  # (worker name, failure domain)
+    tool_sets: ToolSets = {}  # Of commands.
 
 
-REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 1, ReusePlan)
+REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 2, ReusePlan, oldest_version=1)

@@ -32,6 +32,7 @@ class Header(Struct, forbid_unknown_fields=True):
     environment: dict[str, str] = {}
     confined: bool = True
     image: str | UnsetType = UNSET
+    entrypoint: bool | None = None
 
 
 class ParsedHeader(Header):
@@ -82,6 +83,7 @@ class TaskLine(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False)
     mounts: list[str] | None = None
     environment: dict[str, str] | None = None
     step: Annotated[str, Meta(min_length=1, max_length=limits.MAX_NAME_LENGTH)] | None = None
+    entrypoint: bool | None = None
 
 
 class LineError(InvalidInputError):

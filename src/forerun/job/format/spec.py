@@ -4,11 +4,10 @@ from collections.abc import Callable, Iterable
 
 from msgspec import Struct, msgpack, structs
 
+from forerun.images.summary import ImageSummary
+
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
 SANDBOX_VERSION = 2
-# Stands for the host's programs among the paths whose fingerprints a worker is asked for. Mounts are absolute paths.
-HOST_PROGRAMS = "host programs"
-STAMP_PREFIX = "stamp of "  # Before a mount among those paths, it asks for MountState.stamp.
 
 
 class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
@@ -106,6 +105,7 @@ class CommandSpec(Struct, array_like=True, tag=1):
     mtimes_ns: dict[str, int] = {}  # By name, of files and of the declared directories that hold them.
     mtime_order: bytes = b""  # A digest of the order of those times and of the ones in directories.
     directory_contents: list[bytes] = []  # For each of directories, a digest of its entries without their times.
+    inverts_entrypoint: bool = False  # The task's `entrypoint` is the opposite of the job's.
     # Append new fields here, each with a default that is false.
 
     def list_declared_files(self) -> list[tuple[str, str, bytes]]:
@@ -150,12 +150,18 @@ class JobSettings(Struct, frozen=True):
     confined: bool = True
     task_mounts: list[str] = []  # The mounts of single tasks, sorted, without those in mounts.
     image: ExternalFile | None = None  # The stored archive of the commands' root directory.
+    entrypoint: bool = False  # The script is passed through the image's entry point.
+    image_summaries: dict[bytes, ImageSummary] = {}  # By the digest of each archive, the tasks' too.
+
+    @property
+    def image_summary(self) -> ImageSummary | None:
+        return self.image_summaries.get(self.image.digest) if self.image else None
 
 
 def encode_settings(settings: JobSettings) -> bytes:
-    """Encode settings without an empty task_mounts or image: a job's content digest covers these bytes."""
+    """Encode settings without its empty optional fields: a job's content digest covers these bytes."""
     fields = structs.asdict(settings) | {"environment": dict(sorted(settings.environment.items()))}
-    optional_names = ("task_mounts", "image")
+    optional_names = ("task_mounts", "image", "entrypoint", "image_summaries")
     used_fields = {name: value for name, value in fields.items() if value or name not in optional_names}
     return msgpack.encode(used_fields)
 
@@ -166,11 +172,12 @@ def decode_settings(data: bytes) -> JobSettings:
 
 def get_task_settings(settings: JobSettings, spec: CommandSpec) -> JobSettings:
     """Return settings with the mounts, environment and image that apply to the task."""
-    if not (spec.mounts or spec.environment or spec.image):
+    if not (spec.mounts or spec.environment or spec.image or spec.inverts_entrypoint):
         return settings
     return structs.replace(
         settings,
         mounts=list(dict.fromkeys(settings.mounts + spec.mounts)),
         environment=settings.environment | spec.environment,
         image=spec.image or settings.image,
+        entrypoint=settings.entrypoint != spec.inverts_entrypoint,
     )

@@ -20,12 +20,12 @@ from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
 from forerun.partition.takeover.launches import UnloggedLaunches
 from forerun.partition.takeover.replay import ReplayedLog
-from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
+from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure, split_tool_sets
 
 MAX_BATCH_TASKS = 8192
 MAX_BATCH_FILES = 32_768
 MAX_BITMAP_BYTES = 16_384  # Of PartitionSummary.committed_tasks.
-BYTES_PER_FILE = 128  # This much of a command's stdout and stderr counts as one file.
+BYTES_PER_FILE = 128  # This much of a CommandRecord counts as one file.
 MAX_REUSABLE_VALUE_BYTES = 128 << 20  # Per job: inline values that are logged only so that a later job can reuse them.
 MAX_UNCOMMITTED_TASKS = 200_000  # Launches pause above this, which bounds memory while the stores are unavailable.
 
@@ -221,6 +221,7 @@ class CommitPipeline:
         for attempt in reused:
             reused_from.setdefault(attempt.reused_from, []).append(first_task + attempt.vertex)
         stored = filter(self._outputs.is_published, [attempt.vertex for attempt in reused if attempt.file_count])
+        commands, tool_sets = split_tool_sets(commands)
         return CommitBatch(
             run=self._claim.job.run,
             committed_at=self._committed_at,
@@ -238,6 +239,7 @@ class CommitPipeline:
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
             commands=commands,
+            tool_sets=tool_sets,
             reused_from=reused_from,
             original_attempts={
                 first_task + each.vertex: self._original_attempts.pop(each.id)
@@ -318,7 +320,8 @@ def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:
                 return attempts[:index], domains
             file_count += attempt.file_count
             if attempt.command:
-                file_count += (len(attempt.command.stdout) + len(attempt.command.stderr)) // BYTES_PER_FILE
+                record = attempt.command
+                file_count += (len(record.stdout) + len(record.stderr) + len(record.tool_set)) // BYTES_PER_FILE
         if attempt.worker is not checked_worker or attempt.auditor is not checked_auditor:
             checked_worker, checked_auditor = attempt.worker, attempt.auditor
             for site in checked_worker, checked_auditor:

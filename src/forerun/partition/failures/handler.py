@@ -82,9 +82,6 @@ class FailureHandler:
         """Roll back an attempt whose executions disagree, and retry or diagnose it."""
         vertex, worker, auditor = attempt.vertex, attempt.worker, attempt.auditor
         assert worker and auditor
-        if attempt.command and attempt.audit_command and attempt.command.has_other_files(attempt.audit_command):
-            # One was accepted before the other's version was pinned. Neither machine has erred, nor has the task.
-            return self._rollbacks.supersede_attempt(attempt) if attempt.phase != CLOSED else None
         observations = [
             Observation(worker, attempt.input_digest, _compute_signature(attempt.digest, primary_output)),
             Observation(auditor, attempt.input_digest, _compute_signature(attempt.audit_digest, attempt.audit_files)),
@@ -268,6 +265,15 @@ class FailureHandler:
                 yield f"Task {self._specs.read_task_id(vertex)!r} is retried slowly: {history.stall_reason}."
 
     # Final failures
+
+    def fail_attempt(self, attempt: Attempt, message: str) -> None:
+        """Give up an attempt that cannot be executed. Its task is not at fault, so it is not omitted."""
+        if attempt.role == COMPARE:
+            self._end_comparison(attempt.vertex, message)
+        elif attempt.role == RECOMPUTE:
+            self._abandon_recomputation(attempt.vertex, message)
+        else:
+            self._fail_task(attempt, _build_failure(attempt, "", message, False, None))
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         task_id = self._specs.read_task_id(vertex)

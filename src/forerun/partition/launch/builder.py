@@ -63,10 +63,6 @@ class DispatchBuilder:
             self._definition = replace(self._definition, shared_inputs=self._outputs.shared)
         return self._definition
 
-    def set_mount_fingerprints(self, fingerprints: dict[str, bytes]) -> None:
-        if fingerprints != self._definition.mount_fingerprints:
-            self._definition = replace(self._definition, mount_fingerprints=fingerprints)
-
     def build_entries(self, attempts: list[Attempt], role: int, worker: str) -> list[DispatchEntry | None]:
         """Return an entry for each attempt, or None if its execution is suspended because an input is unavailable."""
         tasks, specs, spec_offsets = self._tasks, self._specs.data, self._specs.offsets

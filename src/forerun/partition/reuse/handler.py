@@ -19,6 +19,7 @@ from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.interfaces import Claim
 from forerun.partition.reuse.candidates import CandidateTable, Match
 from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
+from forerun.sink.records import join_tool_sets
 
 MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
 BACKGROUND_SHARE = 1 / 16
@@ -41,6 +42,7 @@ class ResultReuse:
         is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
         # On verified inputs, these need no live attempt: nothing holds them, and no other partition reads them.
         self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_bytes | ~may_be_needed)
+        self._commands = join_tool_sets(plan.commands, plan.tool_sets)
         self._are_mounts_pinned = not plan.mount_fingerprints
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._needed: list[int] = []  # Held results that are to be copied.
@@ -181,7 +183,7 @@ class ResultReuse:
                 digest=candidates.get_digest(row),
                 input_digest=input_digest,
                 file_count=len(output.files) if type(output) is FileSet else 0,
-                command=self._plan.commands.get(row),
+                command=self._commands.get(row),
                 reused_from=candidates.origins[row],
             )
             if numbers[vertex] != candidates.attempt_numbers[row]:

@@ -10,7 +10,7 @@
 | Any                  | CLOSED         | close_attempts               |
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -41,7 +41,7 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     preferred_memory_mb: int = 0  # Granted as far as two failure domains have it.
     urgent: bool = False
     avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
-    mounts: tuple[str, ...] = ()  # Besides the job's.
+    mounts: tuple[str, ...] = ()  # Besides the job's. Also those of the task's programs in which workers differ.
     is_wide: bool = False  # Its inline inputs alone can make a large frame.
 
 
@@ -71,7 +71,7 @@ class Attempt(Struct, gc=False, eq=False):
     audit_files: FileSet | None = None  # Until the audit has passed.
     file_count: int = 0  # From then on.
     command: CommandRecord | None = None
-    audit_command: CommandRecord | None = None  # Only if it read large mounted files.
+    audit_tool_set: bytes = b""
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
 
     def discard_audit_files(self) -> None:
@@ -120,17 +120,22 @@ class AttemptTable:
         has_requirements[vertices] = True
         has_requirements |= np.diff(graph.input_offsets) >= WIDE_INPUT_COUNT
         self._has_requirements = has_requirements.tobytes()
+        self._list_programs: Callable[[int], list[str]] | None = None
+
+    def require_programs(self, list_programs: Callable[[int], list[str]] | None) -> None:
+        """From now on, add list_programs(vertex) to the requirements."""
+        self._list_programs = list_programs
 
     def open_attempts(self, vertices: Iterable[int], now: float) -> list[Attempt]:
         """Create the attempts that the TaskTable has just opened or adopted."""
         tasks, key, live = self._tasks, self._key, self.live
         first_task, numbers, hubs = tasks.first_task, tasks.attempt_numbers, tasks.hubs
-        has_requirements, histories = self._has_requirements, self.histories
+        has_requirements, histories, list_programs = self._has_requirements, self.histories, self._list_programs
         opened = []
         for vertex in vertices:
             attempt_id = numbers[vertex] << TASK_BITS | first_task + vertex
             attempt = live[vertex] = Attempt(vertex, attempt_id, key, hubs.get(vertex, b""), now)
-            if has_requirements[vertex] or vertex in histories:
+            if has_requirements[vertex] or vertex in histories or (list_programs and list_programs(vertex)):
                 self.update_requirements(attempt)
             opened.append(attempt)
         return opened
@@ -146,9 +151,12 @@ class AttemptTable:
 
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""
-        attempt.requirements = self.build_requirements(attempt.vertex, self.histories.get(attempt.vertex))
+        programs = self._list_programs(attempt.vertex) if self._list_programs else ()
+        attempt.requirements = self.build_requirements(attempt.vertex, self.histories.get(attempt.vertex), programs)
 
-    def build_requirements(self, vertex: int, history: TaskHistory | None = None) -> Requirements:
+    def build_requirements(
+        self, vertex: int, history: TaskHistory | None = None, programs: Iterable[str] = ()
+    ) -> Requirements:
         memory_mb = self._memory_mb[vertex]
         return Requirements(
             cpus=self._cpus[vertex],
@@ -156,7 +164,7 @@ class AttemptTable:
             preferred_memory_mb=memory_mb << history.memory_doubling_count if history else 0,
             urgent=bool(history or self._tasks.flags[vertex] & HUB_FLAG),
             avoided=history.list_avoided() if history else (),
-            mounts=self._mounts.get(vertex, ()),
+            mounts=(*self._mounts.get(vertex, ()), *programs),
             is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
         )
 
@@ -193,8 +201,8 @@ class AttemptTable:
                 # A stored FileSet has fields from the job, so it need not have the digest that the primary reported.
                 if not isinstance(output, bytes):
                     attempt.audit_digest, attempt.audit_files = compute_output_digest(output), output
-                    if result.command and result.command.file_checksums:
-                        attempt.audit_command = result.command
+                    if result.command:
+                        attempt.audit_tool_set = result.command.tool_set
                 elif partner is None:
                     attempt.unhashed_audit = output
                 elif output == primary_outputs[attempt.vertex]:

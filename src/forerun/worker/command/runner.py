@@ -33,7 +33,7 @@ from forerun.worker.command.shell import ShellRequest
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
 from forerun.worker.command.startup import StartupWindow
 from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
-from forerun.worker.mounts.host_programs import HostPrograms
+from forerun.worker.host.monitor import HostPrograms
 from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput
 
 logger = logging.getLogger(__name__)
@@ -193,7 +193,7 @@ class CommandRunner:
         else:
             mounts = self._sandbox.system_mounts
             if image or settings.mounts:
-                mounts = await run_blocking(self._sandbox.list_mounts, settings, image)
+                mounts = await run_blocking(self._sandbox.list_mounts, request, image)
             if image:
                 root_entries, mounts = await run_blocking(plan_image_root, image, mounts, method.has_overlay)
                 entries += root_entries
@@ -203,8 +203,15 @@ class CommandRunner:
             else:
                 entries += self._sandbox.system_entries
         input_list_path = f"{visible_root}/{_INPUT_LIST_NAME}"
+        entrypoint = image.list_entrypoint_arguments() if image and settings.entrypoint else []
         return Launch(
-            arguments=[image.shell if image else SHELL, "-euo", "pipefail", f"{visible_root}/{_SCRIPT_NAME}"],
+            arguments=[
+                *entrypoint,
+                image.shell if image else SHELL,
+                "-euo",
+                "pipefail",
+                f"{visible_root}/{_SCRIPT_NAME}",
+            ],
             environment=build_environment(request, image, f"{visible_root}/tmp", input_list_path, jvm_options),
             working_directory=f"{visible_root}/{WORKING_DIRECTORY}",
             timeout_s=spec.timeout_s,

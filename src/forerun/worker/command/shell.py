@@ -20,9 +20,9 @@ class ShellRequest(ExecutionRequest):
         return cls(**asdict(request), standard_fds=tuple(standard_fds))
 
     def replace_script(self, launch: Launch) -> Launch:
-        shell, *_, script = launch.arguments
+        *shell, _, _, script = launch.arguments  # The image's entry point may precede the shell.
         return launch._replace(
-            arguments=[shell, "--norc", "-i" if os.isatty(self.standard_fds[0]) else "-s"],
+            arguments=[*shell, "--norc", "-i" if os.isatty(self.standard_fds[0]) else "-s"],
             environment={
                 "TERM": os.environ.get("TERM", "dumb"),
                 "PS1": r"debug:\w\$ ",

@@ -1,16 +1,18 @@
-"""Hashes the large files of mounts, each version once per host. All methods block."""
+"""Hashes the large files of mounts, each version once per host. All functions block."""
 
 import errno
 import os
-from collections.abc import Iterator
+import threading
 from contextlib import suppress
 from hashlib import sha256
+from itertools import takewhile
 
 from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
-from forerun.sink.file_pins import FILE_DIGEST_BYTES
+from forerun.tools.names import VERSION_BYTES
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.mounts.snapshot import MountSnapshot
+from forerun.worker.mounts.tree import read_status
 
 _BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.
 _CACHE_FILE_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
@@ -19,7 +21,31 @@ _MIN_READ_BYTES_PER_S = 50 << 20
 _ENTRY_FORMAT = StoredFormat("file-digest", 2, tuple[bytes, bytes])  # The version, and its digest.
 
 
-def hash_large_file(path: bytes, status: os.stat_result, image_id: bytes, is_rehash: bool = False) -> bytes:
+def hash_large_files(
+    snapshot: MountSnapshot, paths: list[bytes] | None, min_ctime: float, is_rehash: bool, is_cancelled: threading.Event
+) -> tuple[dict[bytes, bytes], bool]:
+    """Return the digests of the large files among paths, by path below the mount, and whether one has changed.
+
+    None stands for all files. Those changed since min_ctime are added to any others, or else an update of two files
+    could be pinned for one of them after the job has finished with the other.
+    """
+    suffixes = {path.removeprefix(snapshot.root) for path in paths or ()} & snapshot.large_files.keys()
+    if suffixes or paths is None:
+        recent_files = takewhile(lambda item: paths is None or item[1] >= min_ctime, snapshot.large_files.items())
+        suffixes.update(suffix for suffix, _ in recent_files)
+    digests, has_changed = {}, False
+    for suffix in takewhile(lambda _: not is_cancelled.is_set(), sorted(suffixes)):
+        try:
+            status = read_status(path := snapshot.root + suffix)
+            with suppress(PermissionError):  # The fingerprint covers that no command can read it.
+                digests[suffix] = _hash_file(path, status, snapshot.image_id, is_rehash)
+            has_changed |= not snapshot.has_version(path, read_status(path))
+        except FileNotFoundError:
+            has_changed = True
+    return digests, has_changed
+
+
+def _hash_file(path: bytes, status: os.stat_result, image_id: bytes, is_rehash: bool) -> bytes:
     """Return the digest of the file that has status. With is_rehash, no cache is trusted. Raises OSError."""
     version = _encode_version(status) + image_id
 
@@ -35,14 +61,6 @@ def hash_large_file(path: bytes, status: os.stat_result, image_id: bytes, is_reh
     name = f"digest-{hash((status.st_dev, status.st_ino)) % _CACHE_FILE_COUNT}"
     lock_timeout_s = _MIN_LOCK_TIMEOUT_S + status.st_blocks * 512 / _MIN_READ_BYTES_PER_S
     return update_cached_value(name, _ENTRY_FORMAT, update_entry, lock_timeout_s)[1]
-
-
-def list_candidate_files(snapshot: MountSnapshot) -> Iterator[bytes]:
-    """Yield a superset of the paths of the large files."""
-    for parent in snapshot.large_file_parents:
-        yield parent
-        with suppress(NotADirectoryError):
-            yield from (parent + b"/" + name for name in os.listdir(parent))
 
 
 def _encode_version(status: os.stat_result) -> bytes:
@@ -65,4 +83,4 @@ def _hash_blocks(path: bytes) -> bytes:
             raise
     finally:
         os.close(fd)
-    return hasher.digest()[:FILE_DIGEST_BYTES]
+    return hasher.digest()[:VERSION_BYTES]

@@ -2,18 +2,19 @@
 
 import logging
 import os
-import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from forerun.worker.command.sandbox import is_reserved_mount
-from forerun.worker.mounts.open_recorder import OpenRecorder
+from forerun.tools.names import ABSENT, STAMP, VERSION_BYTES
+from forerun.worker.listings import save_listing
+from forerun.worker.mounts.layout import is_reserved_mount
 from forerun.worker.mounts.snapshot import MountSnapshot, SnapshotBuilder
 from forerun.worker.mounts.tree import Directory, FileGroup, is_ignored_name, walk_mount
-from forerun.worker.mounts.watcher import ChangeWatcher, WatchSet
+from forerun.worker.mounts.watcher import CHANGES, OPENS, Watcher, WatchSet
 
 logger = logging.getLogger(__name__)
 
@@ -24,25 +25,19 @@ LOCAL_FILESYSTEMS = frozenset(
 # Reproducible images give different files equal inodes and timestamps, so a digest lasts only until an event.
 IMAGE_FILESYSTEMS = frozenset(("squashfs", "erofs", "iso9660"))
 
-# A watched mount is still scanned now and then, for the writes that inotify misses.
-_MIN_SCAN_INTERVAL_S = 60.0
-_MAX_SCAN_TIME_SHARE = 0.01
-_MAX_REWRITE_COUNT = 3
-_REWRITE_EXPIRY_S = 86_400.0
-
 _Walk = Callable[[Callable[[bytes, bool], None]], Iterator[Directory | FileGroup]]
 
 
 class MountState(NamedTuple):
-    snapshot: MountSnapshot = MountSnapshot(b"")
-    generation: int = 0  # Grows when files are written, also if their content is restored before the next scan.
+    snapshot: MountSnapshot = MountSnapshot(ABSENT)
+    generation: int = 0  # Grows when files are written.
     error: str = ""
-    stamp: bytes = b""
-    keeps_changing: bool = False  # Whether several changes in a row have kept the fingerprint.
+    stamp: bytes = (
+        b""  # What a reused result needs to be equal besides the fingerprint. Starts with a listing's digest.
+    )
 
     @property
     def fingerprint(self) -> bytes:
-        """Empty if the mount is missing or unreadable."""
         return self.snapshot.fingerprint
 
 
@@ -56,29 +51,31 @@ class _StatDigests(NamedTuple):
 
 
 class MountScanner:
-    """Scans the mount at path, apart from private_paths. Methods block, and one thread at a time may call them."""
+    """Scans the mount at path, apart from private_paths. Methods block, and one thread at a time may call them.
 
-    def __init__(self, path: str, private_paths: list[Path], digests_path: Path, watcher: ChangeWatcher) -> None:
+    large_file_watcher has a queue of its own, which other events cannot overflow.
+    """
+
+    def __init__(
+        self, path: str, private_paths: list[Path], digests_path: Path, watcher: Watcher, large_file_watcher: Watcher
+    ) -> None:
         self.progress_count = 0  # Grows while a scan is not hanging.
-        self.large_file_opens = OpenRecorder()
-        self._path = Path(path)
+        self.large_file_watcher = large_file_watcher
+        self.large_file_watches = WatchSet(OPENS)
+        self._path = path
         self._private_paths = private_paths
         self._builder = SnapshotBuilder(digests_path, self._record_progress)
         self._watcher = watcher
         self._watch_set = WatchSet()
-        self._unwatched_file_opens = OpenRecorder()
-        self._checked_position = 0  # In _unwatched_file_opens.
-        self._next_scan_at = 0.0
+        self._checked_position = 0  # In _watcher.
         self._state = MountState()
         self._identity: list[int] = []
         self._stat_digests = _StatDigests()  # For which _state is valid.
-        self._rewrite_count = 0
-        self._rewritten_at = 0.0
         self._needs_scan = self._needs_rehash = False
 
     @property
     def is_watched(self) -> bool:
-        return bool(self._watch_set.descriptors)
+        return bool(self._watch_set.paths)
 
     def request_scan(self, needs_rehash: bool = False) -> None:
         """Make read_state scan, and with needs_rehash read every file. Any thread may call this; it does not block."""
@@ -88,10 +85,13 @@ class MountScanner:
     def read_state(self) -> MountState:
         """Return a state that reflects every change made before this call."""
         try:
-            identity = self._read_identity()
+            link, target = (
+                os.lstat(self._path),
+                os.stat(self._path),
+            )  # The path may have come to name another directory.
+            identity = [target.st_dev, target.st_ino, link.st_ino]
             is_unchanged = self._watcher.is_unchanged(self._watch_set) and identity == self._identity
-            is_due = self._needs_scan or time.monotonic() >= self._next_scan_at
-            if is_due or not (is_unchanged and self._are_opened_files_unchanged()):
+            if self._needs_scan or not (is_unchanged and self._are_opened_files_unchanged()):
                 self._identity, self._needs_scan = identity, False
                 self._scan_mount(is_unchanged)
         except OSError as error:
@@ -100,25 +100,25 @@ class MountScanner:
             if str(error) != self._state.error:
                 logger.warning("cannot read mount %s: %s", self._path, error)
             self._state = MountState(generation=self._state.generation + 1, error=str(error))
-        return self._state._replace(stamp=self._state.snapshot.read_stamp())
+        git_times = b""
+        for path in self._state.snapshot.git_paths:  # They have no watches.
+            with suppress(OSError):
+                git_times += b"%s\0%d\0" % (path, os.stat(path).st_mtime_ns)
+        return self._state._replace(
+            stamp=self._state.stamp + (git_times and sha256(git_times).digest()[:VERSION_BYTES])
+        )
 
     def close(self) -> None:
         self._watcher.remove_watches(self._watch_set)
-        self._unwatched_file_opens.close()
-        self.large_file_opens.close()
-
-    def _read_identity(self) -> list[int]:
-        """Return what changes when the path comes to name another directory, which has no watches."""
-        link, target = os.lstat(self._path), os.stat(self._path)
-        return [target.st_dev, target.st_ino, link.st_ino, 0 if os.path.samestat(link, target) else link.st_ctime_ns]
+        self.large_file_watcher.remove_watches(self.large_file_watches)
 
     def _record_progress(self, *_: object) -> None:
         self.progress_count += 1
 
     def _are_opened_files_unchanged(self) -> bool:
-        """A file without a watch may have been written through a hard link. That matters once it is opened here."""
-        position, self._checked_position = self._checked_position, self._unwatched_file_opens.read_events()
-        if (paths := self._unwatched_file_opens.list_opened_files(position)) is None:
+        """A directory's watch misses a write through a hard link elsewhere. That matters once the file is opened."""
+        position, self._checked_position = self._checked_position, self._watcher.read_events()
+        if (paths := self._watcher.list_opened_files(self._watch_set, position)) is None:
             return False
         paths = [path for path in paths if not (path.endswith(b".pyc") or is_ignored_name(os.path.basename(path)))]
         try:
@@ -135,74 +135,64 @@ class MountScanner:
         walk = partial(walk_mount, bytes(root), set(map(bytes, private_paths)))
         filesystems = _list_filesystems(root)
         types = set(filesystems.values())
-        previous_watch_set, self._watch_set = self._watch_set, WatchSet()
-        started_at = time.monotonic()
+        events, self._watch_set = self._watch_set, WatchSet(CHANGES | OPENS)
         try:
             stat_digests = self._hash_stat_data(walk, types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS)
         finally:
-            self._watcher.remove_watches(previous_watch_set)
-        if not self._watch_set.is_complete:
-            self._watcher.remove_watches(self._watch_set)
-            if previous_watch_set.is_complete:
-                logger.warning("no inotify watches are left for mount %s, so it is scanned after executions", root)
-        scan_s = time.monotonic() - started_at
-        snapshot = self._state.snapshot
+            self._watcher.remove_watches(events)
+        self._checked_position = self._watch_set.gap_position
+        if events.is_complete and not self._watch_set.is_complete:
+            logger.warning("no inotify watches are left for mount %s, so it is scanned after executions", root)
+        snapshot, generation, _, stamp = self._state
         is_rehash, self._needs_rehash = self._needs_rehash, False
         is_trusted = snapshot.is_cacheable or (bool(snapshot.image_id) and has_no_events)
         if is_rehash or stat_digests != self._stat_digests or not is_trusted:
             has_image = not types.isdisjoint(IMAGE_FILESYSTEMS)
-            snapshot = self._builder.build_snapshot(
-                bytes(root), partial(walk, self._record_progress), has_image, is_rehash
-            )
+            walk_silently = partial(walk, self._record_progress)
+            snapshot, listing = self._builder.build_snapshot(bytes(root), walk_silently, has_image, is_rehash)
+            stamp = save_listing(STAMP + self._path, listing)[:VERSION_BYTES]
         # The opens of a file that is a mount point do not reach the watch of its directory.
-        paths = {*snapshot.large_file_parents, *(bytes(path) for path in filesystems if path.is_file())}
-        has_watches = self.large_file_opens.set_paths(sorted(paths) if snapshot.large_file_parents else ())
-        if not has_watches and snapshot is not self._state.snapshot:
-            logger.warning("no inotify watches are left for mount %s, so all its files will be hashed", root)
-        self._next_scan_at = time.monotonic() + max(_MIN_SCAN_INTERVAL_S, scan_s / _MAX_SCAN_TIME_SHARE)
-        self._update_state(snapshot, stat_digests, previous_watch_set)
+        mounted_files = [bytes(path) for path in filesystems if snapshot.large_files and path.is_file()]
+        self._watch_large_files(
+            {snapshot.root + each.rpartition(b"/")[0] for each in snapshot.large_files}.union(mounted_files)
+        )
+        if snapshot.fingerprint != self._state.fingerprint:
+            logger.info("mount %s has fingerprint %s", self._path, snapshot.fingerprint.hex())
+        # A new mtime is no write if the fingerprint covers every file's content and no event shows one.
+        is_only_touched = events.has_changes and not snapshot.large_files
+        generation += events.has_writes or (stat_digests.shows_write(self._stat_digests) and not is_only_touched)
+        self._stat_digests, self._state = stat_digests, MountState(snapshot, generation, "", stamp)
 
     def _hash_stat_data(self, walk: _Walk, is_local: bool) -> _StatDigests:
         """Also add the watches."""
         write_hasher, ctime_hasher, link_hasher = sha256(repr(self._identity).encode()), sha256(), sha256()
-        unwatched_parents: dict[bytes, None] = {}
-        directory = b""
 
-        def visit_path(path: bytes, is_directory: bool) -> None:
+        def visit_path(path: bytes, needs_watch: bool) -> None:
             self.progress_count += 1
-            if is_local:
-                self._watcher.add_watch(self._watch_set, path, is_directory)
+            if is_local and needs_watch:
+                self._watcher.add_watch(self._watch_set, path)
 
         for group in walk(visit_path):
             if isinstance(group, Directory):
-                directory = group.path
-                ctime_hasher.update(b"%s\0%d\0" % (directory, group.status.st_ctime_ns))
+                ctime_hasher.update(b"%s\0%d\0" % (group.path, group.status.st_ctime_ns))
                 link_hasher.update(b"".join(group.ignored_names))
-                continue
-            writes, ctimes = group.encode_stat_data()
-            write_hasher.update(writes)
-            ctime_hasher.update(ctimes)
-            link_hasher.update(b"%d\0" % sum(status.st_nlink for _, status in group.files))
-            if self._watch_set.has_unwatched_files:
-                unwatched_parents[directory] = None
-        self._unwatched_file_opens.set_paths(unwatched_parents if self._watch_set.is_complete else ())
+            else:
+                writes, ctimes = group.encode_stat_data()
+                write_hasher.update(writes)
+                ctime_hasher.update(ctimes)
+                link_hasher.update(b"%d\0" % sum(status.st_nlink for _, status in group.files))
         return _StatDigests(write_hasher.digest(), ctime_hasher.digest(), link_hasher.digest())
 
-    def _update_state(self, snapshot: MountSnapshot, stat_digests: _StatDigests, watch_set: WatchSet) -> None:
-        """watch_set has the events since the previous scan."""
-        generation = self._state.generation
-        if snapshot.fingerprint != self._state.fingerprint:
-            logger.info("mount %s has fingerprint %s", self._path, snapshot.fingerprint.hex())
-            self._rewrite_count = 0
-            generation += 1
-        elif watch_set.has_writes or stat_digests.shows_write(self._stat_digests):
-            is_repeated = time.monotonic() - self._rewritten_at < _REWRITE_EXPIRY_S
-            self._rewrite_count = self._rewrite_count + 1 if is_repeated else 1
-            self._rewritten_at = time.monotonic()
-            is_touched = watch_set.has_events and not watch_set.has_writes
-            generation += self._rewrite_count <= _MAX_REWRITE_COUNT or not is_touched
-        self._stat_digests = stat_digests
-        self._state = MountState(snapshot, generation, keeps_changing=self._rewrite_count > _MAX_REWRITE_COUNT)
+    def _watch_large_files(self, paths: set[bytes]) -> None:
+        """Equal watches are kept, because new ones know nothing of the earlier opens."""
+        watches, previous = WatchSet(OPENS), self.large_file_watches
+        for path in sorted(paths):
+            self.large_file_watcher.add_watch(watches, path)
+        if (watches.paths, watches.is_complete) != (previous.paths, previous.is_complete):
+            if not watches.is_complete:
+                logger.warning("no inotify watches are left for mount %s, so all its files are hashed", self._path)
+            self.large_file_watches, watches = watches, previous
+        self.large_file_watcher.remove_watches(watches)
 
 
 def _list_filesystems(root: Path) -> dict[Path, str]:

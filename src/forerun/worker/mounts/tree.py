@@ -38,6 +38,7 @@ class Directory(NamedTuple):
     path: bytes  # Absolute.
     status: os.stat_result
     ignored_names: list[bytes]
+    has_python_source: bool
 
 
 class FileGroup(NamedTuple):
@@ -60,10 +61,10 @@ def walk_mount(
 ) -> Iterator[Directory | FileGroup]:
     """Yield each directory at or below the resolved path root, breadth first, and then its files. Raises OSError.
 
-    on_visit gets each path before it is read, and whether it is a directory.
+    on_visit gets each path before it is read, and whether it is a directory or root.
     """
     if not stat.S_ISDIR(os.stat(root).st_mode):
-        on_visit(root, False)
+        on_visit(root, True)
         yield from _group_files(root, [b""])
         return
     marker = CACHE_MARKER.encode()
@@ -91,7 +92,7 @@ def walk_mount(
             else:
                 paths.append(path)
         if marker not in entries:
-            yield Directory(root + directory, status, ignored_names)
+            yield Directory(root + directory, status, ignored_names, any(name.endswith(b".py") for name in entries))
         for group_paths in split_batches(paths, _MAX_GROUP_FILES):
             for path in group_paths:
                 on_visit(root + path, False)

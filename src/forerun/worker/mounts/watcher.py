@@ -1,88 +1,139 @@
-"""Tells, without reading a mount, that nothing on this machine has changed it."""
+"""Tells, without reading a directory, whether anything on this machine has changed it, and which files were opened.
 
+The kernel queues an inotify event before the system call that causes it returns, so a check misses none.
+"""
+
+import ctypes
+import errno
+import os
 import select
+import struct
 import threading
+from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import takewhile
 
-from forerun.worker.mounts import inotify
 from forerun.worker.mounts.tree import is_ignored_name
 
-# A directory's watch misses a write through a hard link in another directory, such as conda's package cache.
-# Watches are scarce, so only the files nearest to the root get their own.
-MAX_WATCHED_FILES = 4096
-MAX_WATCHED_DIRECTORIES = 65_536
+MAX_WATCH_COUNT = 65_536  # Of one WatchSet.
 
-_ENTRY_MASK = inotify.IN_MOVE | inotify.IN_CREATE | inotify.IN_DELETE | inotify.IN_DELETE_SELF | inotify.IN_MOVE_SELF
-_WRITE_MASK = inotify.IN_MODIFY | _ENTRY_MASK
-_WATCH_MASK = _WRITE_MASK | inotify.IN_ATTRIB | inotify.IN_CLOSE_WRITE
+OPENS = 0x20
+_WRITES = 0x2 | 0xC0 | 0x100 | 0x200 | 0x400 | 0x800  # IN_MODIFY, MOVE, CREATE, DELETE, DELETE_SELF and MOVE_SELF.
+CHANGES = _WRITES | 0x4 | 0x8  # IN_ATTRIB and IN_CLOSE_WRITE.
+_IN_DONT_FOLLOW, _IN_MASK_ADD, _IN_ISDIR = 0x200_0000, 0x2000_0000, 0x4000_0000
+_OVERFLOW_DESCRIPTOR = -1  # Of the event that stands for lost events.
+_EVENT_HEADER = struct.Struct("iIII")  # Watch descriptor, mask, cookie, length of the name.
+_READ_BYTES = 1 << 16
+_MAX_READ_COUNT = 256  # Bounds a call while events arrive faster than they are read.
+
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 @dataclass(eq=False)
 class WatchSet:
-    """The watches of one scan. Only ChangeWatcher writes the fields."""
+    """Some watched paths and their events. Only Watcher writes the fields."""
 
-    descriptors: set[int] = field(default_factory=set)
-    file_count: int = 0
+    mask: int = CHANGES
+    paths: dict[int, list[bytes]] = field(default_factory=dict)  # By watch descriptor.
     is_complete: bool = True  # False once a watch was refused.
-    has_events: bool = False
+    has_changes: bool = False
     has_writes: bool = False  # Whether an event concerned more than timestamps, modes, links and ignored names.
-
-    @property
-    def has_unwatched_files(self) -> bool:
-        return self.file_count > MAX_WATCHED_FILES
+    open_positions: dict[bytes, int] = field(default_factory=dict)  # Of each file's last open, in ascending order.
+    gap_position: int = 0  # Opens before it may be missing.
 
 
-class ChangeWatcher:
-    """One inotify instance for all mounts of a worker, because a user gets only 128 by default. Thread-safe."""
+class Watcher:
+    """One inotify instance for many watch sets, because a user gets only 128 by default. Thread-safe."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._inotify = inotify.Inotify()
+        self._fd: int = _LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)  # If that fails, every watch is refused.
         self._mount_table = open("/proc/self/mountinfo", "rb", buffering=0)  # noqa: SIM115
         self._poller = select.poll()
         self._poller.register(self._mount_table, select.POLLPRI)
-        self._watch_sets: dict[int, list[WatchSet]] = {}  # By descriptor.
+        self._watch_sets: dict[int, set[WatchSet]] = {}  # By descriptor, which is equal for equal inodes.
+        self._position = 0  # Counts the events and the added watches.
 
-    def add_watch(self, watch_set: WatchSet, path: bytes, is_directory: bool) -> None:
-        watch_set.file_count += not is_directory
-        if not watch_set.is_complete or (not is_directory and watch_set.has_unwatched_files):
+    def add_watch(self, watch_set: WatchSet, path: bytes) -> None:
+        """Watch path and its entries. If that is refused, watch_set loses all of its watches. May hang."""
+        if not watch_set.is_complete:
             return
-        try:
-            descriptor = self._inotify.add_watch(path, _WATCH_MASK)  # May hang, so the lock is not held.
-        except OSError as error:  # The parent's watch covers a path that is deleted or unreadable.
-            watch_set.is_complete = isinstance(error, (FileNotFoundError, PermissionError))
-            return
-        if descriptor not in watch_set.descriptors:
+        descriptor = _LIBC.inotify_add_watch(self._fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD)
+        if descriptor >= 0:
             with self._lock:
-                self._watch_sets.setdefault(descriptor, []).append(watch_set)
-                watch_set.descriptors.add(descriptor)
-            watch_set.is_complete = len(watch_set.descriptors) < MAX_WATCHED_DIRECTORIES + MAX_WATCHED_FILES
-
-    def is_unchanged(self, watch_set: WatchSet) -> bool:
-        """Return whether the watched paths and the mount table had no event."""
-        with self._lock:
-            writes = dict.fromkeys(self._watch_sets, False) if self._poller.poll(0) else {}
-            for descriptor, mask, name in self._inotify.read_events():
-                if descriptor == inotify.OVERFLOW_DESCRIPTOR:
-                    writes = dict.fromkeys(self._watch_sets, False) | writes
-                elif not writes.get(descriptor):
-                    writes[descriptor] = bool(mask & _WRITE_MASK) and not is_ignored_name(name)
-            for descriptor, is_write in writes.items():
-                for affected in self._watch_sets.get(descriptor, ()):
-                    affected.has_events = True
-                    affected.has_writes |= is_write
-        return bool(watch_set.descriptors) and watch_set.is_complete and not watch_set.has_events
+                self._watch_sets.setdefault(descriptor, set()).add(watch_set)
+                watch_set.paths.setdefault(descriptor, []).append(path)
+                watch_set.gap_position = self._position = self._position + 1
+        # The parent's watch covers a path that is deleted or unreadable.
+        is_refused = descriptor < 0 and ctypes.get_errno() not in (errno.ENOENT, errno.EACCES)
+        if is_refused or len(watch_set.paths) > MAX_WATCH_COUNT:
+            watch_set.is_complete = False
+            self.remove_watches(watch_set)
 
     def remove_watches(self, watch_set: WatchSet) -> None:
         with self._lock:
-            while watch_set.descriptors:
-                descriptor = watch_set.descriptors.pop()
+            while watch_set.paths:
+                descriptor, _ = watch_set.paths.popitem()
                 self._watch_sets[descriptor].remove(watch_set)
                 if not self._watch_sets[descriptor]:
                     del self._watch_sets[descriptor]
-                    self._inotify.remove_watch(descriptor)
+                    _LIBC.inotify_rm_watch(self._fd, descriptor)
+
+    def read_events(self) -> int:
+        """Bring the watch sets up to date, and return the position for list_opened_files."""
+        with self._lock:
+            if self._poller.poll(0):
+                for watch_set in set().union(*self._watch_sets.values()):
+                    watch_set.has_changes = True
+            for descriptor, mask, name in self._read_queue():
+                self._position += 1
+                if descriptor == _OVERFLOW_DESCRIPTOR:
+                    for watch_set in set().union(*self._watch_sets.values()):
+                        watch_set.has_changes, watch_set.gap_position = True, self._position
+                for watch_set in self._watch_sets.get(descriptor, ()):
+                    self._record_event(watch_set, descriptor, mask & (watch_set.mask | _IN_ISDIR), name)
+            return self._position
+
+    def is_unchanged(self, watch_set: WatchSet) -> bool:
+        """Return whether the watched paths and the mount table have had no event."""
+        self.read_events()
+        return bool(watch_set.paths) and not watch_set.has_changes
+
+    def list_opened_files(self, watch_set: WatchSet, position: int) -> list[bytes] | None:
+        """Return the files that any process has opened since position, or None if some may be missing."""
+        self.read_events()
+        with self._lock:
+            if position < watch_set.gap_position or not watch_set.is_complete:
+                return None
+            positions = watch_set.open_positions
+            return list(takewhile(lambda path: positions[path] > position, reversed(positions)))
 
     def close(self) -> None:
-        with self._lock:
-            self._inotify.close()
+        with self._lock, suppress(OSError):
             self._mount_table.close()
+            fd, self._fd = self._fd, -1
+            os.close(fd)
+
+    def _record_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
+        if mask & CHANGES:
+            watch_set.has_changes = True
+            watch_set.has_writes |= bool(mask & _WRITES) and not is_ignored_name(name)
+        for parent in watch_set.paths[descriptor] if mask == OPENS else ():
+            watch_set.open_positions.pop(path := parent + b"/" + name if name else parent, None)
+            watch_set.open_positions[path] = self._position
+
+    def _read_queue(self) -> Iterator[tuple[int, int, bytes]]:
+        for _ in range(_MAX_READ_COUNT):
+            try:
+                data = os.read(self._fd, _READ_BYTES)
+            except BlockingIOError:
+                return
+            except OSError:
+                break
+            offset = 0
+            while offset < len(data):
+                descriptor, mask, _, name_length = _EVENT_HEADER.unpack_from(data, offset)
+                offset += _EVENT_HEADER.size + name_length
+                yield descriptor, mask, data[offset - name_length : offset].rstrip(b"\0")
+        yield _OVERFLOW_DESCRIPTOR, 0, b""

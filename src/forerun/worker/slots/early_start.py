@@ -59,7 +59,7 @@ class EarlyExecutions:
         key, task = PartitionKey(next(self._keys), 0), start.task
         entry = DispatchEntry(make_attempt_id(0, 1), b"", task.spec, [])
         dispatch = Dispatch(key, start.role, 0, [entry], False, task.cpus, task.memory_mb, key.job_key)
-        return DefinePartition(key, 1, 1, start.settings, {}, {}), dispatch
+        return DefinePartition(key, 1, 1, start.settings, {}), dispatch
 
     def add_execution(self, execution: AcceptedExecution, job_id: str) -> None:
         self._entries[execution.dispatch.early_key] = _Entry(execution, job_id, self._effects.get_time() + LEASE_S)
@@ -135,4 +135,4 @@ def _describe_work(execution: AcceptedExecution) -> tuple[object, ...]:
     """Return everything that an execution's outcome can depend on."""
     dispatch, entry, definition = execution.dispatch, execution.entry, execution.partition.definition
     request = dispatch.role, dispatch.cpus, dispatch.memory_mb, entry.attempt_id >> TASK_BITS, entry.spec, entry.inputs
-    return *request, entry.inline_bytes, definition.settings, definition.mount_fingerprints
+    return *request, entry.inline_bytes, definition.settings

@@ -108,8 +108,6 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             cpus=self.dispatch.cpus,
             memory_mb=self.dispatch.memory_mb,
             corruption=self.draw_corruption(),
-            mount_fingerprints=self.partition.definition.mount_fingerprints,
-            run=self.partition.definition.run,
             inline_bytes=self.entry.inline_bytes,
             input_levels=self.entry.input_levels or [],
             submitted_at=self.partition.definition.submitted_at,

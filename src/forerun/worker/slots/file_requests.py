@@ -4,7 +4,16 @@ import logging
 from collections.abc import Callable
 
 from forerun.concurrency import TaskSet
-from forerun.messages.worker import EndedJobs, FromWorker, GetMounts, Mounts, Recheck, Release, Replicate, Replicated
+from forerun.messages.worker import (
+    EndedJobs,
+    FromWorker,
+    GetToolVersions,
+    Recheck,
+    Release,
+    Replicate,
+    Replicated,
+    ToolVersions,
+)
 from forerun.outputs import compute_output_digest
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError
@@ -18,7 +27,9 @@ class FileRequests:
         self._send_reply = send_reply
         self._tasks = TaskSet()
 
-    def handle_message(self, scheduler: str, message: Release | Replicate | Recheck | GetMounts | EndedJobs) -> None:
+    def handle_message(
+        self, scheduler: str, message: Release | Replicate | Recheck | GetToolVersions | EndedJobs
+    ) -> None:
         match message:
             case Release(key, replicas):
                 self._executor.release_replicas(*key, replicas)
@@ -26,8 +37,8 @@ class FileRequests:
                 self._executor.recheck_inputs(*key, tasks)
             case Replicate():
                 self._tasks.start_task(self._replicate_outputs(scheduler, message))
-            case GetMounts():
-                self._tasks.start_task(self._report_mounts(scheduler, message))
+            case GetToolVersions():
+                self._tasks.start_task(self._report_versions(scheduler, message))
             case EndedJobs(job_keys, resumable_keys):
                 for job_key in job_keys:
                     self._executor.release_job(job_key)
@@ -45,6 +56,6 @@ class FileRequests:
             replicas = []
         self._send_reply(scheduler, Replicated(message.partition_key, replicas))
 
-    async def _report_mounts(self, scheduler: str, message: GetMounts) -> None:
-        fingerprints = await self._executor.get_mount_fingerprints(message.paths, message.job_key)
-        self._send_reply(scheduler, Mounts(message.job_key, fingerprints))
+    async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
+        versions = await self._executor.read_tool_versions(message.tools, message.repeat_count)
+        self._send_reply(scheduler, ToolVersions(message.job_key, versions))

@@ -8,9 +8,9 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from forerun.worker.mounts.host_scan import HostScanner, Scan
+from forerun.worker.host.scan import HostScanner, Scan
 from forerun.worker.mounts.threads import DaemonThreadPool
-from forerun.worker.mounts.watcher import ChangeWatcher, WatchSet
+from forerun.worker.mounts.watcher import Watcher, WatchSet
 
 logger = logging.getLogger(__name__)
 
@@ -23,13 +23,12 @@ _UNWATCHED_INTERVAL_S = 2.0  # Between the checks of a worker that got no inotif
 class HostPrograms:
     """A fingerprint is b"" if it is unknown."""
 
-    def __init__(self, private_paths: list[Path], get_watcher: Callable[[], ChangeWatcher]) -> None:
+    def __init__(self, private_paths: list[Path], get_watcher: Callable[[], Watcher]) -> None:
         self._private_paths = private_paths
         self._get_watcher = get_watcher
         self._threads = DaemonThreadPool()
         self._current: asyncio.Future[bytes] | None = None
         self._latest: asyncio.Future[bytes] | None = None  # The scan that started last.
-        self._last_scan: Scan | None = None
         self._watch_set = WatchSet()
         self._finished_at = self._expires_at = 0.0
 
@@ -55,7 +54,7 @@ class HostPrograms:
     def _is_outdated(self, now: float) -> bool:
         if now >= self._expires_at + _REFRESH_GRACE_PERIOD_S:
             return True
-        if self._watch_set.descriptors:
+        if self._watch_set.paths:
             return not self._get_watcher().is_unchanged(self._watch_set)
         return not self._watch_set.is_complete and now >= self._finished_at + _UNWATCHED_INTERVAL_S
 
@@ -67,11 +66,11 @@ class HostPrograms:
         future.add_done_callback(lambda _: timer.cancel())
 
         def watch_directory(path: str) -> None:
-            watcher.add_watch(watch_set, os.fsencode(path), True)
+            watcher.add_watch(watch_set, os.fsencode(path))
 
         def scan_host() -> Scan | None:
             try:
-                return HostScanner(self._private_paths).scan_host(earliest_start, watch_directory, self._last_scan)
+                return HostScanner(self._private_paths).scan_host(earliest_start, watch_directory)
             except OSError as error:
                 logger.warning("cannot fingerprint the host's programs, so results will not be reused: %s", error)
                 return None
@@ -82,12 +81,9 @@ class HostPrograms:
 
     def _finish_scan(self, future: asyncio.Future[bytes], scan: Scan | None, watch_set: WatchSet) -> None:
         watcher = self._get_watcher()
-        if not watch_set.is_complete:
-            watcher.remove_watches(watch_set)
         if not future.done():
             future.set_result(scan.fingerprint if scan else b"")
             if future is self._latest:
-                self._last_scan = scan or self._last_scan
                 self._current, self._finished_at = future, time.monotonic()
                 self._expires_at = scan.expires_at if scan else self._finished_at + _RETRY_DELAY_S
                 self._watch_set, watch_set = watch_set, self._watch_set

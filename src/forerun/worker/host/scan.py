@@ -19,12 +19,14 @@ from msgspec import Struct
 
 from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
+from forerun.tools.names import HOST_PROGRAMS
+from forerun.tools.words import PROGRAM_ROOTS
 from forerun.worker.command.launcher.configuration import scan_configuration
+from forerun.worker.listings import save_listing
 from forerun.worker.mounts.content import hash_entry
 
 HOST_ROOT = ""  # The prefix of every path below.
 
-_ROOTS = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64")
 _PROGRAM_DIRECTORIES = ("/bin", "/sbin", "/usr/bin", "/usr/sbin", "/usr/local/bin", "/usr/local/sbin")
 # An installation by a package manager changes an entry of one of these.
 _INSTALLATION_PATTERNS = (
@@ -37,11 +39,7 @@ _IGNORED_PATHS = (
     *(f"{prefix}/lib/{name}" for prefix in ("", "/usr") for name in ("modules", "firmware", "sysimage")),
 )
 _IGNORED_NAMES = ("__pycache__", "*.jsa", ".uuid", ".git")  # Caches that differ between equal installations.
-_LISTING_EXPRESSION = (  # A line has what identifies the entry, two NULs, and its ctime.
-    *("-type", "f", "-printf", r"%p\0%s %m %T@\0\0%C@\n", "-o"),
-    *("-type", "l", "-printf", r"%p\0->%l\0\0%C@\n", "-o"),
-    *("-type", "d", "-printf", r"\0\0%C@\n"),
-)
+_LISTING_EXPRESSION = ("-type", "f", "-printf", r"%p\0%s %m %T@\n", "-o", "-type", "l", "-printf", r"%p\0->%l\n")
 _FILE_LINE = re.compile(rb"([^\0]*)\0(\d+) \d+ -?\d+\.(\d+)\n")
 
 # The smallest files are identified by content up to this total, each counting a block more; the rest by mtime.
@@ -53,12 +51,6 @@ _CONCURRENCY = 16
 _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
 _LOCK_TIMEOUT_S = 5.0
-_MAX_HISTORY_LENGTH = 64
-
-
-class Listing(Struct):
-    programs_digest: bytes  # Equal on equal hosts.
-    ctime_digest: bytes  # Covers directories too, so it shows a file that was added and removed.
 
 
 class Scan(Struct):
@@ -66,35 +58,32 @@ class Scan(Struct):
     started_at: float  # Monotonic, like expires_at.
     expires_at: float
     watched_digest: bytes  # Of this boot, and of the stat data of the watched paths before the scan.
-    listing: Listing
-    change_counts: dict[bytes, int]  # By programs_digest: how often a change has followed that state.
 
 
-_SCAN_FORMAT = StoredFormat("host-programs", 3, Scan)
+_SCAN_FORMAT = StoredFormat("host-programs", 4, Scan)
 
 
 class HostScanner:
     """The workers of one user and host share scans through a file in the user's cache directory."""
 
     def __init__(self, private_paths: list[Path]) -> None:
-        self._roots = [path for name in _ROOTS if os.path.isdir(path := HOST_ROOT + name) and not os.path.islink(path)]
+        self._roots = [
+            path for name in PROGRAM_ROOTS if os.path.isdir(path := HOST_ROOT + name) and not os.path.islink(path)
+        ]
         self._configuration_directory = os.path.realpath(f"{HOST_ROOT}/etc")
         prefixes = tuple(f"{root}/" for root in (*self._roots, self._configuration_directory))
         self._private_paths = sorted(path for path in map(os.path.realpath, private_paths) if path.startswith(prefixes))
         self._program_directories = sorted({os.path.realpath(HOST_ROOT + name) for name in _PROGRAM_DIRECTORIES})
 
-    def scan_host(self, earliest_start: float, watch_directory: Callable[[str], None], own_scan: Scan | None) -> Scan:
-        """Return an unexpired scan that began after earliest_start, and after the last change to a watched path.
-
-        own_scan, the caller's previous one, stands in for a shared scan that is missing.
-        """
+    def scan_host(self, earliest_start: float, watch_directory: Callable[[str], None]) -> Scan:
+        """Return an unexpired scan that began after earliest_start, and after the last change to a watched path."""
         watched_digest = self._watch_paths(watch_directory)
 
         def update_scan(scan: Scan | None) -> Scan:
             is_recent = scan and earliest_start <= scan.started_at <= time.monotonic() < scan.expires_at
             if scan and is_recent and scan.watched_digest == watched_digest:
                 return scan
-            return self._compute_scan(watched_digest, scan or own_scan)
+            return self._compute_scan(watched_digest)
 
         # A worker in a container or a user namespace may share the directory, but see other files.
         view = (
@@ -122,46 +111,34 @@ class HostScanner:
                 hasher.update(b"%d %d %d\n" % (status.st_dev, status.st_ino, status.st_ctime_ns))
         return hasher.digest()
 
-    def _compute_scan(self, watched_digest: bytes, previous: Scan | None) -> Scan:
+    def _compute_scan(self, watched_digest: bytes) -> Scan:
         started_at = time.monotonic()
-        listing, change_counts = self._read_listing(), dict(previous.change_counts) if previous else {}
-        # A state that returns gets a new fingerprint: commands may have seen the undone change before any scan did.
-        if previous and listing != previous.listing:
-            change_counts[previous.listing.programs_digest] = change_counts.pop(previous.listing.programs_digest, 0) + 1
-            change_counts = dict(list(change_counts.items())[-_MAX_HISTORY_LENGTH:])
-        fingerprint = sha256(listing.programs_digest + b"%d" % change_counts.get(listing.programs_digest, 0)).digest()
+        fingerprint = save_listing(HOST_PROGRAMS, self._read_listing())
         interval_s = max(_MIN_SCAN_INTERVAL_S, (time.monotonic() - started_at) / _MAX_SCAN_TIME_SHARE)
-        return Scan(fingerprint, started_at, time.monotonic() + interval_s, watched_digest, listing, change_counts)
+        return Scan(fingerprint, started_at, time.monotonic() + interval_s, watched_digest)
 
-    def _read_listing(self) -> Listing:
-        hasher, ctime_hasher = sha256(), sha256()
+    def _read_listing(self) -> bytes:
+        """Return what is equal on equal hosts."""
+        listing, candidates = bytearray(), []
         program_directories = set(map(os.fsencode, self._program_directories))
-        candidates = []
-        for entry in self._list_files():
-            line, _, ctime = entry.partition(b"\0\0")
-            ctime_hasher.update(ctime)
-            if not line:
-                continue
-            line += b"\n"
+        for line in self._list_files():
             # A package dates its files in whole seconds, equally on every host. Other times are this host's own.
             match = _FILE_LINE.fullmatch(line) if b"bin/" in line or not line.endswith(b".0000000000\n") else None
             if match and ((is_program := os.path.dirname(match[1]) in program_directories) or int(match[3])):
                 candidates.append((not (is_program and int(match[3])), int(match[2]), match[1], line))
             else:
-                hasher.update(line)
+                listing += line
         remaining_bytes, hashed_paths = _CONTENT_BUDGET_BYTES, []
         for _, size, path, line in sorted(candidates):
             if (remaining_bytes := remaining_bytes - size - _BLOCK_BYTES) >= 0:
                 hashed_paths.append(path)
             else:
-                hasher.update(line)
+                listing += line
         for name, status in sorted(scan_configuration(self._configuration_directory, self._private_paths).items()):
             if not stat.S_ISDIR(status.st_mode):
                 hashed_paths.append(os.fsencode(name))
-                ctime_hasher.update(b"%d\n" % status.st_ctime_ns)
         with ThreadPoolExecutor(_CONCURRENCY) as executor:
-            hasher.update(b"".join(executor.map(_hash_content, hashed_paths)))
-        return Listing(hasher.digest(), ctime_hasher.digest())
+            return b"".join([listing, *executor.map(_hash_content, hashed_paths)])
 
     def _list_files(self) -> Iterator[bytes]:
         """Yield a line for each entry, sorted. Other processes do that without holding this one's GIL."""
@@ -206,6 +183,6 @@ def _run_programs(commands: list[list[str]], files: ExitStack) -> list[BinaryIO]
 
 def _hash_content(path: bytes) -> bytes:
     try:
-        return path + b"\0" + hash_entry(path, os.lstat(path), False, lambda: None)
+        return b"%s\0%s\n" % (path, hash_entry(path, os.lstat(path), False, lambda: None).hex().encode())
     except (FileNotFoundError, PermissionError):
-        return path
+        return path + b"\n"

@@ -1,0 +1,78 @@
+"""Compares the tools of earlier results with those that the workers have now. Performs no I/O."""
+
+from dataclasses import dataclass, field
+from functools import cache
+from itertools import zip_longest
+
+from forerun.client.reuse.graph import JobGraph
+from forerun.client.reuse.preview import Reason
+from forerun.client.reuse.sources import SourceJob
+from forerun.job.arrays import Array
+from forerun.job.format.spec import SANDBOX_VERSION
+from forerun.messages.fingerprints import WorkerFingerprints
+from forerun.sink.records import MAX_PIN_SET_SIZE, CommandRecord
+from forerun.tools.names import LIBRARY, PROGRAM, compute_pin_key, is_mount
+from forerun.tools.sets import decode_tool_set, unpack_pins
+
+
+@dataclass(frozen=True)
+class ClusterTools:
+    """What a command would see on the workers now."""
+
+    mount_fingerprints: dict[str, bytes] = field(default_factory=dict)
+    host_fingerprints: frozenset[bytes] = frozenset()  # One for each distinct set of programs.
+    mount_stamps: dict[str, frozenset[bytes]] = field(default_factory=dict)  # One for each distinct copy.
+    workers: list[WorkerFingerprints] = field(default_factory=list)
+
+
+def compare_tools(
+    job: JobGraph, tasks: Array, source: SourceJob, rows: Array, tools: ClusterTools, pins: dict[str, bytes]
+) -> list[Reason]:
+    """Return the reason for each of tasks, whose results are at rows. Adds the pins of the candidates to pins."""
+    # Programs that the source never ran with may be an upgrade that has not reached every worker yet.
+    has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.commands.tolist() if record})
+    job_mounts = frozenset(job.settings.mounts)
+    source_pins = unpack_pins(b"".join(each.pins or b"" for each in source.pin_sets.values()))
+    has_all_pins = all(each.pins is not None for each in source.pin_sets.values())
+    # The new job pins its mounts itself, and their programs with them.
+    mounted_prefixes = tuple(kind + path for path in tools.mount_fingerprints for kind in (PROGRAM, LIBRARY))
+
+    @cache
+    def has_same_mounts(paths: frozenset[str], stamps: tuple[bytes, ...], batch: int) -> bool:
+        fingerprints = source.mount_fingerprints[batch]
+        return all(
+            stamp in tools.mount_stamps.get(path, ())
+            and fingerprints.get(path, b"") == tools.mount_fingerprints.get(path)
+            for path, stamp in zip_longest(sorted(paths), stamps)
+        )
+
+    @cache
+    def add_pins(tool_set: bytes) -> bool:
+        new_pins = {}
+        for tool, version in decode_tool_set(tool_set).versions.items():
+            if not (is_mount(tool) or tool.startswith(mounted_prefixes)):
+                pin = source_pins.get(
+                    compute_pin_key(tool, tools.mount_fingerprints), None if has_all_pins else version
+                )
+                if pins.get(tool, pin) not in (None, version):
+                    return False
+                if pin is not None and tool not in pins:
+                    new_pins[tool] = pin
+        if has_room := len(pins) + len(new_pins) <= MAX_PIN_SET_SIZE:
+            pins.update(new_pins)
+        return has_room
+
+    def compare_result(task: int, record: CommandRecord | None, batch: int) -> Reason:
+        if record is None or record.sandbox_version != SANDBOX_VERSION:
+            return Reason.SANDBOX
+        mounts = frozenset(job.get_settings(task).mounts) if job.settings.task_mounts else job_mounts
+        if not has_same_mounts(mounts, record.mount_stamps, batch):
+            return Reason.MOUNTS
+        has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
+        if not (has_same_programs or job.get_settings(task).image):
+            return Reason.HOST_PROGRAMS
+        return Reason.NONE if add_pins(record.tool_set) else Reason.PINS
+
+    return list(
+        map(compare_result, tasks.tolist(), source.commands[rows].tolist(), source.batch_indices[rows].tolist())
+    )

@@ -1,0 +1,218 @@
+"""One scheduler's copy of a job's table of pins, and the versions that the workers have.
+
+The sink owns the table, and the first proposal for a tool wins. A *ballot* decides what this scheduler proposes for
+tools that are used together: the combination that most failure domains have, if two do.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from math import inf
+
+from forerun.job.format.spec import JobSettings
+from forerun.messages.fingerprints import EMPTY_FINGERPRINT
+from forerun.text import join_names
+from forerun.tools.names import ABSENT, describe_tool, get_requirement, is_mount
+
+AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
+MAX_REQUEST_BYTES = 256 << 10
+_ENTRY_OVERHEAD_BYTES = 16
+_REMEDY = "Restore it, or run `forerun retry --accept-changed-mounts`."
+
+
+@dataclass
+class WorkerTools:
+    """What one worker has reported last, in an answer or with an execution."""
+
+    domain: str
+    versions: dict[str, bytes] = field(default_factory=dict)
+    differing_tools: dict[str, str] = field(default_factory=dict)  # By get_requirement.
+    is_failing: bool = False  # Its last execution in the job ended in an error.
+
+
+@dataclass
+class _Ballot:
+    present_tools: Collection[str]  # A worker that lacks one of these has no vote.
+    agreed_at: float = inf
+
+
+class ToolTable:
+    """The job's partitions on this scheduler share it. placement/tools.py sends its queries and proposals."""
+
+    def __init__(self, settings: JobSettings) -> None:
+        self.settings = settings
+        self.pins: dict[str, bytes] = {}  # Those that this scheduler has needed.
+        self.mount_pins: dict[str, bytes] = {}  # A part of pins. It is replaced, never changed.
+        self.workers: dict[str, WorkerTools] = {}
+        self.queried_tools: dict[str, None] = {}  # Every worker is asked for its version of these.
+        self.disputed_tools: set[str] = set()  # The keys of all differing_tools.
+        self.pin_version = self.eligibility_version = 0  # They grow when pins, or results of is_usable, change.
+        self._ballots: dict[tuple[str, ...], _Ballot] = {}
+        self._proposals: list[dict[str, bytes | None]] = []
+        for mounts in (settings.mounts, *([path] for path in settings.task_mounts)):
+            self.open_ballot(mounts, mounts)
+
+    # Pins
+
+    def add_pins(self, pins: Mapping[str, bytes]) -> None:
+        if new_tools := [tool for tool in pins if tool not in self.pins]:
+            self.pins.update(pins)
+            self.pin_version += 1
+            if mounts := {tool: pins[tool] for tool in new_tools if is_mount(tool)}:
+                self.mount_pins = self.mount_pins | mounts
+                self.eligibility_version += 1
+            if any(tool in self.queried_tools for tool in new_tools):
+                self._ballots = {tools: each for tools, each in self._ballots.items() if self.list_unpinned(tools)}
+                self._compare_workers(self.workers.values())
+
+    def list_unpinned(self, tools: Iterable[str]) -> list[str]:
+        return [tool for tool in tools if tool not in self.pins]
+
+    def find_conflicts(self, versions: Mapping[str, bytes]) -> dict[str, bytes]:
+        return {tool: version for tool, version in versions.items() if self.pins.get(tool, version) != version}
+
+    def open_ballot(self, tools: Iterable[str], present_tools: Collection[str]) -> None:
+        """Have tools pinned, unless they are already, perhaps by another scheduler."""
+        if (key := tuple(sorted(tools))) not in self._ballots and (unpinned := self.list_unpinned(key)):
+            self._ballots[key] = _Ballot(present_tools)
+            self.queried_tools.update(dict.fromkeys(key))
+            self.propose_pins(dict.fromkeys(unpinned))
+
+    def propose_pins(self, versions: Mapping[str, bytes | None]) -> None:
+        """Queue a group of protocol.PinTools, in parts if it exceeds one request."""
+        byte_count: float = inf
+        for tool, version in versions.items():
+            if byte_count > MAX_REQUEST_BYTES:
+                self._proposals.append({})
+                byte_count = 0
+            self._proposals[-1][tool] = version
+            byte_count += _count_bytes([tool])
+
+    def take_proposals(self) -> list[dict[str, bytes | None]]:
+        count = byte_count = 0
+        while count < len(self._proposals) and byte_count < MAX_REQUEST_BYTES:
+            byte_count += _count_bytes(self._proposals[count])
+            count += 1
+        groups, self._proposals = self._proposals[:count], self._proposals[count:]
+        return groups
+
+    @property
+    def has_ballots(self) -> bool:
+        return bool(self._ballots)
+
+    def list_open_tools(self) -> list[str]:
+        return self.list_unpinned(dict.fromkeys(tool for tools in self._ballots for tool in tools))
+
+    def count_votes(self, domains: Mapping[str, str], now: float) -> None:
+        """Propose the winner of each ballot that is decided. domains has the responsive workers."""
+        for tools, ballot in self._ballots.items():
+            votes: defaultdict[tuple[bytes, ...], list[WorkerTools]] = defaultdict(list)
+            silent_domains, requirements = set(), [*self.settings.mounts, *map(get_requirement, tools)]
+            for name, domain in domains.items():
+                if (worker := self.workers.get(name)) is None or not all(tool in worker.versions for tool in tools):
+                    silent_domains.add(domain)
+                elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
+                    votes[tuple(worker.versions[tool] for tool in tools)].append(worker)
+            best = max(votes.items(), key=lambda item: _rank_votes(*item), default=((), []))
+            if (domain_count := len({each.domain for each in best[1]})) > 1:
+                ballot.agreed_at = min(ballot.agreed_at, now)
+                is_decided = (
+                    2 * domain_count > len(set(domains.values())) or now >= ballot.agreed_at + AGREEMENT_DELAY_S
+                )
+                if not silent_domains or (is_decided and EMPTY_FINGERPRINT not in best[0]):
+                    self.propose_pins(dict(zip(tools, best[0], strict=True)))
+            if self.list_unpinned(
+                self.settings.mounts
+            ):  # Their ballot is the first, and decides who votes in the rest.
+                return
+
+    # Workers
+
+    def is_usable(self, worker: str, requirements: Iterable[str]) -> bool:
+        """Return whether worker may run a task with requirements besides the job's mounts.
+
+        It must be known to have each mount, but a program only must not be known to differ.
+        """
+        versions = self.workers[worker].versions if worker in self.workers else {}
+        requirements = [*self.settings.mounts, *requirements]
+        has_mounts = all(tool in self.pins and tool in versions for tool in requirements if is_mount(tool))
+        return has_mounts and self._matches_pins(worker, requirements)
+
+    def may_be_usable(self, worker: str, requirements: Collection[str]) -> bool:
+        """Like is_usable, but also true while the worker is still reading one of the mounts."""
+        mounts = set(filter(is_mount, [*self.settings.mounts, *requirements]))
+        has_answered = worker in self.workers and mounts <= self.workers[worker].versions.keys()
+        return not has_answered or self.is_usable(worker, requirements)
+
+    def has_differences(self, worker: str) -> bool:
+        return worker in self.workers and bool(self.workers[worker].differing_tools)
+
+    def record_versions(self, name: str, domain: str, versions: Mapping[str, bytes]) -> None:
+        worker = self.workers.setdefault(name, WorkerTools(domain))
+        self.eligibility_version += any(is_mount(tool) and tool not in worker.versions for tool in versions)
+        worker.versions.update(versions)
+        self._compare_workers([worker])
+
+    def record_outcome(self, name: str, domain: str, is_error: bool) -> None:
+        if is_error or name in self.workers:
+            (self.workers.get(name) or self.workers.setdefault(name, WorkerTools(domain))).is_failing = is_error
+
+    def forget_worker(self, name: str) -> None:
+        if worker := self.workers.pop(name, None):
+            worker.versions.clear()
+            self._compare_workers([worker])
+            self.eligibility_version += 1
+
+    def _matches_pins(self, worker: str, requirements: Iterable[str]) -> bool:
+        return worker not in self.workers or self.workers[worker].differing_tools.keys().isdisjoint(requirements)
+
+    def _compare_workers(self, workers: Iterable[WorkerTools]) -> None:
+        has_changed = False
+        for worker in workers:
+            differing_tools = {get_requirement(tool): tool for tool in self.find_conflicts(worker.versions)}
+            has_changed |= differing_tools != worker.differing_tools
+            worker.differing_tools = differing_tools
+        if has_changed:
+            self.disputed_tools = {tool for each in self.workers.values() for tool in each.differing_tools}
+            self.eligibility_version += 1
+
+    # Descriptions
+
+    def describe_differences(self, requirements: Collection[str] | None = None) -> Iterator[str]:
+        """Name the workers that differ in those tools from the pins, or from each other. None stands for all tools."""
+        names: defaultdict[tuple[str, bool], list[str]] = defaultdict(list)
+        for name, worker in self.workers.items():
+            if requirements is None or not self._matches_pins(name, requirements):  # Its libraries may be the cause.
+                for tool in worker.differing_tools.values():
+                    names[tool, worker.versions[tool] == ABSENT].append(name)
+        for (tool, is_absent), workers in sorted(names.items()):
+            if is_absent:
+                yield f"The {describe_tool(tool)} is missing on {join_names(workers)}, so its tasks do not run there."
+            else:
+                yield (
+                    f"The {describe_tool(tool)} differs from the job's pinned version on {join_names(workers)}, so "
+                    f"its tasks do not run there. {_REMEDY}"
+                )
+        for tool in self.list_open_tools():
+            versions = {name: each.versions[tool] for name, each in self.workers.items() if tool in each.versions}
+            distinct_versions = set(versions.values()) - ({ABSENT} if is_mount(tool) else set())
+            if len(distinct_versions) > 1 and (requirements is None or get_requirement(tool) in requirements):
+                yield f"The {describe_tool(tool)} differs between {join_names(versions)}; two domains must agree."
+
+    def describe_unpinned_mounts(self) -> Iterator[str]:
+        for path in filter(is_mount, self.list_open_tools()):
+            yield f"Tasks wait until two failure domains agree on the content of the mount {path}."
+            if lacking := [name for name, each in self.workers.items() if each.versions.get(path) == ABSENT]:
+                yield f"The mount {path} is missing on {join_names(lacking)}, so its tasks do not run there."
+
+
+def _rank_votes(versions: tuple[bytes, ...], voters: list[WorkerTools]) -> tuple[bool, int, int]:
+    """Neither the empty mount point of a lost filesystem nor a broken installation wins by its numbers."""
+    working_domains = {each.domain for each in voters if not each.is_failing}
+    if (domain_count := len({each.domain for each in voters})) < 2 and EMPTY_FINGERPRINT not in versions:
+        return True, 0, domain_count
+    return EMPTY_FINGERPRINT not in versions, len(working_domains), domain_count
+
+
+def _count_bytes(tools: Iterable[str]) -> int:
+    return sum(len(tool.encode()) + _ENTRY_OVERHEAD_BYTES for tool in tools)

@@ -1,0 +1,110 @@
+"""The records of each job's table of pins (journal/tool-pins.md). Performs no I/O.
+
+The pins of mounts lie in the job's Assignment. The others may be many, so they lie in the buckets of *pin sets*. A job
+adds to its own set. One from an earlier release has a set for each mount too, which it may share with other jobs.
+"""
+
+from itertools import chain, islice
+
+from msgspec.structs import replace
+
+from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
+from forerun.store.ordering.table import RecordReader, Table, Transaction
+from forerun.store.tables import format_job_key
+from forerun.tools.names import PIN_KEY_BYTES, compute_pin_key, is_mount
+from forerun.tools.sets import pack_pins, unpack_pins
+
+_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
+_OWN_SET_NAME = ""
+_LOST = b"lost"  # The id of a set that a backup lacks. Also the version that it gives every tool, and no worker has.
+
+_JOB_PIN_SETS = Table("job-pin-sets", dict[str, bytes])  # By format_job_key: the id of each pin set.
+_REFERENCE_COUNTS = Table("pin-set-references", int)  # By the id in hexadecimal. A missing record stands for 1.
+_BUCKETS = Table("pin-set-buckets", dict[bytes, bytes | list[object]])  # Lists are an earlier release's open votes.
+
+
+class JobPins:
+    """The caller stores assignment if pin_versions has replaced it."""
+
+    def __init__(self, transaction: Transaction, assignment: Assignment) -> None:
+        self.assignment = assignment
+        self._transaction = transaction
+        self._job_key = assignment.job.key
+        self._buckets: dict[int, dict[bytes, bytes]] = {}
+        self._is_lost = _LOST in _get_set_ids(transaction, self._job_key).values()
+
+    def pin_versions(self, groups: list[dict[str, bytes | None]]) -> dict[str, bytes]:
+        """See protocol.PinTools."""
+        added_pins = {}
+        for group in groups:
+            if all(self._get_pin(tool) in (None, version) for tool, version in group.items()):
+                for tool, version in group.items():
+                    if version is None or self._get_pin(tool) is not None:
+                        continue
+                    fingerprints = self.assignment.mount_fingerprints
+                    if is_mount(tool):
+                        self.assignment = replace(self.assignment, mount_fingerprints=fingerprints | {tool: version})
+                    else:
+                        key = compute_pin_key(tool, fingerprints)
+                        self._buckets[key[0]][key] = added_pins[key] = version
+        _add_pins(self._transaction, self._job_key, added_pins)
+        return {tool: pin for tool in chain(*groups) if (pin := self._get_pin(tool)) is not None}
+
+    def _get_pin(self, tool: str) -> bytes | None:
+        if is_mount(tool):
+            return self.assignment.mount_fingerprints.get(tool)
+        if (key := compute_pin_key(tool, self.assignment.mount_fingerprints))[0] not in self._buckets:
+            self._buckets[key[0]] = _read_pins(self._transaction, self._job_key, key[0])
+        return self._buckets[key[0]].get(key, _LOST if self._is_lost else None)
+
+
+def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
+    if not (set_ids := _get_set_ids(records, job_key)):
+        return {}
+    buckets = (_read_pins(records, job_key, index).items() for index in range(_BUCKET_COUNT))
+    pins = dict(islice(chain.from_iterable(buckets), MAX_PIN_SET_SIZE + 1))
+    is_complete = len(pins) <= MAX_PIN_SET_SIZE and _LOST not in set_ids.values()
+    return {_OWN_SET_NAME: PinSet(pack_pins(pins) if is_complete else None)}
+
+
+def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
+    if any(each.pins is None for each in pin_sets.values()):
+        transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), {_LOST.decode(): _LOST})
+    _add_pins(transaction, job_key, unpack_pins(b"".join(each.pins or b"" for each in pin_sets.values())))
+
+
+def delete_pin_sets(transaction: Transaction, job_key: int) -> None:
+    for set_id in _get_set_ids(transaction, job_key).values():
+        reference_count = (transaction.get_record(_REFERENCE_COUNTS, set_id.hex()) or 1) - 1
+        transaction.put_record(_REFERENCE_COUNTS, set_id.hex(), reference_count or None)
+        for index in () if reference_count else range(_BUCKET_COUNT):
+            if transaction.get_record(_BUCKETS, bucket_key := _format_bucket_key(set_id, index)) is not None:
+                transaction.delete_records(bucket_key, _BUCKETS)
+    transaction.delete_records(format_job_key(job_key), _JOB_PIN_SETS)
+
+
+def _add_pins(transaction: Transaction, job_key: int, pins: dict[bytes, bytes]) -> None:
+    set_id, buckets = job_key.to_bytes(PIN_KEY_BYTES), {}
+    for key, version in pins.items():
+        if (bucket_key := _format_bucket_key(set_id, key[0])) not in buckets:
+            buckets[bucket_key] = transaction.get_record(_BUCKETS, bucket_key) or {}
+        buckets[bucket_key][key] = version
+    for bucket_key, bucket in buckets.items():
+        transaction.put_record(_BUCKETS, bucket_key, bucket)
+    if pins:
+        set_ids = _get_set_ids(transaction, job_key) | {_OWN_SET_NAME: set_id}
+        transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), set_ids)
+
+
+def _read_pins(records: RecordReader, job_key: int, index: int) -> dict[bytes, bytes]:
+    keys = (_format_bucket_key(set_id, index) for set_id in _get_set_ids(records, job_key).values())
+    entries = (entry for key in keys for entry in (records.get_record(_BUCKETS, key) or {}).items())
+    return {key: version for key, version in entries if isinstance(version, bytes)}
+
+
+def _get_set_ids(records: RecordReader, job_key: int) -> dict[str, bytes]:
+    return records.get_record(_JOB_PIN_SETS, format_job_key(job_key)) or {}
+
+
+def _format_bucket_key(set_id: bytes, index: int) -> str:
+    return f"{set_id.hex()}/{index}"

@@ -1,0 +1,51 @@
+"""The tools that one execution saw."""
+
+import struct
+import zlib
+from functools import lru_cache
+
+from msgspec import Struct, msgpack
+
+from forerun.tools.names import ABSENT, PIN_KEY_BYTES, VERSION_BYTES
+
+_PACKED_ABSENT = bytes(VERSION_BYTES)
+
+
+class Program(Struct, frozen=True, omit_defaults=True, gc=False):
+    """A host program as the ledger shows it."""
+
+    path: str
+    sha256: str
+    package: str | None = None
+    version: str | None = None  # Of package.
+
+    def describe_version(self) -> str:
+        return f"{self.path}: SHA-256 {self.sha256}" + (f" ({self.package} {self.version})" if self.package else "")
+
+
+class ToolSet(Struct, array_like=True, frozen=True):
+    versions: dict[str, bytes] = {}  # By tool. A program is ABSENT in the directories before its own on PATH.
+    programs: dict[str, Program] = {}  # By the word of the script.
+
+
+def encode_tool_set(tool_set: ToolSet) -> bytes:
+    """Equal sets have equal encodings, which a scheduler then checks and logs only once."""
+    return _compress_bytes(msgpack.encode(tool_set, order="deterministic")) if tool_set.versions else b""
+
+
+@lru_cache(256)
+def decode_tool_set(data: bytes) -> ToolSet:
+    return msgpack.decode(zlib.decompress(data), type=ToolSet) if data else ToolSet()
+
+
+def pack_pins(pins: dict[bytes, bytes]) -> bytes:
+    """Encode PinSet.pins. pins are by compute_pin_key."""
+    return b"".join(key + (version or _PACKED_ABSENT) for key, version in sorted(pins.items()))
+
+
+def unpack_pins(data: bytes) -> dict[bytes, bytes]:
+    pairs = struct.iter_unpack(f"{PIN_KEY_BYTES}s{VERSION_BYTES}s", data)
+    return {key: ABSENT if version == _PACKED_ABSENT else version for key, version in pairs}
+
+
+_compress_bytes = lru_cache(64)(zlib.compress)

@@ -1,0 +1,130 @@
+"""Decides where each mount lies in a sandbox, so that its path and its links lead to the same files as on the host."""
+
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
+from forerun.messages.worker import ErrorKind
+from forerun.tools.words import PROGRAM_ROOTS
+from forerun.worker.request import ExecutionError, ExecutionRequest
+
+TOPOLOGY_DIRECTORY = "/sys/devices/system"
+SYSTEM_DIRECTORIES = (
+    *PROGRAM_ROOTS,
+    # What system packages generate when they are installed, and the processor's topology.
+    *("/var/lib/dpkg", "/var/lib/rpm", "/var/lib/texmf", "/var/lib/ghostscript", "/var/cache/fontconfig"),
+    TOPOLOGY_DIRECTORY,
+)
+_RESERVED_PATHS = ("/forerun", "/proc", "/dev")
+
+
+class HostMount(NamedTuple):
+    source: str  # Neither has symbolic links.
+    destination: str
+
+
+class _View(NamedTuple):
+    """The files of a sandbox."""
+
+    image_root: str | None
+    mounts: tuple[HostMount, ...]
+
+    def find_host_path(self, path: str) -> str | None:
+        """Return the host's path of what the sandbox has at path, whose parent is resolved."""
+        if mounts := [mount for mount in self.mounts if is_inside(path, mount.destination)]:
+            source, destination = max(mounts, key=lambda mount: mount.destination)
+            return source + path.removeprefix(destination)
+        if self.image_root and not is_inside(path, TOPOLOGY_DIRECTORY):
+            return self.image_root + path
+        return path if is_inside(path, "/etc", *SYSTEM_DIRECTORIES) else None
+
+    def resolve_path(self, path: str) -> str:
+        return resolve_links(path, lambda each: (host_path := self.find_host_path(each)) and read_link(host_path))
+
+
+def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostMount]:
+    """Return the task's mounts that the sandbox does not show anyway, outer ones first. Blocks."""
+    if not (sources := {path: _find_source(path) for path in sorted(map(normalize_mount, request.settings.mounts))}):
+        return []
+    view = _View(image_root, ())
+    for mount in sorted(_resolve_destinations(sources, image_root), key=lambda mount: mount.destination):
+        # The sandbox's /etc has only some of the host's files.
+        if view.find_host_path(mount.destination) != mount.source or is_inside(mount.destination, "/etc"):
+            view = _View(image_root, (*view.mounts, mount))
+    for path, links in request.mount_links.items():
+        if view not in links.checked_views:
+            for link in links.paths:
+                _check_link(normalize_mount(path), link, view)
+            links.checked_views.add(view)
+    return list(view.mounts)
+
+
+def normalize_mount(path: str) -> str:
+    return "/" + os.path.normpath(path).lstrip("/")
+
+
+def is_inside(path: str, *directories: str) -> bool:
+    return f"{path}/".startswith(tuple(f"{directory}/" for directory in directories))
+
+
+def is_reserved_mount(path: str | Path) -> bool:
+    """Return whether a mount at path would cover, or lie in, a directory that the sandbox provides itself."""
+    return str(path) in ("/", "/tmp") or is_inside(str(path), *_RESERVED_PATHS)
+
+
+def _find_source(path: str) -> str:
+    if is_reserved_mount(path) or is_reserved_mount(source := os.path.realpath(path)):
+        raise _build_error(path, "the sandbox has its own /, /tmp, /dev, /proc and /forerun")
+    # A lookup inside the directory triggers its automount, which a running sandbox would not receive.
+    if not (os.path.exists(f"{path}/.") or os.path.exists(path)):
+        raise ExecutionError(
+            ErrorKind.TASK_FAILED, f"cannot mount {path!r}: not found on this worker", is_inconclusive=True
+        )
+    return source
+
+
+def _resolve_destinations(sources: dict[str, str], image_root: str | None) -> list[HostMount]:
+    """A path may lead through the links of any other mount, so each is resolved until none moves."""
+    mounts: dict[str, HostMount] = {}
+    for _ in range(min(len(sources), MAX_LINK_COUNT)):
+        previous_mounts = mounts.copy()
+        for path, source in sources.items():
+            mounts.pop(path, None)
+            try:
+                mounts[path] = HostMount(source, _View(image_root, tuple(mounts.values())).resolve_path(path))
+            except ValueError as error:
+                raise _build_error(path, str(error)) from error
+            if is_reserved_mount(mounts[path].destination):
+                raise _build_error(path, f"in the sandbox, it leads to {mounts[path].destination!r}")
+        if mounts == previous_mounts:
+            break
+    return list(mounts.values())
+
+
+def _check_link(mount: str, suffix: str, view: _View) -> None:
+    if not os.path.exists(link := mount + suffix) or is_reserved_mount(target := os.path.realpath(link)):
+        return
+    try:
+        shown_path = view.find_host_path(destination := view.resolve_path(link))
+    except ValueError as error:
+        raise _build_error(mount, str(error)) from error
+    if shown_path == target:
+        return
+    is_in_image = view.image_root and shown_path and is_inside(shown_path, view.image_root)
+    if (
+        shown_path
+        and is_in_image
+        and (os.listdir(shown_path) if os.path.isdir(shown_path) else os.path.exists(shown_path))
+    ):
+        return  # Such as the interpreter of a virtual environment.
+    needed_path = destination if os.path.realpath(destination) == target else link
+    raise _build_error(
+        mount,
+        f"its symbolic link {link!r} leads to {target!r}, which the command would not see; "
+        f"add {needed_path!r} to `mounts`",
+    )
+
+
+def _build_error(path: str, reason: str) -> ExecutionError:
+    return ExecutionError(ErrorKind.PERMANENT, f"cannot mount {path!r}: {reason}")

@@ -1,0 +1,46 @@
+"""A job uses one version of each host program. Each host has its own /usr/local/bin."""
+
+from hashlib import sha256
+
+import pytest
+
+from tests.faults.cluster import build_bind_prefix
+from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_suspected_workers
+
+TASK_IDS = [f"task-{index}" for index in range(24)]
+SCRIPT = "#!/bin/sh\nprintf {}\n"
+
+
+@pytest.fixture
+def cluster(open_cluster, require_mount_namespaces):
+    with open_cluster(worker_count=0) as cluster:
+        yield cluster
+
+
+def add_host(cluster, host, version):
+    """Return the name of its worker. With version=None, it lacks the program."""
+    (directory := cluster.directory / f"bin-{host}").mkdir()
+    if version is not None:
+        (directory / "genotype").write_text(SCRIPT.format(version))
+        (directory / "genotype").chmod(0o755)
+    return cluster.add_workers(1, domain=host, prefix=build_bind_prefix(directory, "/usr/local/bin"))[0]
+
+
+@pytest.mark.parametrize("other_version", ["v2", None])
+def test_job_uses_one_version_of_a_program_that_differs_on_two_of_four_hosts(cluster, other_version):
+    versions = dict(zip("abcd", [other_version, other_version, "v1", "v1"], strict=True))
+    workers = {add_host(cluster, host, version): version for host, version in versions.items()}
+    cluster.wait_until_ready()
+    tasks = [create_command(task_id, "genotype > output") for task_id in TASK_IDS]
+    job = SubmittedJob(cluster, [*tasks, create_command("last", BARRIER, "genotype > output")])
+    job.wait_for_commits(len(TASK_IDS))
+    pinned_version = job.read_outputs()[TASK_IDS[0]]
+    for worker in [name for name, version in workers.items() if version not in (None, pinned_version)]:
+        job.wait_for_status_line(worker, "/usr/local/bin/genotype")
+
+    assert job.run_to_end().audit_failure_count == 0
+
+    assert set(job.read_outputs().values()) == {pinned_version}
+    expected = {"path": "/usr/local/bin/genotype", "sha256": sha256(SCRIPT.format(pinned_version).encode()).hexdigest()}
+    assert all(record["tools"]["programs"]["genotype"] == expected for record in job.read_ledger().values())
+    assert list_suspected_workers(cluster) == []

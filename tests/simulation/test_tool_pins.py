@@ -1,0 +1,80 @@
+"""A job keeps to one version of each tool. The checker refuses every committed output of another version."""
+
+import pytest
+
+from forerun.scheduler.tool_shortages import MIN_REDO_S
+from forerun.tools.names import ABSENT
+from tests.simulation.executor import BROKEN_VERSION, PROGRAM_TOOL
+from tests.simulation.jobs import Program, make_command
+from tests.simulation.scenarios import (
+    finish_job,
+    make_workers,
+    start_cluster,
+    sum_counter,
+)
+from tests.simulation.test_damaged_workers import list_wait_reasons
+
+
+def start_hosts(versions, **options):
+    cluster = start_cluster(make_workers(len(versions)), **options)
+    install_versions(cluster, versions)
+    return cluster
+
+
+def install_versions(cluster, versions):
+    for worker, version in zip(cluster.list_workers(), versions, strict=True):
+        worker.executor.program_version = version
+
+
+def make_chains(count, duration_s=0.2):
+    program = Program(duration_s=duration_s)
+    lines = [make_command(f"s{index}/a", [], program) for index in range(count)]
+    return lines + [make_command(f"s{index}/b", [f"s{index}/a"], program) for index in range(count)]
+
+
+def assert_nobody_is_blamed(cluster, job):
+    workers = cluster.nodes["scheduler-0"].get_status().workers
+    assert {(each.state, each.blame_count) for each in workers} == {("healthy", 0)}
+    assert sum_counter(job, "audit_failure_count") == 0
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 3])
+@pytest.mark.parametrize("others", [[b"v2", b"v2"], [b"v2", b"v3", ABSENT], [ABSENT] * 4, [BROKEN_VERSION] * 4])
+def test_job_uses_the_working_version_of_most_domains(scheduler_count, others):
+    cluster = start_hosts([*others, b"v1", b"v1", b"v1"], scheduler_count=scheduler_count)
+    job = cluster.submit_job(make_chains(30), partitions=[index % 3 for index in range(60)])
+    finish_job(cluster, job)
+    assert job.pins == {PROGRAM_TOOL: b"v1"}
+    assert_nobody_is_blamed(cluster, job)
+
+
+def test_new_owner_keeps_to_the_pin_although_most_domains_were_upgraded():
+    cluster = start_hosts([b"v1"] * 5, scheduler_count=2)
+    job = cluster.submit_job(make_chains(40, 1))
+    cluster.run_for(2)
+    install_versions(cluster, [b"v2"] * 3 + [b"v1"] * 2)
+    cluster.kill_node(job.owners[0].scheduler)
+    finish_job(cluster, job)
+    assert sum_counter(job, "audit_failure_count") == 0
+
+
+@pytest.mark.parametrize("is_pinned", [True, False])
+@pytest.mark.parametrize("is_repaired", [True, False])
+@pytest.mark.parametrize("tool", ["program /usr/bin/tool", "mount /opt/tool"])
+def test_task_waits_for_two_matching_domains_and_then_fails_naming_the_file(tool, is_repaired, is_pinned):
+    cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
+    executor, field = cluster.nodes["worker-1"].executor, "mount_fingerprint" if "mount" in tool else "program_version"
+    job = cluster.submit_job(make_chains(10, 1), mounts=["/opt/tool"])
+    cluster.run_for(1.5 * is_pinned)
+    setattr(executor, field, b"v2")
+    cluster.run_for(MIN_REDO_S - 5)
+    assert not job.get_failures()
+    assert any(tool in reason and "worker-1" in reason for reason in list_wait_reasons(cluster))
+
+    setattr(executor, field, b"v1" if is_repaired else b"v2")
+    cluster.wait_for_jobs()
+
+    assert job.record.state == ("succeeded" if is_repaired else "failed")
+    for failure in (failure for batch in job.logs[0] for failure in batch.failures):
+        assert tool in failure.message and "worker-1" in failure.message and not failure.is_omissible
+    assert_nobody_is_blamed(cluster, job)

@@ -1,0 +1,73 @@
+"""The sink's table of pins of each job."""
+
+import pytest
+from msgspec.structs import replace
+
+from forerun.sink.records import PinSet
+from forerun.store import commands, tool_pins
+from forerun.store.tables import format_job_key
+from forerun.tools.names import ABSENT, compute_pin_key, name_large_file
+from tests.unit.store.job_records import JobRecords
+
+FILE, TOOL, OTHER = name_large_file("/mount", b"/\xff"), "program /usr/bin/tool", "program /usr/bin/other"
+V1, V2 = b"1" * 8, b"2" * 8
+PINS = {"/mount": b"m" * 32, FILE: V1, TOOL: V1, "program /usr/local/bin/tool": ABSENT}
+
+
+def pin_tools(records, job, *groups):
+    return records.run_command(commands.PinTools(job, list(groups)))
+
+
+def create_pinned_job(records):
+    job = records.create_job("first")
+    assert pin_tools(records, job, PINS) == PINS
+    return job
+
+
+def delete_job(records, job):
+    records.run_command(commands.CancelJob(job))
+    records.run_command(commands.DeleteJob(replace(job, state="cancelled")))
+
+
+def list_pin_records(records):
+    return [name for (name, _), value in records.transaction.changes.items() if value and "pin" in name]
+
+
+def test_group_is_pinned_as_a_whole_and_only_if_it_contradicts_no_pin():
+    job = create_pinned_job(records := JobRecords())
+    assert pin_tools(records, job, {TOOL: V2, OTHER: V2}, {FILE: None}) == {TOOL: V1, FILE: V1}
+    assert pin_tools(records, job, {OTHER: None}, {TOOL: V1, OTHER: V1}, {OTHER: V2}) == {TOOL: V1, OTHER: V1}
+    delete_job(records, job)
+    assert list_pin_records(records) == []
+
+
+def test_pins_outlast_a_retry_unless_it_accepts_changed_mounts():
+    job = create_pinned_job(records := JobRecords())
+    retried = records.run_command(commands.RetryJob(records.run_command(commands.CancelJob(job)), False))
+    assert [pin_tools(records, each, dict.fromkeys(PINS, V2)) for each in (job, retried)] == [{}, PINS]
+    assert pin_tools(records, records.run_command(commands.RetryJob(retried, True)), dict.fromkeys(PINS)) == {}
+
+
+@pytest.mark.parametrize("max_count", [3, 2])
+def test_restored_job_has_its_pins_or_matches_no_version(monkeypatch, max_count):
+    monkeypatch.setattr(tool_pins, "MAX_PIN_SET_SIZE", max_count)
+    job = create_pinned_job(records := JobRecords())
+    restored = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
+    programs = {tool: version for tool, version in PINS.items() if tool.startswith("program")}
+    expected = programs if max_count == 3 else dict.fromkeys(programs, b"lost")
+    assert pin_tools(other, restored, dict.fromkeys(programs, V2)) == expected
+    assert (tool_pins.export_pin_sets(other.transaction, restored.key) == {"": PinSet(None)}) == (max_count == 2)
+
+
+def test_shared_pin_set_of_an_earlier_release_applies_and_is_deleted_with_its_last_job():
+    records = JobRecords()
+    first, second = map(records.create_job, ("first", "second"))
+    key, put_record = compute_pin_key(FILE, {"/mount": b"m"}), records.transaction.put_record
+    put_record(tool_pins._BUCKETS, f"{b'id'.hex()}/{key[0]}", {key: V1, key[:1] * 8: [(["host"], V2)]})
+    put_record(tool_pins._REFERENCE_COUNTS, b"id".hex(), 2)
+    for job in first, second:
+        put_record(tool_pins._JOB_PIN_SETS, format_job_key(job.key), {"/mount": b"id"})
+    delete_job(records, first)
+    assert pin_tools(records, second, {"/mount": b"m"}, {FILE: V2})[FILE] == V1
+    delete_job(records, second)
+    assert list_pin_records(records) == []
