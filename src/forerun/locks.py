@@ -11,10 +11,11 @@ from forerun.errors import InvalidInputError
 
 
 @contextmanager
-def hold_lock_file(path: Path, conflict_message: str | None) -> Iterator[BinaryIO]:
+def hold_lock_file(path: Path, conflict_message: str | None, keeps_file: bool = False) -> Iterator[BinaryIO]:
     """Create, lock and yield the file at path, and delete it afterwards unless it was renamed.
 
-    If it is locked, raise InvalidInputError with conflict_message, or wait if that is None.
+    If it is locked, raise InvalidInputError with conflict_message, or wait if that is None. With keeps_file it is
+    not deleted, so that the next holder needs no free space.
 
     NFS sends an exclusive lock to the server only for a regular file that is open for writing. The kernel releases it
     when the process dies, so a file that was left behind blocks nobody.
@@ -32,7 +33,7 @@ def hold_lock_file(path: Path, conflict_message: str | None) -> Iterator[BinaryI
             try:
                 yield file
             finally:
-                if is_file_at(file, path):
+                if not keeps_file and is_file_at(file, path):
                     path.unlink()
             return
 

@@ -27,4 +27,6 @@ def escape_lines(text: str) -> str:
 
 
 def format_bytes(byte_count: int) -> str:
+    if byte_count < 1e6:
+        return format_quantity(byte_count, "byte")
     return f"{byte_count / 1e9:,.1f} GB" if byte_count >= 1e9 else f"{byte_count / 1e6:.1f} MB"

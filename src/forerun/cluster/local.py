@@ -1,6 +1,7 @@
 """A cluster on this machine: every node is a process group that listens on loopback."""
 
 import asyncio
+import logging
 import os
 import subprocess
 import tempfile
@@ -20,7 +21,6 @@ from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_mod
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeRecord, get_node_paths, lock_directory, read_state
-from forerun.concurrency import run_until_all
 from forerun.config import NodeConfig, encode_json, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import raise_descriptor_limit
@@ -28,6 +28,8 @@ from forerun.net.address import format_address, parse_address
 from forerun.net.expiry import describe_expiry, get_expiry_time
 from forerun.net.tls import Role
 from forerun.spare_files import replace_file
+
+logger = logging.getLogger(__name__)
 
 READY_TIMEOUT_S = 300.0  # The first start may have to install etcd.
 # A node that was just sent SIGKILL needs a moment to exit and to release its port.
@@ -110,25 +112,25 @@ class LocalCluster:
         self._check_running([node])
 
     def wait_until_ready(self, timeout_s: float = READY_TIMEOUT_S) -> None:
-        """Wait until every store serves and every scheduler sees every worker."""
+        """Wait until every store serves and, unless the disk is full, every scheduler sees every worker."""
         config = load_cluster_config(self.directory)
         deadline = time.monotonic() + timeout_s
 
-        def check_progress(reason: str) -> None:
-            self._check_running(self.list_nodes())
+        def check_progress(role: Role | None, reason: str) -> None:
+            self._check_running(self.list_nodes(role))
             if time.monotonic() > deadline:
                 raise ClusterUnavailableError(f"the cluster is not ready after {timeout_s:g} s: {reason}")
 
-        async def wait_for_bootstrap() -> None:
-            await wait_for_stores(config, check_progress)
-            with lock_directory(self.directory):
-                state = read_state(self.directory)
-                if not state.bootstrapped:
-                    state.bootstrapped = True
-                    self._write_state(state)
-
-        worker_count = read_state(self.directory).size.workers
-        asyncio.run(run_until_all(wait_for_bootstrap(), wait_for_schedulers(config, worker_count, check_progress)))
+        stores = asyncio.run(wait_for_stores(config, partial(check_progress, Role.STORE)))
+        with lock_directory(self.directory):
+            state = read_state(self.directory)
+            if not state.bootstrapped:
+                state.bootstrapped = True
+                self._write_state(state)
+        if any(store.state == "full" for store in stores):  # Deleting a job needs only the stores.
+            logger.warning("the disk is full, so workers may not start; delete jobs and run `cluster up` again")
+        else:
+            asyncio.run(wait_for_schedulers(config, state.size.workers, partial(check_progress, None)))
 
     def kill_node(self, name: str) -> None:
         """Send SIGKILL to a node's process group and wait until it is gone."""

@@ -49,7 +49,7 @@ def run_node(config: ClusterConfig, node: NodeConfig, log_file: Path | None) -> 
         try:
             node.data_dir.mkdir(parents=True, exist_ok=True)
             conflict_message = f"data directory {node.data_dir} is in use by another node"
-            stack.enter_context(hold_lock_file(node.data_dir / "node.lock", conflict_message))
+            stack.enter_context(hold_lock_file(node.data_dir / "node.lock", conflict_message, keeps_file=True))
             logging.basicConfig(level=logging.INFO, handlers=[create_log_handler(node.name, log_file)], force=True)
         except OSError as error:
             raise InvalidInputError(f"cannot start {node.name}: {error}") from error

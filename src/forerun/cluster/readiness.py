@@ -20,9 +20,12 @@ _CALL_TIMEOUT_S = 2.0
 WaitObserver = Callable[[str], None]
 
 
-async def wait_for_stores(config: ClusterConfig, on_wait: WaitObserver) -> None:
+async def wait_for_stores(config: ClusterConfig, on_wait: WaitObserver) -> list[StoreStatus]:
     async with SinkClient(config) as sink:
-        while pending := [status for status in await sink.get_store_statuses() if not status.is_serving]:
+        while True:
+            statuses = await sink.get_store_statuses()
+            if not (pending := [status for status in statuses if not status.is_serving]):
+                return statuses
             on_wait("; ".join(f"{status.name}: {status.state}, {status.detail}" for status in pending))
             await asyncio.sleep(_POLL_INTERVAL_S)
 

@@ -47,7 +47,7 @@ def lock_directory(directory: Path) -> AbstractContextManager[BinaryIO]:
     """Wait for and exclude other processes that change a local cluster's state file or start and stop its nodes."""
     if not directory.is_dir():
         raise InvalidInputError(f"cannot open the cluster directory {directory}: no such directory")
-    return hold_lock_file(directory / CLUSTER_LOCK_NAME, None)
+    return hold_lock_file(directory / CLUSTER_LOCK_NAME, None, keeps_file=True)
 
 
 def read_state(directory: Path) -> ClusterState:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import shutil
 import time
 from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
@@ -53,9 +52,9 @@ class BlobStorage:
         self._indexing_lock = asyncio.Lock()  # Keeps the indexer from taking a deletion for damage.
         self._indexed_reset_count: int | None = None  # The index is complete while its reset_count equals this.
         self._index_error = ""
-        shutil.rmtree(self.temporary_directory, ignore_errors=True)
         with suppress(OSError):  # The first check reports it.
             self._writer.create_directories()
+            self._writer.delete_temporary_files()
             if not self._layout.index_path.exists() and self._layout.list_groups():
                 self.damage.report_damage(UNGROUPED, f"{self._layout.index_path} is missing")
         self.space = DiskSpace(root.parent)

@@ -91,6 +91,11 @@ class BlobWriter:
                 directory.mkdir(mode=0o700, parents=True)
                 sync_path(directory.parent)
 
+    def delete_temporary_files(self) -> None:
+        """Their directory stays, because a full disk could not create it again."""
+        for path in self._layout.temporary_directory.iterdir():
+            (shutil.rmtree if path.is_dir() else os.unlink)(path)
+
     def probe_disk(self, group: str) -> None:
         """Raise OSError unless a file can be written to group."""
         self.create_directories()
