@@ -12,6 +12,7 @@ from forerun.concurrency import run_for_each
 from tests.harness.stores import compile_job, run_stores
 
 SETTLING_S = 10
+BACKLOG_JOBS_PER_S = 40  # Jobs end faster here than the stores check their blobs and write their histories.
 
 
 async def print_cpu_usage(cluster, label, duration_s):
@@ -34,6 +35,7 @@ async def measure_stores(directory, job_count, duration_s):
 
     async with run_stores(directory) as cluster:
         await run_for_each(finish_job, range(job_count), 16)
+        await asyncio.sleep(job_count / BACKLOG_JOBS_PER_S)
         await print_cpu_usage(cluster, f"{job_count:,} jobs", duration_s)
         await cluster.restart_stores(*cluster.stores)
         await print_cpu_usage(cluster, "after a restart", duration_s)

@@ -161,6 +161,19 @@ def test_jobs_can_be_read_cancelled_saved_and_deleted_without_a_free_byte(cluste
     assert not any(cluster.count_messages(name, "found damage") for name in cluster.stores)
 
 
+def test_full_stores_without_spare_files_start(cluster):
+    """An earlier release left its data directories like that."""
+    cluster.submit_job("job", 1, 200_000)
+    cluster.check_results("job")
+    with cluster.keep_killed(*cluster.stores):
+        for path in [path for disk in cluster.disks for path in disk.root.glob("*.spare")]:
+            path.unlink()
+        cluster.fill_disks()
+    cluster.wait_for_state("full")
+    cluster.check_results("job")
+    cluster.run_command("delete", "job")
+
+
 def test_local_cluster_stops_and_starts_without_a_free_byte(tmp_path):
     def run_command(*arguments):
         command = [*disk.prefix, sys.executable, "-m", "forerun", *arguments]

@@ -80,7 +80,7 @@ class Replica:
         self.copied_count = 0  # Blobs that came from other stores.
         self._storage = storage
         self._pool = pool
-        create_client = partial(BlobClient, credentials, reserve_space=storage.space.reserve_transfer)
+        create_client = partial(BlobClient, credentials, reserve_space=storage.space.admit_write)
         self._store_client = create_client(Role.STORE, _STALL_TIMEOUT_S)
         self._worker_client = create_client(Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
         self._fetchers = FetcherPool(
@@ -201,8 +201,9 @@ class Replica:
         self._pulls.update(pulls)
         try:
             async with self.open_group(group) as target:
-                if missing := await self._storage.adopt_blobs(group, sources):
-                    await self._storage.space.allocate_bytes(len(missing))  # A full store transfers nothing.
+                missing = await self._storage.adopt_blobs(group, sources)
+                if missing and self._storage.space.is_full:
+                    await self._storage.space.check_reserve()  # A full store transfers nothing.
                 missing = await self._pull_through_fetchers(group, {key: sources[key] for key in missing})
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):

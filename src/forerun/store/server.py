@@ -4,7 +4,7 @@ import asyncio
 import shutil
 import time
 from collections.abc import Callable, Collection
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
@@ -52,6 +52,8 @@ async def run_store(config: ClusterConfig, node: NodeConfig) -> None:
         raise InvalidInputError(f"a store needs the configuration file of role {Role.STORE}, not {config.role}")
     retain_transfer_buffers()
     program = await asyncio.to_thread(find_etcd)
+    with suppress(OSError):
+        await asyncio.to_thread(MemberDirectories(node.data_dir).vacate_full_disk)
     async with AsyncExitStack() as stack:
         load_legacy = partial(load_legacy_copy, MemberDirectories(node.data_dir))
         ordering = OrderingService(

@@ -43,7 +43,7 @@ class DiskSpace:
         self._data_dir = data_dir
         self._cache: Cache | None = None
         self._total_bytes, self._free_bytes, self._reserve_bytes = _measure_space(data_dir)
-        self._transfer_bytes = 0  # Of the files that are being received.
+        self._pending_bytes = self._written_bytes = 0  # Of the admitted writes that are in progress, and have ended.
         self._blocked_at = -math.inf  # Like refused_at, without submissions, which do not wait for space.
         self._blocked_bytes = 0
 
@@ -67,52 +67,50 @@ class DiskSpace:
 
     def get_cache_allowance(self) -> int:
         """Return how many more bytes the cache may hold. If that is negative, the cache should shrink."""
-        return shutil.disk_usage(self._data_dir).free - self._transfer_bytes - 2 * self._reserve_bytes
+        return shutil.disk_usage(self._data_dir).free - self._pending_bytes - 2 * self._reserve_bytes
 
     async def measure_disk(self) -> None:
-        measurement = await asyncio.to_thread(_measure_space, self._data_dir)
-        self._total_bytes, self._free_bytes, self._reserve_bytes = measurement
+        written_bytes = self._written_bytes
+        self._total_bytes, free_bytes, self._reserve_bytes = await asyncio.to_thread(_measure_space, self._data_dir)
+        self._free_bytes = free_bytes - (self._written_bytes - written_bytes)
 
     async def check_submission(self, byte_count: int) -> None:
         """Raise StoreFullError unless byte_count more bytes fit."""
-        if not await self._evict_until_fit(byte_count, is_measured=True):
+        if not await self._evict_until_fit(byte_count):
             self.refused_at = time.monotonic()
             raise StoreFullError(f"{self.describe_shortage()}, and the job needs {format_bytes(byte_count)}")
 
-    async def allocate_bytes(self, byte_count: int) -> None:
-        """Call this before a write. Raises StoreFullError."""
-        await self._require_bytes(byte_count, is_measured=False)
-        self._free_bytes -= byte_count
-
     async def check_reserve(self) -> None:
-        """Call this before a temporary file becomes a blob. Raises StoreFullError."""
-        await self._require_bytes(0, is_measured=True)
+        """Raise StoreFullError if the reserve is in use, as it may be after a temporary file was written."""
+        await self._require_bytes(0)
 
     @asynccontextmanager
-    async def reserve_transfer(self, byte_count: int) -> AsyncIterator[None]:
-        """Admit a file only if it fits beside those that are being received. Raises StoreFullError."""
-        self._transfer_bytes += byte_count
+    async def admit_write(self, byte_count: int) -> AsyncIterator[None]:
+        """Enter only if byte_count bytes fit beside the writes in progress. Raises StoreFullError."""
+        while self._get_shortage_bytes(self._pending_bytes + byte_count):
+            await self._require_bytes(self._pending_bytes + byte_count)
+        self._pending_bytes += byte_count
         try:
-            await self._require_bytes(self._transfer_bytes, is_measured=False)
             yield
+            self._written_bytes += byte_count
+            self._free_bytes -= byte_count
         finally:
-            self._transfer_bytes -= byte_count
+            self._pending_bytes -= byte_count
 
     async def record_failed_write(self, error: Exception) -> StoreFullError:
         """Return the error to raise for ENOSPC or EDQUOT. A quota may not show in the free space."""
-        await self._evict_until_fit(0, is_measured=True)
+        await self._evict_until_fit(0)
         self._record_blocked_write(self._get_available_bytes() + 1)
         return StoreFullError(f"{self.describe_shortage()}: {error}")
 
-    async def _require_bytes(self, byte_count: int, is_measured: bool) -> None:
-        if not await self._evict_until_fit(byte_count, is_measured):
+    async def _require_bytes(self, byte_count: int) -> None:
+        if not await self._evict_until_fit(byte_count):
             self._record_blocked_write(byte_count)
-            raise StoreFullError(f"{self.describe_shortage()}, and a write needs {format_bytes(byte_count)}")
+            raise StoreFullError(f"{self.describe_shortage()}, and writes need {format_bytes(byte_count)}")
 
-    async def _evict_until_fit(self, byte_count: int, is_measured: bool) -> bool:
+    async def _evict_until_fit(self, byte_count: int) -> bool:
         """Return whether byte_count bytes fit. Evicts nothing if they would not fit without the cache either."""
-        if is_measured or self._get_shortage_bytes(byte_count):
-            await self.measure_disk()
+        await self.measure_disk()
         if self._cache and 0 < self._get_shortage_bytes(byte_count) <= self._cache.size_bytes:
             await self._cache.evict_bytes(self._get_shortage_bytes(byte_count) + self._reserve_bytes)
             await self.measure_disk()

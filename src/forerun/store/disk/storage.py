@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 DISK_ERRORS = (OSError, DiskFullError, ClusterUnavailableError)
 _PROBE_INTERVAL_S = 10.0
-_CHECKED_GROUPS_PER_S = 20  # On average. This costs about 0.1% of a core.
+_CHECKED_GROUPS_PER_S = 20  # On average.
 _POLL_INTERVAL_S = 1.0
 _MAX_COPY_BYTES = 8 << 20
 
@@ -140,8 +140,8 @@ class BlobStorage:
 
     async def write_records(self, group: str, records: memoryview, extents: list[Extent]) -> None:
         """Write padded records whose digests were checked, from memory that starts at a page boundary."""
-        await self.space.allocate_bytes(len(records))
-        await self._run_write(group, lambda: self._writer.write_records(group, records, extents, is_aligned=True))
+        async with self.space.admit_write(len(records)):
+            await self._run_write(group, lambda: self._writer.write_records(group, records, extents, is_aligned=True))
 
     async def install_file(self, group: str, digest: bytes, path: Path) -> None:
         await self.space.check_reserve()
@@ -241,8 +241,8 @@ class BlobStorage:
             raise DiskError(f"cannot read blobs: {error}") from error
 
     async def _write_batch(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
-        await self.space.allocate_bytes(sum(map(len, blobs.values())))
-        await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
+        async with self.space.admit_write(sum(map(len, blobs.values()))):
+            await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
 
     async def _run_write(self, group: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:
         if not self._is_indexed():

@@ -26,9 +26,7 @@ class MemberDirectories:
 
         It is in memory if the disk has no room, because `delete` needs etcd too.
         """
-        directory = self._root / "current"
-        if directory.exists():
-            shutil.rmtree(directory)
+        self._delete_directory()
         if self._remover:
             self._remover.communicate()
             self._remover = None
@@ -38,12 +36,21 @@ class MemberDirectories:
             shutil.rmtree(path, ignore_errors=True)
         if shutil.disk_usage(self._root.parent).free >= MIN_FREE_BYTES:
             self._root.mkdir(mode=0o700, exist_ok=True)
-            return directory
+            return self._root / "current"
         if shutil.disk_usage(_MEMORY_ROOT).free < MIN_FREE_BYTES:
             raise DiskFullError(f"disk full: etcd needs {MIN_FREE_BYTES} free bytes in {self._root} or {_MEMORY_ROOT}")
         parent = tempfile.mkdtemp(prefix=prefix, dir=_MEMORY_ROOT)
         self._remover = subprocess.Popen([*_REMOVER_COMMAND, parent], stdin=subprocess.PIPE, start_new_session=True)
         return Path(parent, "current")
+
+    def vacate_full_disk(self) -> None:
+        """Call this before the store's first write, because its data directory may have no spare files yet."""
+        if shutil.disk_usage(self._root.parent).free < MIN_FREE_BYTES:
+            self._delete_directory()
+
+    def _delete_directory(self) -> None:
+        if (self._root / "current").exists():
+            shutil.rmtree(self._root / "current")
 
     def get_vacated_bytes(self) -> int:
         """Return the disk space that the member has given up by moving to memory."""

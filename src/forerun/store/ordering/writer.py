@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 _RETRY_INTERVAL_S = 0.5
 _IDLE_FLUSH_DELAY_S = 0.25  # For the other stores' revisions, which otherwise join the next command's flush.
 _MIN_SCRUB_INTERVAL_S = 2.0
-_SCRUB_BYTES_PER_S = 1e6
+_SCRUB_BYTES_PER_S = 2e5
 
 
 class RecordWriter:
