@@ -33,7 +33,6 @@ class Collector:
         self._storage = storage
         self._catalog = catalog
         self._renew_incarnation = renew_incarnation
-        self._deleted_jobs: set[tuple[str, int]] = set()
         self._tombstone_times: dict[str, float] = {}  # By group: when this process first saw its latest tombstone.
         self._hold_counts: Counter[str] = Counter()
         self._hold_times: dict[str, float] = {}  # By group: when its latest hold began.
@@ -56,11 +55,10 @@ class Collector:
 
     async def collect_groups(self) -> None:
         self._checked_group_count, group_count = None, self._storage.created_group_count
-        for job in await self._catalog.list_tombstones():
-            if (job.id, job.key) not in self._deleted_jobs:
-                self._deleted_jobs.add((job.id, job.key))
-                group = get_result_group(job)
-                self._tombstone_times[group] = self._tombstone_times[get_parent_group(group)] = time.monotonic()
+        tombstones, now = await self._catalog.list_tombstones(), time.monotonic()
+        # Only the current ones count, because the store may have set another history aside.
+        times = {group: self._tombstone_times.get(group, now) for group in map(get_result_group, tombstones)}
+        self._tombstone_times = times | {get_parent_group(group): seen_at for group, seen_at in times.items()}
         if not await self._find_garbage():
             self._checked_group_count = group_count
             return

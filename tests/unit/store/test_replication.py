@@ -163,6 +163,8 @@ async def test_only_a_tombstone_deletes_a_job_and_only_behind_the_fence(tmp_path
     store.tombstones.append(create_job(1))
     assert await store.collect_groups() == set()
     assert store.groups_at_fence == groups
+    store.tombstones.clear()  # The store has joined a history in which the job was never deleted.
+    assert await store.write_job(1) == await store.collect_groups()
 
 
 @run_async
