@@ -26,7 +26,7 @@ from forerun.cli.options import (
 from forerun.cli.output import print_lines
 from forerun.client.api import Client, generate_job_id, prepare_job
 from forerun.client.export.destinations import check_output_file, create_output_directory
-from forerun.client.submit.requirements import check_local_requirements
+from forerun.client.submit.requirements import check_local_confinement, check_local_requirements
 from forerun.cluster.local import run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.errors import InvalidInputError
@@ -62,6 +62,7 @@ def run_job(
     holds_results = False
     try:
         with run_local_cluster(directory, options), Client(directory) as client:
+            check_local_confinement(job.compiled, lambda: client.get_status().workers)
             client.submit(job, job_id=job_id, speculation=speculation is Switch.ON)
             holds_results = True
             del job  # Hundreds of megabytes for a large job.

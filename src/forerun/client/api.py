@@ -164,9 +164,10 @@ class Client:
             prepared, upload_key = self._prepare_submission(job, job_id, not reuse, stack)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
-                from forerun.client.submit.requirements import check_local_requirements
+                from forerun.client.submit.requirements import check_local_confinement, check_local_requirements
 
                 check_local_requirements(compiled, self._local_size)
+                check_local_confinement(compiled, lambda: self.get_status(ended_job_limit=0).workers)
             if plan_job:
                 compiled, preview = plan_job(compiled)
                 if on_preview:

@@ -6,7 +6,9 @@ from msgspec import Struct
 
 from forerun.sink.records import Counters
 
-WorkerState = Literal["healthy", "unresponsive", "quarantined", "probation", "draining"]
+_MAX_DESCRIBED_ERROR_COUNT = 10
+
+WorkerState = Literal["healthy", "unresponsive", "quarantined", "probation", "draining", "no-sandbox"]
 TaskState = Literal[
     "waiting", "ready", "throttled", "running", "unaudited", "audited", "verified", "committed", "failed", "blocked"
 ]
@@ -56,6 +58,7 @@ class WorkerStatus(Struct):
     assigned_count: int
     execution_count: int
     blame_count: int
+    confinement_error: str = ""  # Why it runs no confined command.
 
 
 class SchedulerStatus(Struct):
@@ -97,3 +100,14 @@ class TaskExplanation(Struct):
     # The attempt's record within its partition, itself included: (task index, attempt, audited).
     record: list[tuple[int, int, bool]]
     remote_inputs: list[int]  # Unverified tasks of other partitions where the record continues.
+
+
+def describe_confinement_errors(errors: dict[str, str]) -> list[str]:
+    """Return a sentence for each distinct value of errors, which has WorkerStatus.confinement_error by name."""
+    names_by_error: dict[str, list[str]] = {}
+    for name in filter(errors.get, errors):
+        names_by_error.setdefault(errors[name], []).append(name)
+    return [
+        f"No confined command runs on {names[0]}{f' and {len(names) - 1:,} more' if names[1:] else ''}: {error}"
+        for error, names in list(names_by_error.items())[:_MAX_DESCRIBED_ERROR_COUNT]
+    ]

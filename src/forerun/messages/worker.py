@@ -408,6 +408,12 @@ class RetainedJobs(Message):
     job_keys: list[int]
 
 
+class Confinement(Message):
+    """Follows Hello if the worker cannot run confined commands, and is sent whenever that changes."""
+
+    error: str  # Empty if it can.
+
+
 class Draining(Message):
     """The worker takes no more executions. It exits once they are reported and every partition is handed over."""
 
@@ -444,6 +450,7 @@ FromWorker = (
     | Contained
     | RetainedJobs
     | Draining
+    | Confinement
     | Pong
     | EarlyOffers
 )

@@ -55,6 +55,7 @@ class Worker:
         self.is_connected = False
         self.is_responsive = False  # Implies is_connected.
         self.is_draining = False
+        self.confinement_error = ""  # Why it cannot run confined commands.
         self.absent_since = inf
         self.returned_at = -inf  # When its latest absence ended.
         self.silent_checks = 0
@@ -76,6 +77,7 @@ class WorkerRegistry:
         self.created_at = get_time()
         self.outage_ended_at = -inf  # When the first worker connected, or returned after all had been absent.
         self.last_error_domains: set[str] = set()  # Their latest outcome was an error.
+        self.confined_job_keys: set[int] = set()  # The jobs that have confined commands.
         self._outbox = outbox
         self._get_time = get_time
         self._get_wall_time = get_wall_time
@@ -96,6 +98,7 @@ class WorkerRegistry:
         return (
             worker.is_responsive
             and not (worker.is_draining or worker.fault)
+            and not (worker.confinement_error and job_key in self.confined_job_keys)
             and (size is None or worker.size.can_fit(size.slots, size.memory_mb))
             and self.tools.is_usable(worker.name, job_key, size.mounts if size else ())
         )
@@ -119,6 +122,7 @@ class WorkerRegistry:
             for worker in self.workers.values()
             if worker.size.can_fit(size.slots, size.memory_mb)
             if not worker.is_connected or self.tools.is_usable(worker.name, job_key, size.mounts)
+            if not (worker.confinement_error and job_key in self.confined_job_keys)
         ]
 
     def list_connected(self) -> list[Worker]:
@@ -143,6 +147,7 @@ class WorkerRegistry:
         self._forget_address(worker)
         worker.hello, worker.site, worker.size = hello, Site(hello.name, domain), Size(hello.slots, hello.memory_mb)
         worker.is_connected, worker.is_draining, worker.clock = True, False, RemoteClock()
+        worker.confinement_error = ""
         self.by_blob_address[hello.blob_address] = worker
         self._mark_present(worker)
         self._outbox.open_connection(worker.name)
@@ -167,6 +172,15 @@ class WorkerRegistry:
     def start_drain(self, worker: Worker) -> None:
         worker.is_draining = True
         self._version += 1
+
+    def record_confinement(self, worker: Worker, error: str) -> None:
+        worker.confinement_error = error
+        self._version += 1
+
+    def set_job_confinement(self, job_key: int, is_required: bool) -> None:
+        if is_required != (job_key in self.confined_job_keys):
+            self.confined_job_keys ^= {job_key}
+            self._version += 1
 
     def _mark_present(self, worker: Worker) -> None:
         now = self._get_time()

@@ -28,6 +28,7 @@ from forerun.messages.peer import (
 )
 from forerun.messages.worker import (
     Cancel,
+    Confinement,
     Contained,
     Draining,
     EarlyOffers,
@@ -159,6 +160,8 @@ class Scheduler:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case EarlyOffers(offers):
                     self._early_starter.record_offers(name, offers)
+                case Confinement(error):
+                    registry.record_confinement(worker, error)
                 case Draining():
                     registry.start_drain(worker)
 

@@ -14,6 +14,7 @@ from forerun.messages.status import (
     TaskExplanation,
     WorkerState,
     WorkerStatus,
+    describe_confinement_errors,
 )
 from forerun.messages.worker import AUDIT, PartitionKey
 from forerun.partition.commit.groups import encode_task_bitmap
@@ -57,7 +58,8 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
 
 def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatus:
     health = tables.registry.health
-    state: WorkerState = "draining" if worker.is_draining else health.get_state(worker.name)
+    state: WorkerState = "no-sandbox" if worker.confinement_error else health.get_state(worker.name)
+    state = "draining" if worker.is_draining else state
     return WorkerStatus(
         name=worker.name,
         host=worker.site.domain,
@@ -67,6 +69,7 @@ def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatu
         assigned_count=len(tables.executions.list_running(worker.name)),
         execution_count=tables.loads.by_name[worker.name].execution_count,
         blame_count=health.get_blame_count(worker.name),
+        confinement_error=worker.confinement_error,
     )
 
 
@@ -75,6 +78,10 @@ def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[s
     if tools := registry.tools.get_table(key.job_key):
         yield from islice(tools.describe_unpinned_mounts(), MAX_NAME_COUNT)
         yield from islice(tools.describe_differences(), MAX_NAME_COUNT)
+    if key.job_key in registry.confined_job_keys:
+        yield from describe_confinement_errors(
+            {each.name: each.confinement_error for each in registry.list_connected()}
+        )
     for worker in [each for each in registry.list_connected() if each.fault][:MAX_NAME_COUNT]:
         yield f"{worker.name} is not used for a while because {worker.fault}."
     if (domain_count := selector.count_domains(key, None)) < 2:

@@ -119,6 +119,8 @@ class OwnedPartitions:
             reactor.apply_assignment(assignment, self._peers.reachable if reactor.key in self.active else ())
             tools = reactor.parts.tools
             tools.attach_table(self._tables.registry.tools.track_job(assignment, tools.table))
+            if reactor.parts.builder.needs_confinement:
+                self._tables.registry.set_job_confinement(reactor.key.job_key, True)
 
     def _drop_partition(self, claim: Claim) -> None:
         """Workers keep the executions of a run that continues, and the committed outputs of one that can be retried."""
@@ -139,3 +141,4 @@ class OwnedPartitions:
         tables.outbox.forget_partition(key, has_ended=runs.get(key.job_key) != claim.job.run)
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
             tables.registry.tools.forget_job(key.job_key)
+            tables.registry.set_job_confinement(key.job_key, False)

@@ -7,6 +7,7 @@ import logging
 import signal
 import time
 from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from functools import partial
 from random import Random
 
@@ -18,6 +19,7 @@ from forerun.machine import retain_transfer_buffers
 from forerun.messages.worker import (
     COMPARE,
     CacheMessage,
+    Confinement,
     Draining,
     DrainProgress,
     ErrorKind,
@@ -44,6 +46,8 @@ from forerun.worker.timer import PreciseTimer
 logger = logging.getLogger(__name__)
 
 JOB_QUERY_INTERVAL_S = 5.0
+TRIAL_TIMEOUT_S = 5.0  # After this long, a worker connects without knowing whether it can confine commands.
+TRIAL_RETRY_INTERVAL_S = 30.0
 DRAIN_POLL_INTERVAL_S = 0.05
 
 _DECODER = msgpack.Decoder(list[ToWorker])
@@ -205,11 +209,28 @@ class WorkerServer:
             if job_keys and self._connections:
                 list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
 
+    async def report_confinement(self, is_known: asyncio.Event) -> None:
+        """Tell the schedulers why this worker cannot confine commands, until it can."""
+        reported_error = ""
+        while True:
+            if (error := await self._executor.check_confinement()) != reported_error:
+                logger.warning("%s", error or "confinement is available")
+                reported_error = error
+                self._greeting = [each for each in self._greeting if not isinstance(each, Confinement)]
+                self._announce_state(Confinement(error))
+            is_known.set()
+            if not error:
+                return
+            await asyncio.sleep(TRIAL_RETRY_INTERVAL_S)
+
+    def _announce_state(self, message: FromWorker) -> None:
+        self._greeting.append(message)
+        for connection in self._connections.values():
+            connection.send([message])
+
     async def drain_executions(self) -> None:
         logger.info("draining")
-        self._greeting.append(Draining())
-        for connection in self._connections.values():
-            connection.send([Draining()])
+        self._announce_state(Draining())
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         self._handover.extend_deadline(time.monotonic())
@@ -244,7 +265,10 @@ async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
     ]
     try:
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(routine) for routine in (*routines, server.query_jobs())]
+            tasks = [group.create_task(server.report_confinement(is_known := asyncio.Event()))]
+            with suppress(TimeoutError):
+                await asyncio.wait_for(is_known.wait(), TRIAL_TIMEOUT_S)
+            tasks += [group.create_task(routine) for routine in (*routines, server.query_jobs())]
             await terminated.wait()
             await server.drain_executions()
             for task in tasks:

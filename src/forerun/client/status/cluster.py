@@ -11,13 +11,20 @@ from msgspec.structs import replace
 from forerun.client.status.notices import Notice, describe_certificates, describe_open_incidents, rank_node_name
 from forerun.client.status.report import Report
 from forerun.config import ClusterConfig
-from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus
+from forerun.messages.status import SchedulerStatus, WorkerState, WorkerStatus, describe_confinement_errors
 from forerun.monitoring.incidents import Incident, assess_health, update_incidents
 from forerun.sink.records import StoreStatus
 from forerun.text import format_bytes, format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
-_WORKER_STATES_BY_SEVERITY: list[WorkerState] = ["healthy", "probation", "unresponsive", "draining", "quarantined"]
+_WORKER_STATES_BY_SEVERITY: list[WorkerState] = [
+    "healthy",
+    "probation",
+    "no-sandbox",
+    "unresponsive",
+    "draining",
+    "quarantined",
+]
 
 
 class SchedulerSummary(Struct, frozen=True):
@@ -63,6 +70,10 @@ def build_cluster_status(
     notices = sorted(
         [
             *node_notices,
+            *(
+                Notice("no-sandbox", text)
+                for text in describe_confinement_errors({each.name: each.confinement_error for each in workers})
+            ),
             *_list_space_notices(stores),
             *describe_certificates(expiry_times),
             *_list_set_aside_notices(stores),

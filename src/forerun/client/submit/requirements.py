@@ -1,12 +1,14 @@
 """Refuses a job that would wait forever, because a local cluster cannot gain other workers."""
 
 import os
+from collections.abc import Callable
 
 from forerun.cluster.options import ClusterSize
-from forerun.errors import InvalidInputError
+from forerun.errors import ForerunError, InvalidInputError
 from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.spec import decode_settings
 from forerun.machine import ARCHITECTURE
+from forerun.messages.status import WorkerStatus
 
 
 def check_local_requirements(job: CompiledJob, size: ClusterSize) -> None:
@@ -33,3 +35,11 @@ def check_image_architectures(job: CompiledJob) -> None:
                 f"image: {str(job.files[digest])!r} is built for the architecture {' and '.join(summary.ids)}, "
                 f"but this machine is {ARCHITECTURE}"
             )
+
+
+def check_local_confinement(job: CompiledJob, list_workers: Callable[[], list[WorkerStatus]]) -> None:
+    """Raise ForerunError if the job has confined commands, and too few local workers can run one."""
+    if job.has_commands and decode_settings(job.manifest.settings).confined:
+        errors = [worker.confinement_error for worker in list_workers()]
+        if any(errors) and errors.count("") < 2:
+            raise ForerunError(max(errors))

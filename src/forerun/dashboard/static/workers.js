@@ -4,7 +4,7 @@ import { createBadge, createTable, createTruncatedText } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
-const STATES_BY_SEVERITY = ["lost", "quarantined", "unresponsive", "probation", "draining", "healthy"];
+const STATES_BY_SEVERITY = ["lost", "quarantined", "unresponsive", "no-sandbox", "probation", "draining", "healthy"];
 const HEADINGS = ["Worker", "State", "Assigned", "Executions", "Blamed"];
 const MAX_ROWS = 5;
 const MAX_LARGE_SQUARES = 100;

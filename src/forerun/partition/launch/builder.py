@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG, PartitionGraph
+from forerun.job.format.spec import decode_settings
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import AUDIT, COMPARE, PRIMARY, RECOMPUTE, DefinePartition, DispatchEntry
 from forerun.outputs import MAX_INLINE_BYTES, compute_output_digest
@@ -47,7 +48,9 @@ class DispatchBuilder:
         self._failures = failures
         self._replicas = replicas
         self._specs = specs
-        self._levels = np.append(graph.levels, graph.remote_levels) if (graph.flags & COMMAND_FLAG).any() else None
+        has_commands = bool((graph.flags & COMMAND_FLAG).any())
+        self.needs_confinement = has_commands and decode_settings(definition.settings).confined
+        self._levels = np.append(graph.levels, graph.remote_levels) if has_commands else None
         self._omission_limits = graph.max_failed_inputs
         self._audit_entries: dict[int, DispatchEntry] = {}  # By vertex: a primary's entry, until its audit is sent.
         self._inline_bytes_by_flags = [

@@ -24,10 +24,7 @@ from forerun.worker.mounts.layout import SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY,
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 CONFIGURATION_DIRECTORY = "/etc"
-_CONFINEMENT_HINT = (
-    "The worker needs Linux 5.12 and a bubblewrap that may create user namespaces (see docs/commands.md). "
-    'Or set "confined": false in the job header to run commands without confinement.'
-)
+_CONFINEMENT_HINT = 'See "Confinement" in docs/commands.md, or set "confined": false in the job header.'
 
 _BUBBLEWRAP_OPTIONS = (
     *("--unshare-all", "--unshare-user", "--new-session", "--as-pid-1", "--cap-add", "ALL", "--dev-bind", "/", "/"),
@@ -102,5 +99,7 @@ def _is_root_link(path: str) -> bool:
 def build_unavailable_error(reason: str) -> ExecutionError:
     """Return the refusal of a confined command. It uses a retry, because another worker may have confinement."""
     return ExecutionError(
-        ErrorKind.TASK_FAILED, f"confinement is unavailable: {reason}\n{_CONFINEMENT_HINT}", is_inconclusive=True
+        ErrorKind.TASK_FAILED,
+        f"confinement is unavailable: {reason.rstrip('.')}. {_CONFINEMENT_HINT}",
+        is_inconclusive=True,
     )

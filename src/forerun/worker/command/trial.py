@@ -4,10 +4,10 @@ import os
 from pathlib import Path
 from tempfile import TemporaryFile
 
-from forerun.errors import InvalidInputError
 from forerun.worker.command.launcher.protocol import Entry
 from forerun.worker.command.launcher.trees import clone_file
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES
+from forerun.worker.command.sandbox import build_unavailable_error
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, StagingMethod
 
 METHOD_VARIABLE = "FORERUN_STAGING"
@@ -30,7 +30,7 @@ def list_candidate_methods(scratch_root: Path) -> list[StagingMethod]:
     """Return the methods to try, in order. Blocks."""
     if name := os.environ.get(METHOD_VARIABLE):
         if name not in list(StagingMethod):
-            raise InvalidInputError(f"{METHOD_VARIABLE} is {name!r}; expected one of {', '.join(StagingMethod)}")
+            raise build_unavailable_error(f"{METHOD_VARIABLE} is {name!r}; expected one of {', '.join(StagingMethod)}")
         return [StagingMethod(name)]
     with TemporaryFile(dir=scratch_root) as source, TemporaryFile(dir=scratch_root) as destination:
         os.write(source.fileno(), b"x")
