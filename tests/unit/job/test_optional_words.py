@@ -44,3 +44,34 @@ def test_flat_list_of_options_and_tasks_is_refused():
     first, second, *_ = add_inputs(job)
     with pytest.raises(InvalidInputError, match="which text of this list belongs to which task"):
         job.add_command("join", "tool {v}", v=["-V", first, "-V", second], max_failed_inputs=1)
+
+
+def add_counts(job, step="count"):
+    return [job.add_command(f"s{index}/{step}", "true", outputs="n") for index in (1, 2, 3)]
+
+
+@pytest.mark.parametrize(
+    "names", [["s1", "s2", "s3"], ("Ann", "Bob", "Cy"), ["gene", "s1", "s2", "s3"], "s1,s2,s3", [("-n", 1)] * 3, None]
+)
+def test_value_that_is_parallel_to_a_list_of_tasks_is_refused(names):
+    job = Job()
+    values = {"names": names or add_counts(job, "name"), "counts": add_counts(job)}
+    job.add_command("complete", "paste {names:file} <(cat {counts})", **values)
+    with pytest.raises(InvalidInputError, match="one sample's data to another"):
+        job.add_command("join", "paste {names:file} <(cat {counts})", max_failed_inputs=1, **values)
+
+
+def test_tuple_of_two_tasks_is_refused():
+    job = Job()
+    pairs = list(zip(add_counts(job, "tumor"), add_counts(job, "normal"), strict=True))
+    with pytest.raises(InvalidInputError, match="a tuple of several tasks"):
+        job.add_command("join", "tool {pairs}", pairs=pairs, max_failed_inputs=1)
+
+
+def test_pairs_stay_aligned_and_a_wrapped_list_stays_whole(tmp_path, monkeypatch):
+    (tmp_path / "list").write_text("inputs/s1/count\ninputs/s3/count\n")
+    monkeypatch.setenv("FORERUN_INPUT_LIST", str(tmp_path / "list"))
+    job, names = Job(), ["s1", "s2", "s3"]
+    pairs = zip(names, add_counts(job), strict=True)
+    job.add_command("join", "echo {names}; paste - - < {pairs:file}", names=[names], pairs=pairs, max_failed_inputs=1)
+    assert run_command(job, "join", tmp_path) == "s1 s2 s3\ns1\tinputs/s1/count/n\ns3\tinputs/s3/count/n\n"

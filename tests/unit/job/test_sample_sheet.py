@@ -65,7 +65,7 @@ def test_colliding_rows_are_both_named(read_sheet, text, expected):
     [
         ("name,x\na,1\n", "line 1: expected a header with the column 'sample'; found 'name,x'"),
         ("sample,x\n", "no rows"),
-        ("sample,x,X\na,1,2\n", "line 1: column 'x' is repeated"),
+        ("sample,lane,Lane\na,1,2\n", "line 1: column 'lane' is repeated"),
         ("sample,x\n,1\n", "line 2: column 'sample' is empty"),
         ("sample,lane\na,\n", "line 2: lane '' is empty"),
         ("sample,x\na/b,1\n", "line 2: sample 'a/b' contains '/'"),
@@ -189,3 +189,58 @@ def test_sheet_that_could_invent_drop_or_merge_a_sample_is_refused(read_sheet, t
 
 def test_spreadsheet_error_in_the_first_column_is_not_a_comment(read_sheet):
     assert list_lanes(read_sheet("yield,sample\n#DIV/0!,a\n3,b\n")) == {"a": ["1"], "b": ["1"]}
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "column"),
+    [
+        ("patientName,sampleName\nA,T1\nB,T1\n", {"sample_column": "sampleName"}, "patientname"),
+        ("Patient No.,sample,lane\nA,T1,1\nB,T1,2\n", {}, "patient_no."),
+        ("MRN,sample,library\nA,T1,1\nB,T1,2\n", {}, "mrn"),
+        ("patient,sample,lane,sex\nA,T1,1,XX\nB,T1,2,XX\n", {"constant_columns": ["sex"]}, "patient"),
+        ("donor,sample,lane,donor\nA,T1,1,A\nA,T1,2,B\n", {}, r"donor \(column 4\)"),
+        ("sample,replicate\nT1,1\nT1,2\n", {}, "replicate"),
+        ("sample,fastq_1,replicate\nT1,a.fq,1\nT1,b.fq,2\n", {}, "replicate"),
+        ("sample,fastq_1,replicate\nT1,a.fq,1\nT1,b.fq,2\n", {"varying_columns": ["replicate"]}, "fastq_1"),
+        ("sample,run,tissue\nT1,1,blood\nT1,2,blood\nT1,2,skin\n", {}, "tissue"),
+        ("sample,tissue,library\nT1,blood,\nT1,skin,L2\n", {}, "tissue"),
+        ("sample,library_type\nT1,DNA\nT1,RNA\n", {}, "library_type"),
+        ("sample,note,note\nT1,a,b\nT1,c,b\n", {}, r"note \(column 2\)"),
+    ],
+)
+def test_rows_that_may_be_different_samples_are_not_merged(read_sheet, text, options, column):
+    with pytest.raises(InvalidInputError, match=f"sample 'T1' has {column} "):
+        read_sheet(text, **options)
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "expected"),
+    [
+        ("sample,fastq_1,fastq_2,strandedness\nT1,a,b,auto\nT1,c,,auto\n", {}, ["1", "2"]),
+        ("sample,forward\nT1,a.fastq.gz\nT1,b.fastq.gz\n", {}, ["1", "2"]),
+        ("sample,flowcell,date\nT1,F1,May\nT1,F2,June\n", {}, ["1", "2"]),
+        ("sample,LaneNumber,yield\nT1,3,10\nT1,4,20\n", {}, ["1", "2"]),
+        ("sample,Replicate\nT1,1\nT1,2\n", {"varying_columns": ["REPLICATE"]}, ["1", "2"]),
+        ("sample,lane,patient_note\nT1,1,a\nT1,2,b\n", {"varying_columns": ["patient note"]}, ["1", "2"]),
+        ("sample,library,lane\nT1,A,1\nT1,B,1\n", {}, ["A.1", "B.1"]),
+        ("sample,run,library,lane\nT1,R,A,1\nT1,S,B,1\n", {}, ["R.1", "S.1"]),
+        ("sample,run,library,lane\nT1,R,A,1\nT1,R,B,1\nT1,S,A,1\n", {}, ["R.A.1", "R.B.1", "S.A.1"]),
+    ],
+)
+def test_rows_of_one_sample_are_merged(read_sheet, text, options, expected):
+    assert list_lanes(read_sheet(text, **options)) == {"T1": expected}
+
+
+def test_unknown_varying_column_is_refused(read_sheet):
+    with pytest.raises(InvalidInputError, match="has no column 'replicat'"):
+        read_sheet("sample,replicate\nT1,1\n", varying_columns=["replicat"])
+
+
+def test_repeated_header_is_refused_only_where_it_is_used(read_sheet):
+    text = "sample,Comment,fastq,comment\nT1,a,1.fq,b\n"
+    (sample,) = read_sheet(text)
+    assert sample["fastq"] == "1.fq"
+    with pytest.raises(InvalidInputError, match="column 'comment' is repeated"):
+        sample["comment"]
+    with pytest.raises(InvalidInputError, match="line 1: column 'comment' is repeated"):
+        read_sheet(text, required_columns=["comment"])

@@ -12,7 +12,13 @@ from typing import TypeGuard
 from msgspec import Struct
 
 from forerun.job.builder.file_names import assign_file_names
-from forerun.job.builder.optional_words import READ_INPUTS, get_array_name, render_array, render_reference
+from forerun.job.builder.optional_words import (
+    READ_INPUTS,
+    check_parallel_values,
+    get_array_name,
+    render_array,
+    render_reference,
+)
 from forerun.job.builder.template import Placeholder, Template, match_plain_word
 from forerun.job.builder.values import File, Task, TaskPath, Value, create_source, describe_pattern_use
 from forerun.job.format.paths import INPUTS_DIRECTORY
@@ -78,12 +84,19 @@ class Script(Struct, gc=False):
             raise ValueError(f"no value for the placeholder {{{name}}}; write {{{{{name}}}}} for literal braces")
         words: dict[str, list[str]] = {}
         conditions: dict[str, list[str | None]] = {}
+        item_counts: dict[str, int] = {}
         for name, value in values.items():
             items = words[name] = []
             if may_omit_inputs and _is_list(value):
-                conditions[name] = self._append_optional_words(items, name, value, is_nested=False)
+                if isinstance(value, Iterator):
+                    self.state.check_iterator(name, value)
+                sequence = value if isinstance(value, tuple) else list(value)
+                item_counts[name] = len(sequence)
+                conditions[name] = self._append_optional_words(items, name, sequence, is_nested=False)
             else:
                 self._append_words(items, name, value if type(value) is list else (value,))
+        if conditions:
+            check_parallel_values(words, conditions, item_counts)
         if self.file_words:
             self._add_files(words)
         preamble: dict[str, None] = {}
@@ -141,6 +154,11 @@ class Script(Struct, gc=False):
         task_ids = set(conditions) - {None}
         if len(task_ids) == 1 and (is_nested or isinstance(value, tuple)):
             return [task_ids.pop()] * len(conditions)
+        if len(task_ids) > 1 and is_nested and isinstance(value, tuple):
+            raise ValueError(
+                f"{name}: with max_failed_inputs, a tuple of several tasks could lose only some of its words, which "
+                "would shift the rest; combine those tasks in one, or use a list if their positions do not matter"
+            )
         if any(isinstance(item, str) for item in items) and any(isinstance(item, (Task, TaskPath)) for item in items):
             raise ValueError(
                 f"{name}: with max_failed_inputs, it is unclear which text of this list belongs to which task; "

@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import product
 from pathlib import Path
 from unicodedata import normalize
 
@@ -19,7 +20,16 @@ PATIENT_COLUMN = "patient"
 _is_flowcell_column = re.compile(
     r"(flow_?cell|fc|(seq_|sequencing_)?run)(_?(id|name|barcode|number|folder))?"
 ).fullmatch
-_is_identity_column = re.compile(r"(patient|subject|individual|donor)(_?id)?|sex|sample_(name|project)").fullmatch
+_is_library_column = re.compile(r"(library|lib|lb)(_?(id|name|barcode|number))?").fullmatch
+_is_lane_column = re.compile(r"lane(_?(id|name|number))?").fullmatch
+_is_identity_column = re.compile(
+    r"patient|subject|individual|donor|participant|proband"
+    r"|^(sex|gender|mrn|pid|(case|pat|person|family)(_?(id|name|number))?|sample_?(name|project))( |$)"
+).search
+_is_reads_column = re.compile(r"(fastq|fq|reads?|r[12]|bam|bai|cram|crai)(_?(r?[12]|fastq|files?|paths?))*").fullmatch
+_is_reads_file = re.compile(
+    r"(?i)\.(f(ast)?q|u?bam|bai|cram|crai|sam|sra|spring|pod5|fast5)(\.(gz|bz2|zst|ora))?$"
+).search
 _is_tumor_status = re.compile(r"(?i)[01]?|normal|tumou?r").fullmatch
 _is_rounded_number = re.compile(r"\d([.,]\d+)?E\+\d\d").fullmatch
 _is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[-=_?.\u2013\u2014]+").fullmatch
@@ -29,16 +39,18 @@ _is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[-=_?
 class Lane:
     """One row of a sample sheet. lane[column] is the text of a cell, without surrounding whitespace."""
 
-    id: str  # Unique in its sample: the lane, "<flowcell>.<lane>" if lanes repeat, or else the row's ordinal number.
+    id: str  # Unique in its sample: the lane, after its flowcell or library if lanes repeat, or else a row number.
     cells: dict[str, str]  # By normalized column name.
     sheet_path: Path
     line_number: int
 
     def __getitem__(self, column: str) -> str:
-        name = normalize_column(column)
+        name = column if column in self.cells else normalize_column(column)
         try:
             return self.cells[name if name in self.cells else remove_comment_marker(name)]
         except KeyError:
+            if any(each.partition(" ")[0] == name for each in self.cells):
+                raise self._create_error(f"column {column!r} is repeated in the header; rename one of them") from None
             raise self._create_error(f"no column {column!r}; the columns are {list(self.cells)}") from None
 
     def get_path(self, column: str) -> Path:
@@ -78,12 +90,14 @@ def read_sample_sheet(
     lane_column: str | None = None,
     flowcell_column: str | None = None,
     constant_columns: Sequence[str] | None = None,
+    varying_columns: Sequence[str] | None = None,
     encoding: str = "utf-8-sig",
 ) -> list[Sample]:
     """Return the samples of the sheet at path in order of appearance, or raise InvalidInputError.
 
     required_columns must have a value in every row. lane_column and flowcell_column distinguish the rows of a sample,
     which must agree in constant_columns. These three default to the columns with the customary names, if any.
+    Rows that no lane, flowcell or library distinguishes may differ only in varying_columns, by default the reads.
     """
     path = Path(path).absolute()
     required_columns = [sample_column, *filter(None, (lane_column, flowcell_column)), *required_columns]
@@ -111,11 +125,23 @@ def read_sample_sheet(
 
     lane_column = lane_column or (DEFAULT_LANE_COLUMN if DEFAULT_LANE_COLUMN in columns else None)
     flowcell_columns = [flowcell_column] if flowcell_column else sorted(filter(_is_flowcell_column, columns))
+    library_columns = sorted(filter(_is_library_column, columns))
+    key_columns = [*filter(None, [lane_column]), *filter(_is_lane_column, columns), *flowcell_columns, *library_columns]
+    if varying_columns is not None:
+        varying_columns = [remove_comment_marker(normalize_column(column)) for column in varying_columns]
+        if unknown := [
+            column for column in varying_columns if column not in {each.partition(" ")[0] for each in columns}
+        ]:
+            raise InvalidInputError(f"varying_columns: sample sheet {str(path)!r} has no column {unknown[0]!r}")
     samples = []
     for sample_id, lanes in lanes_by_sample.items():
-        lane_ids = _list_lane_ids(sample_id, lanes, lane_column, flowcell_columns)
+        lane_ids = _list_lane_ids(sample_id, lanes, lane_column, flowcell_columns, library_columns)
         samples.append(Sample(sample_id, [replace(lane, id=id) for lane, id in zip(lanes, lane_ids, strict=True)]))
-        _check_constant_columns(samples[-1], constant_columns)
+        for column in constant_columns or ():
+            _ = samples[-1][column]  # Raises unless the rows agree.
+        if len(lanes) > 1:
+            _check_identity(samples[-1], varying_columns or ())
+            _check_varying_columns(samples[-1], key_columns, varying_columns)
     return samples
 
 
@@ -158,7 +184,7 @@ def _get_id(row: Lane, column: str) -> str:
 
 
 def _list_lane_ids(
-    sample_id: str, lanes: list[Lane], lane_column: str | None, flowcell_columns: list[str]
+    sample_id: str, lanes: list[Lane], lane_column: str | None, flowcell_columns: list[str], library_columns: list[str]
 ) -> list[str]:
     """Return a distinct id for each row of a sample, or raise InvalidInputError if two rows describe the same reads."""
     if lane_column is None:
@@ -168,19 +194,25 @@ def _list_lane_ids(
             raise lanes[second]._create_error(reason)
         return [str(number) for number in range(1, len(lanes) + 1)]
     lane_ids = [_get_id(lane, lane_column) for lane in lanes]
-    candidates = [lane_ids]
     if len(set(lane_ids)) < len(lanes):
-        candidates += (
-            [f"{_get_id(lane, column)}.{lane_id}" for lane, lane_id in zip(lanes, lane_ids, strict=True)]
-            for column in flowcell_columns
-            if all(lane[column] for lane in lanes)
+        flowcells, libraries = (
+            [
+                [""] * len(lanes),
+                *([f"{_get_id(lane, name)}." for lane in lanes] for name in _select_filled(names, lanes)),
+            ]
+            for names in (flowcell_columns, library_columns)
         )
-    lane_ids = max(candidates, key=lambda ids: len(set(ids)))
+        candidates = [
+            list(map("".join, zip(flowcell, library, lane_ids, strict=True)))
+            for library, flowcell in product(libraries, flowcells)
+        ]
+        lane_ids = max(candidates, key=lambda ids: len(set(ids)))
     if repeat := _find_repeat(lane_ids):
         first, second = repeat
         raise lanes[second]._create_error(
             f"lane {lane_ids[second]!r} of sample {sample_id!r} repeats line {lanes[first].line_number}; "
-            "if the rows are from two flowcells, name these in a column 'flowcell', or pass flowcell_column"
+            "if the rows are from two flowcells or libraries, name these in a column 'flowcell' or 'library', "
+            "or pass flowcell_column"
         )
     return lane_ids
 
@@ -194,17 +226,40 @@ def _find_repeat(keys: Sequence[object]) -> tuple[int, int] | None:
     return None
 
 
-def _check_constant_columns(sample: Sample, columns: Sequence[str] | None) -> None:
-    """Raise InvalidInputError if the rows with one sample id describe two samples."""
-    for column in columns or ():
-        _ = sample[column]  # Raises unless the rows agree.
-    if columns is not None or len(sample.lanes) == 1:
-        return
+def _select_filled(columns: list[str], lanes: list[Lane]) -> list[str]:
+    """Return the columns that have a value in every row. An empty cell distinguishes nothing."""
+    return [column for column in columns if all(lane[column] and not is_formula_error(lane[column]) for lane in lanes)]
+
+
+def _check_identity(sample: Sample, varying_columns: Sequence[str]) -> None:
+    """Raise InvalidInputError if the rows with one sample id name two patients, or a tumor and a normal."""
     for column in sample.lanes[0].cells:
-        is_status = column == "status" and all(_is_tumor_status(lane[column]) for lane in sample.lanes)
-        if is_status or _is_identity_column(column):
-            lanes = [lane for lane in sample.lanes if lane[column] or column == PATIENT_COLUMN]
+        name = column.partition(" ")[0]
+        is_status = name == "status" and all(_is_tumor_status(lane[column]) for lane in sample.lanes)
+        if (is_status or _is_identity_column(column)) and name not in varying_columns:
+            lanes = [lane for lane in sample.lanes if lane[column] or name == PATIENT_COLUMN]
             _ = Sample(sample.id, lanes or sample.lanes)[column]
+
+
+def _check_varying_columns(sample: Sample, key_columns: list[str], varying_columns: Sequence[str] | None) -> None:
+    """Raise InvalidInputError if rows that are equal in key_columns differ in a column that may not vary."""
+    key_columns = _select_filled(key_columns, sample.lanes)
+    lanes_by_key: dict[tuple[str, ...], list[Lane]] = {}
+    for lane in sample.lanes:
+        lanes_by_key.setdefault(tuple(lane[column] for column in key_columns), []).append(lane)
+    for lanes in lanes_by_key.values():
+        for column in lanes[0].cells if len(lanes) > 1 else ():
+            name, values = column.partition(" ")[0], filter(None, (lane[column] for lane in lanes))
+            is_reads = _is_reads_column(name) or all(map(_is_reads_file, values))
+            if is_reads if varying_columns is None else name in varying_columns:
+                continue
+            try:
+                _ = Sample(sample.id, lanes)[column]
+            except InvalidInputError as error:
+                raise InvalidInputError(
+                    f"{error}; give different samples different ids. If the rows are one sample, "
+                    f"add a lane, flowcell or library column, or list {name!r} in varying_columns"
+                ) from None
 
 
 def _read_text(path: Path, encoding: str) -> str:

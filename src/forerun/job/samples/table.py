@@ -58,14 +58,16 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
     """Return the columns and the data rows of the table that has sample_column, or raise LineError.
 
     known_columns are the other normalized names that the caller expects, which help to recognize a second header.
+    Any other name may be repeated, and is then followed by a space, which no normalized name has, and its position.
     """
     lines = [f"{line}\n" for line in text.split("\n")]
     delimiter = _find_delimiter(lines, sample_column)
     rows = list(_parse_rows(lines, delimiter))
     header = _select_header(rows, sample_column)
-    column, count = Counter(filter(None, header.column_names)).most_common(1)[0]
-    if header.syntax_error or count > 1:
-        raise LineError(header.line_number, header.syntax_error or f"column {column!r} is repeated")
+    counts = Counter(filter(None, header.column_names))
+    repeated = [column for column in (sample_column, *known_columns) if counts[column] > 1]
+    if header.syntax_error or repeated:
+        raise LineError(header.line_number, header.syntax_error or f"column {repeated[0]!r} is repeated")
     header_index = rows.index(header)
     body = list(takewhile(lambda row: not _ends_table(row, header), rows[header_index + 1 :]))
     for row in body:
@@ -83,7 +85,8 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
     _check_numbered_comments(body, data_rows)
     if header_index and data_rows and not header.follows_empty_row:
         _check_row_above_header(rows[header_index - 1], header, data_rows[0])
-    return header.column_names, data_rows
+    numbered_names = enumerate(header.column_names, 1)
+    return [f"{name} (column {number})" if counts[name] > 1 else name for number, name in numbered_names], data_rows
 
 
 def _parse_rows(lines: list[str], delimiter: str) -> Iterator[Row]:
