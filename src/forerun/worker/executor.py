@@ -166,10 +166,11 @@ class Executor:
             self._cache.suspect_blobs(plan.files)
             with suppress(ExecutionError, *_WORKER_ERRORS):
                 async with self._fetcher.hold_inputs(plan):
-                    description = await run_blocking(describe_file_difference, pairs[0], self._cache.blobs.read_file)
+                    description = await run_blocking(describe_file_difference, pairs[0], self._cache.blobs.open_file)
+        sentence, newline, lines = description.partition("\n")
         if len(pairs) > 1:
-            description += f"; {len(pairs):,} files differ in all"
-        return f"{description}. {DIFFERENCE_REMEDY}"
+            sentence += f"; {len(pairs):,} files differ in all"
+        return f"{sentence}. {DIFFERENCE_REMEDY}{newline}{lines}"
 
     def recheck_inputs(self, job_key: int, partition: int, tasks: list[int]) -> None:
         """Hash the outputs of tasks in the background. They and the job's external files are hashed before any use."""

@@ -170,6 +170,10 @@ def test_full_disk_during_a_fetch_is_a_worker_fault(min_swarm_bytes, worker, pee
     assert caught.value.kind == ErrorKind.WORKER_FAULT
 
 
+ZIP = "python3 -m zipfile -c a"
+RANDOM_LINES = "head -c 99999 /dev/urandom | tr -d '\\0-\\177' | fold -b -w 999"
+
+
 @pytest.mark.parametrize(
     ("first", "second", "expected"),
     [
@@ -177,6 +181,21 @@ def test_full_disk_during_a_fetch_is_a_worker_fault(min_swarm_bytes, worker, pee
         ("seq 300000 > a", "seq 300001 > a", "differs first at line 300001, offset 1988895."),
         ("printf '\\0a' > a", "printf '\\0b' > a", "differs first at offset 1."),
         ("touch a", "echo > a; touch b", "line 1, offset 0; 2 files differ in all."),
+        ("seq 9 > a", "seq 9 | tr 27 xy > a", "not verified):\nline 2:\n< 2\n> x\nline 7:\n< 7\n> y"),
+        ("seq 30000 > a", "seq 30001 > a", "line 30001:\n< (end of file)\n> 30001"),
+        ("printf 'a\\033[2J' > a", "printf b > a", "< a.[2J\n> b"),
+        ("seq -s, 90000 > a", "seq -s, 90000 | sed s/,50000,/,x,/ > a", ",49999,x,50001,"),
+        (
+            "seq 90000 | gzip > a",
+            "seq 90000 | sed 70000s/7/x/ | gzip > a",
+            "decompressed, line 70000:\n< 70000\n> x0000",
+        ),
+        ("echo > f; gzip < /dev/null > a; gzip -c f >> a", "echo > f; gzip -nc f > a", "decompressed content is equal"),
+        ("seq 9 | gzip | head -c 20 > a", "seq 2 9 | gzip | head -c 20 > a", "not verified):\nline 1:"),
+        (f"echo May > f; {ZIP} f", f"echo June > f; {ZIP} f", "member 'f', line 1:\n< May\n> June"),
+        (f"touch -d 2020-01-01 f; {ZIP} f", f"touch -d 2021-01-01 f; {ZIP} f", "'f' is dated 2020-01-01 00:00:00 and"),
+        (f"touch f g; {ZIP} f", f"touch f g; {ZIP} f g", "only one archive has the member 'g'"),
+        (f"{RANDOM_LINES} > a", f"{RANDOM_LINES} > a", "line 1:\n< "),
         ("touch a", "touch a b", "only one execution wrote output 'out/b'."),
         ("touch a", "touch a; chmod +x a", "only one execution made output 'out/a' executable."),
     ],
@@ -185,7 +204,8 @@ def test_difference_names_the_output_and_the_position(harness, worker, peer, fir
     outputs = [worker.run_command(f"mkdir out; cd out; {first}"), peer.run_command(f"mkdir out; cd out; {second}")]
     description = harness.runner.run(worker.executor.describe_difference(create_command("", inputs=outputs)))
     assert expected in description
-    assert "docs/commands.md" in description
+    assert "docs/reproducible-outputs.md" in description
+    assert len(description.partition("not verified):\n")[2].encode()) <= 4096
 
 
 def test_difference_names_the_output_when_its_content_is_lost(harness, worker, peer):

@@ -3,8 +3,10 @@
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from hashlib import sha256
+from io import BytesIO
 from itertools import filterfalse
 from pathlib import Path
+from typing import IO
 
 from forerun.blobs.protocol import CHUNK_BYTES, BlobEntry
 from forerun.blobs.reads import read_ranges
@@ -31,9 +33,11 @@ class LocalBlobs:
         copy = self._files.get_copies([digest]).get(digest)
         return copy.size if copy else self._packs.get_size(digest)
 
-    def read_file(self, file: OutputFile) -> Iterator[bytes]:
-        """Yield the content of an inline or a cached file, within a run_blocking call."""
-        return self.read_files([file])
+    def open_file(self, file: OutputFile) -> IO[bytes]:
+        """Open an inline or a cached file. Blocks."""
+        (packed,) = self._packs.read_blobs([file.digest])
+        data = packed if file.data is None else file.data
+        return open(self._files.get_path(file.digest), "rb") if data is None else BytesIO(data)
 
     def read_files(self, files: list[OutputFile]) -> Iterator[bytes]:
         for file, packed in zip(files, self._packs.read_blobs(file.digest for file in files), strict=True):
