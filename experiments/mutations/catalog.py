@@ -126,8 +126,9 @@ MUTATIONS = {
     # Omissions
     "omit-any-failure": edit_source("partition/failures/omissions", "elif is_omissible:", "elif True:"),
     "omit-machine-faults": edit_source(
-        "partition/failures/handler", "error.message, False, error", "error.message, True, error"
+        "partition/failures/handler", "message, command=command)", "message, True, command)"
     ),
+    "omit-in-unqualified-domains": edit_source("partition/failures/attribution", "step.job_task_count == 1", "True"),
     "omit-one-too-many": edit_source("partition/failures/omissions", ">= limit:", ">= limit + bool(limit):"),
     "omit-before-it-is-logged": edit_source(
         "partition/failures/omissions",

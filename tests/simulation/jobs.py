@@ -43,6 +43,7 @@ class Program(Struct, frozen=True):
     is_dated: bool = False  # Its output depends on the day of the job.
     context: str = ""  # Everything else that the command sees.
     day: int = 0
+    differing_attempt_count: int = 0  # Every execution of this many attempts has another output.
 
     def compute_output(self, task_id, inputs, corruption=None):
         """A blob has no content in the simulator: its digest stands for it."""
@@ -190,6 +191,10 @@ class Job:
 
     def _is_committed_before(self, attempt, batch):
         return attempt.task.committed_attempt is attempt and attempt.task.committed_epoch < batch.adoption_epoch
+
+    def list_step_tasks(self, task):
+        steps = [index for graph in self.graphs for index in graph.step_indices.tolist()]
+        return [each for each in self.tasks_by_id.values() if steps[each.index] == steps[task.index]]
 
     def list_failures(self):
         return [each for log in self.logs for batch in log if batch.run == self.record.run for each in batch.failures]

@@ -217,6 +217,8 @@ class LineageChecker:
             if previous is not None and previous is not attempt:
                 removed.append(previous)
                 failed += [previous] * (state == "failed")
+            elif state == "failed" and self._has_run_on_released_inputs(task):
+                self._check_failure(task)
         self._check_adoptions(adopted)
         self._check_reported()
         if removed:
@@ -255,8 +257,6 @@ class LineageChecker:
                 require(not self.is_live(attempt), "rollback missed", "{} survives its failed audit", attempt)
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
-            elif attempt.has_error and not self.is_live(attempt):
-                self._count_retry(attempt, self._error_counts)
         self._reported.clear()
 
     def _count_retry(self, attempt, counts):
@@ -267,6 +267,8 @@ class LineageChecker:
 
     def _check_rollback(self, removed, failed):
         for attempt in removed:
+            if attempt.has_error and not self.get_progress(attempt).has_mismatch:
+                self._count_retry(attempt, self._error_counts)
             if attempt in failed:
                 self._check_failure(attempt.task)
             elif self._is_own(attempt.task):
@@ -331,6 +333,7 @@ class LineageChecker:
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT
         is_justified = (
             self._error_counts[task.index] >= MIN_ERROR_COUNT
+            or (self._error_counts[task.index] and self._has_whole_step_failed(task))
             or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
             or any(each.recomputation_counts["failed"] >= MIN_ERROR_COUNT for each in ancestors)
@@ -339,6 +342,18 @@ class LineageChecker:
         hosts = set().union(*(each.failing_hosts for each in (task, *ancestors)))
         require(len(hosts) > 1, "needless failure", "{} fails on the reports of {} alone", task, hosts)
         self._counts["failed tasks"] += 1
+
+    def _has_run_on_released_inputs(self, task):
+        """Other tasks fail without a live attempt only through omissions, which check_omissions covers."""
+        return any(self.epoch in each.progress and self.has_released_inputs(each) for each in task.attempts[-1:])
+
+    def _has_whole_step_failed(self, task):
+        """No task of the partition's step is verified in this job, and one of them has used all its retries."""
+        members = [each for each in self.job.list_step_tasks(task) if self._is_own(each)]
+        released = filter(None, (self._released.get(each.index) for each in members))
+        return all(attempt.origin for attempt in released) and any(
+            self._error_counts[each.index] >= MIN_ERROR_COUNT for each in members
+        )
 
     def _check_releases(self, verified):
         for attempt in verified:

@@ -12,11 +12,33 @@ def find_lost_tasks(job, omissible_only):
     return lost
 
 
+def _find_qualified_hosts(job, task):
+    """Return the hosts that blame task and have run a committed task of its step, unless it is the step's only task."""
+    others = [each for each in job.list_step_tasks(task) if each is not task]
+    indices = {each.index for each in others if each.committed_attempt and not each.committed_attempt.origin}
+    hosts = {
+        batch.domains[name]
+        for log in job.logs
+        for batch in log
+        for index, *names in zip(batch.tasks, batch.workers, batch.auditors, strict=True)
+        for name in names
+        if index in indices
+    }
+    return task.blaming_hosts & hosts if others else task.blaming_hosts
+
+
+def lacks_evidence_to_omit(job, failure):
+    """Return whether a task failed without running, because an ancestor failed on fewer than two qualified hosts."""
+    causes = {each.task for each in job.list_failures() if each.attempt and not each.is_omissible}
+    ancestors = [job.tasks[index] for index in causes & job.tasks[failure.task].ancestors]
+    return not failure.attempt and any(len(_find_qualified_hosts(job, each)) < 2 for each in ancestors)
+
+
 def check_omissions(job, batch, log_index):
     """Check the failures and omissions of the entry that was just appended, and record the omissions."""
     for failure in batch.failures:
         task = job.tasks[failure.task]
-        is_own_fault = task.is_omitted_by_commit or (failure.worker and len(task.blaming_hosts) > 1)
+        is_own_fault = task.is_omitted_by_commit or (failure.worker and len(_find_qualified_hosts(job, task)) > 1)
         require(is_own_fault or not failure.is_omissible, "omission", "machines caused the failure of {}", task)
         if not (failure.attempt or task.is_omitted_by_commit):
             causes = {each.task for each in job.list_failures() if not each.is_omissible}

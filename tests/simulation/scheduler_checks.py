@@ -209,7 +209,7 @@ def _record_failure(lineage, execution, failure):
             attempt.parents[index].is_unavailable = True
         return
     attempt.task.failing_hosts.add(execution.worker.host)
-    if failure.kind in (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY):
+    if failure.kind is ErrorKind.TASK_FAILED:
         attempt.task.blaming_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT

@@ -11,6 +11,7 @@ from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import BLOB_BYTES, Behavior
+from tests.simulation.omission_checks import lacks_evidence_to_omit
 from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
 from tests.simulation.worker import WorkerOptions
@@ -141,7 +142,7 @@ def _run_to_completion(cluster, has_faults):
 
 
 def _list_avoidable_failures(job):
-    failed_tasks = map(job.tasks_by_id.get, job.get_failures())
+    failed_tasks = [job.tasks[each.task] for each in job.list_failures() if not lacks_evidence_to_omit(job, each)]
     behaviors = Behavior.ALWAYS_FAILS, Behavior.NEVER_AGREES
     return [task for task in failed_tasks if task.program.behavior not in behaviors and not task.is_omitted_by_commit]
 

@@ -14,6 +14,7 @@ from tests.simulation.scenarios import (
     lose_all_blobs,
     make_workers,
     start_cluster,
+    sum_counter,
     wait_for_commit,
     wait_for_dispatch,
 )
@@ -70,7 +71,14 @@ def test_slow_input_is_awaited():
 
 
 @pytest.mark.parametrize(
-    "kind", [ErrorKind.TERMINATED, ErrorKind.OUT_OF_SPACE, ErrorKind.BAD_IN_PLACE_FILE, ErrorKind.PERMANENT]
+    "kind",
+    [
+        ErrorKind.TERMINATED,
+        ErrorKind.OUT_OF_SPACE,
+        ErrorKind.BAD_IN_PLACE_FILE,
+        ErrorKind.PERMANENT,
+        ErrorKind.OUT_OF_MEMORY,
+    ],
 )
 def test_failure_that_machines_can_cause_is_not_omitted(kind):
     cluster = start_cluster(tick_interval_s=0.1)
@@ -136,8 +144,8 @@ def test_bad_sample_does_not_take_slow_siblings_with_it_on_mostly_broken_hosts()
     assert job.get_failures().keys() == {"s0/call"}
 
 
-@pytest.mark.parametrize(("good_count", "max_execution_count"), [(0, 18), (400, 10)])
-def test_bad_sample_is_probed_on_few_of_many_hosts(good_count, max_execution_count):
+@pytest.mark.parametrize(("good_count", "max_execution_count"), [(0, 9), (400, 10)])
+def test_bad_sample_runs_on_few_of_many_hosts(good_count, max_execution_count):
     cluster = start_cluster(make_workers(40), tick_interval_s=0.1)
     lines = [make_command(f"s{index}", [], Program()) for index in range(1, good_count + 1)]
     job = cluster.submit_job([*lines, make_command("s0", [], Program(Behavior.ALWAYS_FAILS, duration_s=0.4))])
@@ -169,16 +177,84 @@ def test_quick_errors_on_many_hosts_do_not_omit_a_sample_that_has_started_on_a_h
     assert not any(failure.is_omissible for failure in job.list_failures())
 
 
-def test_restarting_hosts_are_awaited_before_an_omission():
+def start_late_sample_after_a_reboot(partitions):
+    """Only worker-2 and worker-3 can run the step. They verify s0/call, and go down before s1/call is runnable."""
     cluster = start_cluster_without_library(4, 2)
+    first, late, cohort = make_samples(2)
+    gate = make_command("gate", ["s0/call"], Program(duration_s=2))
+    job = cluster.submit_job([first, gate, late | {"inputs": ["gate"]}, cohort], partitions=partitions)
+    wait_for_commit(cluster, job["s0/call"])
     for name in "worker-2", "worker-3":
         cluster.kill_node(name)
-    job = cluster.submit_job(make_samples(1))
-    cluster.run_for(20)
+    return cluster, job
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 0, 1, 2]])
+def test_qualified_hosts_are_awaited_for_as_long_as_the_task_takes(partitions):
+    cluster, job = start_late_sample_after_a_reboot(partitions)
+    cluster.run_for(15)
+    assert len(job["s1/call"].blaming_hosts) == 2
     for name in "worker-2", "worker-3":
         cluster.restart_node(name)
 
     finish_job(cluster, job)
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 0, 1, 2]])
+def test_sample_is_not_omitted_however_long_the_qualified_hosts_are_down(partitions):
+    cluster, job = start_late_sample_after_a_reboot(partitions)
+    cluster.run_until(lambda: not job.is_running)
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+    assert "fewer than two of them have verified another task of step 's*/call'" in job.get_failures()["s1/call"]
+
+    for name in "worker-2", "worker-3":
+        cluster.restart_node(name)
+    cluster.sink.retry_job(job)
+
+    finish_job(cluster, job)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("bad_duration_s", [0.1, 30])
+def test_bad_sample_is_omitted_on_the_evidence_of_another_partition(bad_duration_s, has_failover):
+    cluster = start_cluster(make_workers(20), scheduler_count=2, tick_interval_s=0.1)
+    lines = make_samples(2)
+    lines[0] = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS, bad_duration_s))
+    job = cluster.submit_job(lines, partitions=[0, 1, 0])
+    if has_failover:
+        wait_for_commit(cluster, job["s1/call"])
+        cluster.kill_node(get_owner_name(job, "s1/call"))
+
+    finish_job(cluster, job, "failed")
+
+    assert list_read_inputs(job["cohort"]) == ["s1/call"]
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 1, 2, 0]])
+def test_step_whose_other_tasks_descend_from_the_failed_one_ends_without_an_omission(partitions):
+    cluster = start_cluster(scheduler_count=2)
+    lines = [make_command("pass1", [], Program(Behavior.ALWAYS_FAILS))]
+    lines += [make_synthetic(f"pass{index + 1}", [f"pass{index}"]) for index in (1, 2)]
+    job = cluster.submit_job([*lines, make_synthetic("cohort", ["pass3"], max_failed_inputs=1)], partitions=partitions)
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
+@pytest.mark.parametrize("audit_delay_ms", [0, 5000], ids=["verified inputs", "unverified inputs"])
+@pytest.mark.parametrize("worker_count", [2, 40])
+def test_typo_runs_twice_per_task_apart_from_the_retries_of_two_tasks(worker_count, audit_delay_ms):
+    cluster, samples = start_cluster(make_workers(worker_count), tick_interval_s=0.1), range(100)
+    lines = [make_synthetic(f"s{index}/align", audit_delay_ms=audit_delay_ms) for index in samples]
+    lines += [make_command(f"s{n}/call", [f"s{n}/align"], Program(Behavior.ALWAYS_FAILS, 0.1)) for n in samples]
+    lines += [make_synthetic("cohort", [f"s{index}/call" for index in samples], max_failed_inputs=100)]
+    job = cluster.submit_job(lines)
+
+    finish_job(cluster, job, "failed")
+
+    assert len(job.get_failures()) == 101
+    assert sum_counter(job, "execution_count") == 2 * 200 + 8
 
 
 def test_host_that_never_returns_does_not_prevent_an_omission():
@@ -191,14 +267,15 @@ def test_host_that_never_returns_does_not_prevent_an_omission():
     assert list_read_inputs(job["cohort"]) == ["good"]
 
 
-def test_probe_that_hangs_ends_in_a_failure_that_is_not_omitted():
+def test_errors_do_not_omit_a_task_while_one_of_its_executions_runs():
     cluster = start_cluster_without_library(3, 2)
     sample = make_command("call", [], Program(duration_s=1e6, version=1))
     job = cluster.submit_job([sample, make_synthetic("cohort", ["call"], max_failed_inputs=1)])
 
-    finish_job(cluster, job, "failed")
+    cluster.run_for(900)
 
-    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+    assert job.is_running
+    assert not job.get_failures()
 
 
 def test_task_that_fails_for_a_lost_input_is_not_omitted():

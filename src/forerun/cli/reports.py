@@ -59,6 +59,11 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield f"  largest rollback: {format_rollback(report.largest_rollback)}"
     if report.input_mismatch_count:
         yield f"  ALARM: {report.input_mismatch_count:,} attempts failed the check of input digests and were redone"
+    for step in report.unreproducible_steps:
+        yield (
+            f"  warning: step {step!r} passes its audits only after mismatches, so its outputs cannot be recomputed "
+            "and are kept in the stores. See docs/reproducible-outputs.md."
+        )
     yield from (f"  {reason}" for reason in report.wait_reasons)
     yield from _format_incidents(report, show_all)
     yield from (

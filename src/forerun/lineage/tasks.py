@@ -91,6 +91,8 @@ class TaskTable:
         self.running_count = 0  # This and live_count count own tasks only.
         self.live_count = 0
         self.hub_table = HubTable()
+        self._watched: set[int] = set()
+        self._watched_with_verified_inputs: list[int] = []
 
         uncommitted_edges = np.concatenate(([0], np.cumsum(~committed[graph.inputs])))
         counts = np.diff(uncommitted_edges[graph.input_offsets]).astype(np.int32)
@@ -229,6 +231,9 @@ class TaskTable:
                     self._runnable.append(consumer)
             elif not count and state == AUDITED:
                 frontier.append(consumer)
+            elif not count and consumer in self._watched:
+                self._watched.remove(consumer)
+                self._watched_with_verified_inputs.append(consumer)
         return frontier
 
     def verify_reused(self, vertices: NDArray[np.int32]) -> None:
@@ -280,6 +285,23 @@ class TaskTable:
                     numbers[vertex] = min_attempt_number
                 if not self.missing_counts[vertex]:
                     self._runnable.append(vertex)
+
+    def watch_inputs(self, vertex: int) -> None:
+        self._watched.add(vertex)
+
+    def take_watched_with_verified_inputs(self) -> list[int]:
+        """Return the watched tasks whose last input was verified, during an attempt, since the previous call."""
+        vertices, self._watched_with_verified_inputs = self._watched_with_verified_inputs, []
+        return vertices
+
+    def suspend_task(self, vertex: int) -> None:
+        """Keep a task without a live attempt from launching, as a missing input does, until resume_task."""
+        self.missing_counts[vertex] += 1
+
+    def resume_task(self, vertex: int) -> None:
+        self.missing_counts[vertex] -= 1
+        if not self.missing_counts[vertex] and self.states[vertex] == WAITING:
+            self._runnable.append(vertex)
 
     def mark_failed(self, vertices: list[int]) -> None:
         for vertex in vertices:

@@ -78,6 +78,32 @@ class Unrecoverable(Message):
     reason: str
 
 
+class StepQuery(Message):
+    """Asks for a StepReport. Repeated until it is answered."""
+
+    round: int
+    steps: list[int]  # Indices into JobManifest.step_names.
+
+
+class StepEvidence(Struct, array_like=True):
+    task_count: int
+    open_task_count: int  # Those that are not committed, failed, blocked or undecided.
+    verified_domains: list[str]
+
+
+class StepReport(Message):
+    round: int
+    steps: list[StepEvidence]  # In the order of the query.
+    idle_task_count: int | None  # The unsettled tasks if none of them can make progress, or else None.
+
+
+class UnreproducibleSteps(Message):
+    """Losing it only leaves the receiver to notice them by itself."""
+
+    steps: list[int]
+
+
+StepMessage = StepQuery | StepReport | UnreproducibleSteps
 EdgeMessage = Subscribe | Consumed | Missing | NotLoaded | Snapshot | Outputs | Superseded | Blocked | Unrecoverable
 
 
@@ -89,7 +115,7 @@ class Envelope(Message):
     sender_epoch: int
     receiver: int
     receiver_epoch: int
-    body: EdgeMessage
+    body: EdgeMessage | StepMessage
 
     def build_reply(self, body: EdgeMessage) -> "Envelope":
         return Envelope(self.job_key, self.receiver, self.receiver_epoch, self.sender, self.sender_epoch, body)

@@ -20,6 +20,7 @@ from forerun.partition.commit.publication import Publisher
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
+from forerun.partition.failures.attribution import FailureAttribution
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.omissions import Omissions
 from forerun.partition.failures.recovery import Recovery
@@ -65,7 +66,10 @@ class Components:
         self.specs = specs = SpecTable(graph)
         samples = next((batch.step_costs for batch in reversed(batches) if batch.step_costs), b"")
         self.costs = costs = CostEstimates(graph, manifest.step_names, samples, stored.cost_seed)
-        self.steps = steps = StepTable(graph)
+        self.steps = steps = StepTable(graph, manifest, batches)
+        for step in steps.by_index.values():
+            if step.name in counters.unreproducible_steps:
+                steps.mark_unreproducible(step)
         self.tasks = tasks = TaskTable(graph, log.committed, log.attempt_numbers)
         self.attempts = attempts = AttemptTable(claim.key, graph, tasks)
         self.outputs = outputs = OutputTable(graph, tasks, log, replicas)
@@ -82,7 +86,7 @@ class Components:
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
         self.holds = holds = HoldTable(tasks, attempts)
         self.commits = commits = CommitPipeline(
-            claim, log, tasks, outputs, exports, omissions, statistics, costs, instructions
+            claim, log, tasks, outputs, exports, omissions, statistics, costs, steps, instructions
         )
         self.rollbacks = rollbacks = Rollbacks(
             tasks, attempts, outputs, holds, exports, commits, statistics, instructions
@@ -95,8 +99,19 @@ class Components:
         )
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
+        self.attribution = FailureAttribution(specs, steps, tasks, attempts, costs, commits, instructions)
         self.failures = failures = FailureHandler(
-            specs, steps, tasks, attempts, outputs, queue, commits, rollbacks, self.recovery, instructions
+            specs,
+            steps,
+            tasks,
+            attempts,
+            outputs,
+            queue,
+            commits,
+            rollbacks,
+            self.recovery,
+            self.attribution,
+            instructions,
         )
         self.frontier = Frontier(
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics

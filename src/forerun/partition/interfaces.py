@@ -6,11 +6,10 @@ from typing import NamedTuple, Protocol
 from msgspec import Struct
 
 from forerun.messages.checkpoints import SyncCheckpoints
-from forerun.messages.peer import EdgeMessage
+from forerun.messages.peer import EdgeMessage, StepMessage
 from forerun.messages.worker import Cause, Message, PartitionKey
-from forerun.partition.failures.attribution import CapableWorker
-from forerun.partition.failures.retries import Site
-from forerun.partition.state.attempts import Attempt
+from forerun.partition.failures.retries import CapableWorker, Site
+from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.steps import StepVerdicts
 from forerun.sink.records import CommitBatch, JobRecord, Ownership, PartitionSummary
 
@@ -78,11 +77,11 @@ class Instructions(Protocol):
     def record_blame(self, blamed: Site, partner: Site, step: StepVerdicts | None) -> None:
         """step is that of the failed audit, or None if blamed had an error."""
 
-    def list_capable_workers(self, attempt: Attempt) -> list[CapableWorker]: ...
+    def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]: ...
 
     def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None: ...
 
-    def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage) -> Message: ...
+    def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage | StepMessage) -> Message: ...
 
     def append_batch(self, append: Append) -> None:
         """Commit; then PartitionReactor.confirm_entry."""

@@ -6,7 +6,7 @@ from typing import Any
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
 from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
-from forerun.messages.peer import Envelope
+from forerun.messages.peer import Envelope, StepMessage
 from forerun.messages.worker import (
     AUDIT,
     PRIMARY,
@@ -22,11 +22,12 @@ from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.retries import Site
+from forerun.partition.failures.survey import StepSurvey
 from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.reuse.handler import ResultReuse
 from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution, Requirements
 from forerun.partition.state.outputs import BlobOutput
-from forerun.sink.records import Assignment
+from forerun.sink.records import Assignment, Ownership
 
 
 class PartitionReactor:
@@ -37,6 +38,7 @@ class PartitionReactor:
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
         self._instructions = instructions
+        self._survey = StepSurvey(claim.partition, self.parts, instructions)
         self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None
 
     # Launches
@@ -153,6 +155,8 @@ class PartitionReactor:
             self._announce_produced(produced, vertices)
         if compared := parts.tools.select_decidable(compared):
             self._apply_verdicts(compared, now)
+        if parts.failures.held.errors:
+            parts.failures.apply_held_errors([each.attempt for each in executions if each])
         return refused
 
     def _add_pins(self, worker: str, executions: Sequence[EndedExecution | None], results: list[Result]) -> None:
@@ -291,9 +295,14 @@ class PartitionReactor:
     # Other partitions and the sink
 
     def apply_envelope(self, scheduler: str, envelope: Envelope) -> bool:
+        if isinstance(envelope.body, StepMessage):
+            owner = Ownership(scheduler, epoch=envelope.sender_epoch)
+            self._survey.apply_message(envelope.sender, owner, envelope.body)
+            return True
         return apply_envelope(self.parts, scheduler, envelope)
 
     def apply_assignment(self, assignment: Assignment, reachable_schedulers: Container[str | None]) -> None:
+        self._survey.set_owners(assignment.owners)
         self.parts.imports.update_owners(assignment.owners)
         self.parts.imports.send_subscriptions(reachable_schedulers)
 
@@ -326,6 +335,7 @@ class PartitionReactor:
         return self.parts.commits.is_entry_due(now, queue.estimates.turnaround_s, queue.ready_count > 0)
 
     def append_entry(self, now: float) -> None:
+        self._survey.announce_unreproducible_steps()
         self.parts.commits.append_entry(now)
 
     def confirm_entry(self) -> None:
@@ -353,6 +363,7 @@ class PartitionReactor:
         parts.checkpoints.run_tick(now)
         parts.frontier.release_attempts(parts.publisher.retry_stalled())
         parts.failures.request_due_retries(now)
+        self._survey.run_tick(now)
         if self._reuse:
             self._reuse.run_tick(now)
 

@@ -17,6 +17,7 @@ from msgspec import Struct
 
 from forerun.messages.worker import (
     AUDIT,
+    PRIMARY,
     Cancel,
     Dispatch,
     Failure,
@@ -72,12 +73,10 @@ class ExecutionTable:
             return execution.site
         return site
 
-    def list_workers(self, attempt: Attempt) -> list[str]:
-        """Return the workers that have an execution of attempt whose outcome is awaited."""
-        return [each.site.worker for latest in self._latest for each in iterate_duplicates(latest.get(attempt))]
-
     def get_excluded_domain(self, attempt: Attempt, role: int) -> str:
         site = self.find_site(attempt, role != AUDIT)
+        if site is None and attempt.held_error_sites:
+            site = attempt.held_error_sites.get(PRIMARY if role == AUDIT else AUDIT)
         return site.domain if site else ""
 
     # Waiting and assignment
@@ -98,6 +97,10 @@ class ExecutionTable:
                 site = attempt.worker if is_audit else attempt.auditor
                 if site is None and attempt in partners:
                     site = partners[attempt].site
+                if held := attempt.held_error_sites:
+                    if key.role in held:
+                        continue
+                    site = site or next(iter(held.values()))
                 if site is None or site.domain == excluded_domain:
                     current.append(attempt)
                 else:

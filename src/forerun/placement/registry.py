@@ -9,8 +9,7 @@ from typing import Any, NamedTuple
 
 from forerun.messages.worker import Hello, Ping, Pong
 from forerun.net.clocks import RemoteClock
-from forerun.partition.failures.attribution import CapableWorker
-from forerun.partition.failures.retries import Site
+from forerun.partition.failures.retries import CapableWorker, Site
 from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.health import WorkerHealth
 from forerun.placement.outbox import WorkerOutbox
@@ -117,7 +116,7 @@ class WorkerRegistry:
             CapableWorker(
                 worker.site,
                 self.is_eligible(worker, job_key, size) and worker.name not in self.health.quarantined,
-                None if worker.is_responsive else now - worker.absent_since,
+                inf if worker.is_responsive else now - worker.absent_since,
             )
             for worker in self.workers.values()
             if worker.size.can_fit(size.slots, size.memory_mb)

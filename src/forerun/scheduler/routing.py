@@ -2,12 +2,11 @@
 
 from forerun.lineage.tags import create_hub_matcher
 from forerun.messages.checkpoints import SyncCheckpoints
-from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage
+from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage, StepMessage
 from forerun.messages.worker import Cancel, Cause, Message, Recheck, Revoke
-from forerun.partition.failures.attribution import CapableWorker
-from forerun.partition.failures.retries import Site
+from forerun.partition.failures.retries import CapableWorker, Site
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
-from forerun.partition.state.attempts import Attempt
+from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.steps import StepVerdicts
 from forerun.placement.registry import Size, Worker
 from forerun.placement.tables import PlacementTables
@@ -110,18 +109,15 @@ class PartitionRouter:
             return  # The error preceded the pin, and would be void now.
         self._tables.registry.health.record_blame(blamed.worker, partner.worker, step)
 
-    def list_capable_workers(self, attempt: Attempt) -> list[CapableWorker]:
-        executions, requirements = self._tables.executions, attempt.requirements
-        memory_mb = executions.waiting.size_classes.grant_memory(requirements)
-        size = Size(requirements.cpus, memory_mb, requirements.mounts)
-        workers, names = self._tables.registry.list_capable(self._key.job_key, size), executions.list_workers(attempt)
-        return [each._replace(has_execution=True) if each.site.worker in names else each for each in workers]
+    def list_capable_workers(self, requirements: Requirements) -> list[CapableWorker]:
+        size = Size(requirements.cpus, requirements.memory_mb, requirements.mounts)
+        return self._tables.registry.list_capable(self._key.job_key, size)
 
     def recheck_inputs(self, sites: list[Site], tasks: list[int]) -> None:
         for site in sites:
             self._tables.outbox.queue_message(site.worker, Recheck(self._key, tasks))
 
-    def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage) -> Message:
+    def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage | StepMessage) -> Message:
         envelope = Envelope(*self._key, self._claim.ownership.epoch, receiver, owner.epoch, body)
         self._peers.queue_message(owner.scheduler, envelope)
         return envelope

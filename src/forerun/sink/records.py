@@ -40,6 +40,7 @@ class Counters(Struct):
     transferred_bytes: int = 0
     command_count: int = 0  # Committed commands that have a CommandRecord.
     reused_count: int = 0  # Committed results that another job executed.
+    unreproducible_steps: list[str] = []  # A task of each was verified although two domains computed other outputs.
     checkpointed_bytes: int = 0
     departure_count: int = 0  # Workers that have left, and have not returned with their outputs.
     peak_worker_count: int = 0
@@ -134,6 +135,7 @@ class CommitBatch(Struct):
     job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
+    verified_domains: dict[int, list[str]] = {}  # Step index -> the domains that first verify one of its tasks here.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

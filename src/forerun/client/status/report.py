@@ -102,6 +102,7 @@ class Report(Struct, kw_only=True):
     input_mismatch_count: int
     tag_bytes: TagBytes
     largest_rollback: Rollback
+    unreproducible_steps: list[str] = []  # Their audits pass only by chance.
     wait_reasons: list[str] = []
     failures: list[Failure] = []
     failure_causes: list[FailureCause] = []  # The most frequent first.
@@ -154,6 +155,7 @@ def build_report(
         reused_count=sum(summary.counters.reused_count for summary in summaries),
         transferred_bytes=sum(part.transferred_bytes for part in counters),
         input_mismatch_count=sum(part.input_mismatch_count for part in counters),
+        unreproducible_steps=sorted({name for part in counters for name in part.unreproducible_steps}),
         tag_bytes=summarize_tag_sizes(counters),
         largest_rollback=max(
             merge_rollbacks(counters).values(),

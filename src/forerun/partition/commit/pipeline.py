@@ -18,6 +18,7 @@ from forerun.partition.interfaces import Append, Claim, Instructions, PublishedB
 from forerun.partition.state.attempts import Attempt
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
+from forerun.partition.state.steps import StepTable
 from forerun.partition.takeover.launches import UnloggedLaunches
 from forerun.partition.takeover.replay import ReplayedLog
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure, split_tool_sets
@@ -46,6 +47,7 @@ class CommitPipeline:
         omissions: Omissions,
         statistics: Statistics,
         costs: CostEstimates,
+        steps: StepTable,
         instructions: Instructions,
     ) -> None:
         self.committed_count = int(log.committed[: tasks.task_count].sum())
@@ -61,6 +63,7 @@ class CommitPipeline:
         self._omissions = omissions
         self._statistics = statistics
         self._costs = costs
+        self._steps = steps
         self._instructions = instructions
         self._groups = GroupCounter(log.graph, log.committed)
         self._log_length = log.length
@@ -92,6 +95,12 @@ class CommitPipeline:
 
     def set_mount_fingerprints(self, fingerprints: dict[str, bytes]) -> None:
         self._mount_fingerprints = fingerprints
+
+    @property
+    def has_unlogged_losses(self) -> bool:
+        """Whether a failure or an omission has yet to block or release a consumer."""
+        batch = self.in_flight
+        return bool(self._failures or self._omissions.unlogged or (batch and (batch.failures or batch.omissions)))
 
     def set_original_attempt(self, attempt_id: int, attempt_number: int) -> None:
         self._original_attempts[attempt_id] = attempt_number
@@ -249,6 +258,7 @@ class CommitPipeline:
             stored=[first_task + vertex for vertex in stored if not flags[vertex] & PUBLISH_FLAG],
             omitted_inputs=omitted_inputs,
             omissions=omissions.take_unlogged(),
+            verified_domains=self._steps.find_new_domains(attempts),
             job_step_costs=self._costs.encode_job_samples() if self._is_settlement_recorded else b"",
             step_costs=self._costs.take_unlogged_samples(),
             launches=self.launches.take_launches(vertices),
@@ -280,6 +290,7 @@ class CommitPipeline:
         committed = np.fromiter(batch.tasks, np.int32) - np.int32(self._tasks.first_task)
         superseded = [attempt.vertex for attempt in attempts[len(committed) :]]
         self._tasks.mark_committed(committed)
+        self._steps.add_verified_domains(batch)
         self._outputs.mark_committed(committed)
         self._tasks.reopen_tasks(superseded, self._min_attempt_number)
         self._is_adoption_logged |= bool(batch.adoption_epoch)

@@ -1,74 +1,128 @@
-"""Decides whether the errors of a task without retries are its own, or those of the machines (journal/omissions.md).
+"""Decides, from the rest of its step, whether a failed task runs again, fails or is omitted (journal/omissions.md).
 
-An exit status does not tell: a missing library looks like a truncated input. So the task is first *probed* on the
-machines that differ from those on which it failed.
+An exit status does not tell a truncated input from a missing library. So a failure is the task's own only if it occurs
+in two *qualified* domains: those that have verified another task of the step. A task is *undecided*, and suspended,
+while the other tasks of its step can still qualify domains.
 """
 
-from collections.abc import Set
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Iterator
 
-from forerun.partition.failures.retries import Site, TaskHistory
-from forerun.partition.state.steps import Step
+from msgspec.structs import replace
 
-MIN_FAILED_DOMAINS = 8  # Before an omission, as far as that many are usable.
-MAX_FAILED_DOMAINS = 16
-MAX_ABSENCE_S = 30.0  # A worker that is restarting is awaited for this long.
-# Rounds of errors that came from no new domain. At the longest retry delay, these take about ten minutes.
-MAX_REPEATED_PROBES = 24
+from forerun.costs.estimates import CostEstimates
+from forerun.lineage.tasks import FAILED, TaskTable
+from forerun.partition.commit.pipeline import CommitPipeline
+from forerun.partition.failures.retries import CapableWorker, TaskHistory
+from forerun.partition.interfaces import Instructions
+from forerun.partition.state.attempts import AttemptTable
+from forerun.partition.state.specs import SpecTable
+from forerun.partition.state.steps import Step, StepTable
+from forerun.sink.records import TaskFailure
 
-
-class CapableWorker(NamedTuple):
-    """A known worker that is large enough for the task."""
-
-    site: Site
-    is_usable: bool  # It can get the task now.
-    absence_s: float | None = None
-    has_execution: bool = False  # It runs the attempt's other execution.
+MAX_REASON_LENGTH = 300
 
 
-class Attribution(NamedTuple):
-    probed_domains: Set[str]  # If there are any, the task runs there before it can fail.
-    is_task_at_fault: bool = False
+class FailureAttribution:
+    def __init__(
+        self,
+        specs: SpecTable,
+        steps: StepTable,
+        tasks: TaskTable,
+        attempts: AttemptTable,
+        costs: CostEstimates,
+        commits: CommitPipeline,
+        instructions: Instructions,
+    ) -> None:
+        self.undecided: defaultdict[Step, dict[int, TaskFailure]] = defaultdict(dict)  # Latest failures, by vertex.
+        self._specs = specs
+        self._steps = steps
+        self._tasks = tasks
+        self._attempts = attempts
+        self._costs = costs
+        self._commits = commits
+        self._instructions = instructions
+        # Until a task of a step is verified, only the first and the last of its tasks to fail are retried.
+        self._first_failed_vertices: dict[Step, int] = {}
+        self._last_failed_vertices: dict[Step, int] = {}
+        self._capable_workers: dict[tuple[int, int, tuple[str, ...]], list[CapableWorker]] = {}  # Within one event.
+
+    def add_failure(self, vertex: int, failure: TaskFailure) -> None:
+        """Take a task whose attempt has failed in two domains and is superseded. A FAILED one does not run again."""
+        self._capable_workers.clear()
+        if not self._decide_task(vertex, failure, is_step_exhausted=False):
+            self.undecided[self._steps.get_step(vertex)][vertex] = failure
+            self._tasks.suspend_task(vertex)
+
+    def review_step(self, step: Step, is_exhausted: bool) -> None:
+        """is_exhausted says that, in the whole job, no task of step can run but the undecided ones."""
+        self._capable_workers.clear()
+        failures = self.undecided[step]
+        vertices = list(failures) if is_exhausted or step.verified_domains else []
+        if is_exhausted and not step.verified_domains and step not in self._last_failed_vertices:
+            candidates = [vertex for vertex in vertices if self._attempts.histories[vertex].has_retries]
+            self._last_failed_vertices[step], is_exhausted = (candidates or vertices)[-1], not candidates
+        for vertex in vertices:
+            if self._decide_task(vertex, failures[vertex], is_exhausted):
+                del failures[vertex]
+                self._tasks.resume_task(vertex)
+        if not failures:
+            del self.undecided[step]
+
+    def describe_undecided(self) -> Iterator[str]:
+        for step, failures in self.undecided.items():
+            vertex, failure = next(iter(failures.items()))
+            lines = failure.message.splitlines()
+            cause = ": ".join(dict.fromkeys(lines[:1] + lines[-1:]))[:MAX_REASON_LENGTH]
+            yield (
+                f"Task {self._specs.read_task_id(vertex)!r} has failed ({cause}). It waits, with the other failed "
+                f"tasks of step {step.name!r}, for failure domains in which that step succeeds."
+            )
+
+    def _decide_task(self, vertex: int, failure: TaskFailure, is_step_exhausted: bool) -> bool:
+        """Fail the task or let it run again, or else return False."""
+        history, step = self._attempts.histories[vertex], self._steps.get_step(vertex)
+        qualified, can_run = step.verified_domains, self._tasks.states[vertex] != FAILED
+        if can_run and history.has_retries:
+            retried = self._first_failed_vertices.setdefault(step, vertex), self._last_failed_vertices.get(step)
+            if qualified or history.has_succeeded or vertex in retried:
+                return True
+        elif history.has_succeeded:
+            return self._fail_task(vertex, _add_hint(failure, history, "it succeeded elsewhere"))
+        elif step.job_task_count == 1:
+            return self._fail_task(vertex, replace(failure, is_omissible=len(history.conclusive_domains) > 1))
+        elif len(history.failed_domains & qualified) > 1:
+            is_omissible = len(history.conclusive_domains & qualified) > 1 and (can_run or step.is_reproducible)
+            return self._fail_task(vertex, replace(failure, is_omissible=is_omissible))
+        elif can_run and qualified and history.has_extra_attempts:
+            workers, untried = self._list_capable_workers(vertex), qualified - history.failed_domains
+            targets = [each for each in workers if each.site.domain in untried]
+            if any(each.is_usable for each in targets):
+                history.avoid_sites([each.site for each in workers if each.site.domain not in qualified])
+                return True
+            if any(each.absence_s <= self._estimate_attempt_s(vertex) for each in targets):
+                return False
+        if is_step_exhausted and history.conclusive_domains:
+            reason = f"fewer than two of them have verified another task of step {step.name!r}"
+            failure = _add_hint(failure, history, reason)
+        return is_step_exhausted and self._fail_task(vertex, failure)
+
+    def _list_capable_workers(self, vertex: int) -> list[CapableWorker]:
+        requirements = self._attempts.build_requirements(vertex)
+        if (key := (requirements.cpus, requirements.memory_mb, requirements.mounts)) not in self._capable_workers:
+            self._capable_workers[key] = self._instructions.list_capable_workers(requirements)
+        return self._capable_workers[key]
+
+    def _estimate_attempt_s(self, vertex: int) -> float:
+        return (self._costs.estimate_duration_s(vertex) or 0) + (self._costs.estimate_verdict_latency_s(vertex) or 0)
+
+    def _fail_task(self, vertex: int, failure: TaskFailure) -> bool:
+        self._tasks.mark_failed([vertex])
+        self._commits.add_failure(failure)
+        return True
 
 
-def attribute_errors(
-    history: TaskHistory, step: Step, workers: list[CapableWorker], tools: dict[str, bytes], is_omissible: bool
-) -> Attribution:
-    """tools has, by worker, what the task would run with there. is_omissible is the verdict of history alone."""
-    passing_domains = {each.site.domain for each in workers if step.has_passed_on(each.site.worker)}
-    failed_domains = history.error_domains
-    # Two machines on which the step works have failed this task.
-    is_controlled = len(passing_domains & (history.conclusive_domains if is_omissible else failed_domains)) > 1
-
-    def has_other_tools(worker: CapableWorker) -> bool:
-        return worker.site.worker in tools and tools[worker.site.worker] not in history.error_tools
-
-    untried = [each for each in workers if each.site.domain not in failed_domains]
-    usable = [each for each in untried if each.is_usable]
-    preferred_domains = history.interrupted_domains | (set() if is_controlled else passing_domains)
-    targets = [each for each in usable if each.site.domain in preferred_domains]
-    targets = targets or list(filter(has_other_tools, usable))
-    if not targets and is_omissible:
-        returning = list(filter(_may_return, untried))
-        targets = [
-            each for each in returning if has_other_tools(each) or not (is_controlled or each.site.worker in tools)
-        ]
-        if not is_controlled or len(failed_domains) < MIN_FAILED_DOMAINS:
-            targets += usable
-    probed_domains = {each.site.domain for each in targets if len(failed_domains) < MAX_FAILED_DOMAINS}
-    # A success usually takes longer than an error, so the failed domains are tried again until that probe has ended.
-    has_pending_probe = any(each.has_execution and (each.absence_s or 0) < MAX_ABSENCE_S for each in untried)
-    if probed_domains or (is_omissible and has_pending_probe):
-        is_stalled = history.repeated_probe_count >= MAX_REPEATED_PROBES
-        return Attribution(set() if is_stalled else probed_domains or failed_domains)
-    if is_controlled or not is_omissible:
-        return Attribution(set(), is_omissible)
-
-    # The machines that could not be tried decide only if they differ from those that were.
-    others = [each for each in workers if each.site.domain not in history.conclusive_domains]
-    reliable_domains = history.conclusive_domains - (step.faulty_domains - passing_domains)
-    return Attribution(set(), not (others and (len(reliable_domains) < 2 or any(map(has_other_tools, others)))))
-
-
-def _may_return(worker: CapableWorker) -> bool:
-    return worker.absence_s is not None and worker.absence_s < MAX_ABSENCE_S
+def _add_hint(failure: TaskFailure, history: TaskHistory, reason: str) -> TaskFailure:
+    first_line, newline, details = failure.message.partition("\n")
+    hint = f"hint: it failed on {', '.join(sorted(history.failed_domains))}, and {reason}"
+    return replace(failure, message=f"{first_line}\n{hint}{newline}{details}")

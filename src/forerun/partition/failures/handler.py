@@ -15,13 +15,12 @@ from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import COMPARE, PRIMARY, RECOMPUTE, ErrorKind, Failure
 from forerun.outputs import FileSet, Output
 from forerun.partition.commit.pipeline import CommitPipeline
-from forerun.partition.failures.attribution import attribute_errors
+from forerun.partition.failures.attribution import MAX_REASON_LENGTH, FailureAttribution
+from forerun.partition.failures.held_errors import HeldError, HeldErrors
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.retries import (
-    BLAMABLE_ERRORS,
     MAX_COMMAND_MISMATCHES,
     MAX_SYNTHETIC_MISMATCHES,
-    OMISSIBLE_ERRORS,
     Observation,
     Site,
 )
@@ -34,7 +33,6 @@ from forerun.partition.state.specs import SpecTable
 from forerun.partition.state.steps import StepTable
 from forerun.sink.records import CommandRecord, TaskFailure
 
-MAX_REASON_LENGTH = 300
 # The errors that a corrupt input can cause.
 _INPUT_DEPENDENT = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY, ErrorKind.OUT_OF_SPACE, ErrorKind.WORKER_FAULT)
 
@@ -60,8 +58,10 @@ class FailureHandler:
         commits: CommitPipeline,
         rollbacks: Rollbacks,
         recovery: Recovery,
+        attribution: FailureAttribution,
         instructions: Instructions,
     ) -> None:
+        self.held = HeldErrors(steps, tasks, attempts)
         self._specs = specs
         self._steps = steps
         self._tasks = tasks
@@ -71,6 +71,7 @@ class FailureHandler:
         self._commits = commits
         self._rollbacks = rollbacks
         self._recovery = recovery
+        self._attribution = attribution
         self._instructions = instructions
         self._comparisons: dict[int, _Comparison] = {}  # By vertex.
         self._deferred: list[tuple[float, int, Attempt, int]] = []  # Heap of (due time, sequence, attempt, role).
@@ -109,11 +110,11 @@ class FailureHandler:
             f"The task never agreed with its audit in {history.mismatch_count} "
             f"attempts on verified inputs; the last ran on {attempt.worker.worker} and {attempt.auditor.worker}."
         )
-        failure = _build_failure(
-            attempt, attempt.worker.worker, message, history.are_outputs_distinct(), attempt.command
-        )
+        failure = _build_failure(attempt, attempt.worker.worker, message, attempt.command)
+        history.record_final_mismatch()
         if not isinstance(primary_output, FileSet) or attempt.audit_files is None:
-            return self._fail_task(attempt, failure)
+            self._stop_task(attempt)
+            return self._attribution.add_failure(attempt.vertex, failure)
         self._comparisons[attempt.vertex] = _Comparison(failure, [primary_output, attempt.audit_files])
         self._instructions.request_executions([self._attempts.open_auxiliary(attempt.vertex, COMPARE)], COMPARE)
         self._stop_task(attempt)
@@ -125,7 +126,7 @@ class FailureHandler:
         attempt, failure = self._attempts.close_auxiliary(vertex), self._comparisons.pop(vertex).failure
         self._instructions.withdraw_executions([attempt], None)
         self._outputs.discard_outputs([vertex])
-        self._commits.add_failure(replace(failure, message=f"{failure.message}\n{description}"))
+        self._attribution.add_failure(vertex, replace(failure, message=f"{failure.message}\n{description}"))
 
     def handle_wrong_recomputation(self, attempt: Attempt, site: Site, digest: bytes) -> None:
         vertex = attempt.vertex
@@ -146,12 +147,14 @@ class FailureHandler:
         if verified.reused_from:
             return  # The task's executions read other inputs.
         step, domains = self._steps.get_step(verified.vertex), {site.domain for site in history.blamable_sites}
-        step.add_faulty_domains(domains)
         for site, role in history.blamable_sites.items() if len(domains) == 1 else ():
             if site not in (verified.worker, verified.auditor):
                 self._instructions.record_blame(site, verified.auditor if role == PRIMARY else verified.worker, None)
         signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
-        if history.is_explained_by_one_domain(Observation(verified.worker, verified.input_digest, signature)):
+        observation = Observation(verified.worker, verified.input_digest, signature)
+        if self._tasks.flags[verified.vertex] & COMMAND_FLAG and history.has_audit_without(observation):
+            self._steps.mark_unreproducible(step)
+        if history.is_explained_by_one_domain(observation):
             for index, each in enumerate(history.observations):
                 if each.input_digest == verified.input_digest and each.signature != signature:
                     self._instructions.record_blame(
@@ -170,6 +173,18 @@ class FailureHandler:
 
     def handle_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
         """Respond to the error of a current execution."""
+        if failure.kind is not ErrorKind.TASK_FAILED or attempt.role != PRIMARY:
+            return self._apply_error(attempt, role, site, failure)
+        self.held.add_error(HeldError(attempt, role, site, failure))
+        self.apply_held_errors([attempt])
+
+    def apply_held_errors(self, attempts: list[Attempt]) -> None:
+        for attempt in attempts:
+            for error in self.held.take_due_errors(attempt):
+                if attempt.awaits_result(error.role):
+                    self._apply_error(*error)
+
+    def _apply_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
         vertex, kind = attempt.vertex, failure.kind
         if role == COMPARE:
             return self._end_comparison(vertex, failure.message)
@@ -181,9 +196,9 @@ class FailureHandler:
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
-        if not is_speculative:
-            history.record_machine(site, failure.command.tools if failure.command else b"")
-        is_repeated = history.record_error(attempt.id, role, site, kind, failure.is_inconclusive or is_speculative)
+        if kind is ErrorKind.TASK_FAILED and not is_speculative:
+            history.record_failed_domain(site.domain, not failure.is_inconclusive)
+        is_repeated = history.record_error(attempt.id, role, site, kind)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")
@@ -201,36 +216,18 @@ class FailureHandler:
         history = self._attempts.histories[attempt.vertex]
         has_result = bool(attempt.worker or attempt.auditor)
         may_retry = history.count_failed_attempt(kind, has_result)
+        failure = _build_failure(attempt, site.worker, error.message, error.command)
         if may_retry and (role == RECOMPUTE or (has_result and kind is ErrorKind.TERMINATED)):
             self._reissue_execution(attempt, role)  # A signal casts no doubt on the other execution's result.
+        elif kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY:
+            self._rollbacks.supersede_attempt(attempt)
+            self._attribution.add_failure(attempt.vertex, failure)
         elif may_retry:
-            if len(history.error_roles) == 1 and not has_result:
-                workers = self._instructions.list_capable_workers(attempt)
-                history.record_interruption({each.site.domain for each in workers if each.has_execution})
             self._rollbacks.supersede_attempt(attempt)
         elif attempt.role != PRIMARY:
             self._abandon_recomputation(attempt.vertex, error.message)
-        elif kind in BLAMABLE_ERRORS + OMISSIBLE_ERRORS:
-            self._probe_or_fail(attempt, role, site, kind, error)
         else:
-            self._fail_task(attempt, _build_failure(attempt, site.worker, error.message, False, error.command))
-
-    def _probe_or_fail(self, attempt: Attempt, role: int, site: Site, kind: ErrorKind, error: Failure) -> None:
-        """A probe continues the attempt, so that machines that fail quickly cannot cancel a slower success."""
-        history, step = self._attempts.histories[attempt.vertex], self._steps.get_step(attempt.vertex)
-        workers = self._instructions.list_capable_workers(attempt)
-        tools = self._steps.collect_tools(history.error_tools) | step.tools if history.error_tools else {}
-        probed_domains, is_at_fault = attribute_errors(history, step, workers, tools, history.is_omissible(kind))
-        if probed_domains:
-            history.start_probe([each.site for each in workers], probed_domains)
-            return self._reissue_execution(attempt, role)
-        message = error.message
-        if history.has_succeeded or (history.is_omissible(kind) and not is_at_fault):
-            evidence = "it succeeded elsewhere" if history.has_succeeded else "hosts that differ could not be tried"
-            domains = ", ".join(sorted(history.error_domains))
-            reason, newline, details = message.partition("\n")
-            message = f"{reason}\nhint: it failed on {domains}, which may be at fault: {evidence}{newline}{details}"
-        self._fail_task(attempt, _build_failure(attempt, site.worker, message, is_at_fault, error.command))
+            self._fail_task(attempt, failure)
 
     def stop_speculation(self, attempt: Attempt, site: Site, description: str) -> None:
         """Roll back a speculative attempt. Its task runs again when its inputs are verified."""
@@ -255,11 +252,13 @@ class FailureHandler:
         return True
 
     def request_due_retries(self, now: float) -> None:
+        self.apply_held_errors(self.held.take_verified_attempts())
         while self._deferred and self._deferred[0][0] <= now:
             _, _, attempt, role = heappop(self._deferred)
             self._instructions.request_executions([attempt], role)
 
     def describe_stalls(self) -> Iterator[str]:
+        yield from self._attribution.describe_undecided()
         for vertex, history in self._attempts.histories.items():
             if history.stall_count and (vertex in self._attempts.live or vertex in self._attempts.auxiliary):
                 yield f"Task {self._specs.read_task_id(vertex)!r} is retried slowly: {history.stall_reason}."
@@ -282,7 +281,7 @@ class FailureHandler:
     def fail_consumers(self, lost_vertex: int, message: str) -> None:
         for attempt in self._recovery.abandon_output(lost_vertex, message):
             if attempt.phase != CLOSED:
-                self._fail_task(attempt, _build_failure(attempt, "", message, False, None))
+                self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
     def _fail_task(self, attempt: Attempt, failure: TaskFailure) -> None:
         self._stop_task(attempt)
@@ -293,10 +292,8 @@ class FailureHandler:
         self._tasks.mark_failed([attempt.vertex])
 
 
-def _build_failure(
-    attempt: Attempt, worker: str, message: str, is_omissible: bool, command: CommandRecord | None
-) -> TaskFailure:
-    return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message, is_omissible, command)
+def _build_failure(attempt: Attempt, worker: str, message: str, command: CommandRecord | None) -> TaskFailure:
+    return TaskFailure(attempt.id & TASK_MASK, attempt.id >> TASK_BITS, worker, message, command=command)
 
 
 def _compute_signature(digest: bytes, output: Output | None) -> bytes:

@@ -16,7 +16,8 @@ from forerun.partition.takeover.replay import ReplayedLog
 from forerun.sink.records import TaskFailure
 
 NOT_OMISSIBLE_MESSAGE = (
-    "The task did not run: an input is missing through a timeout or a failure that machines may have caused, "
+    "The task did not run: an input is missing through a timeout, a lack of memory, a failure of its whole step "
+    "or one that machines may have caused, "
     "which max_failed_inputs does not cover. Run `forerun retry` once that is repaired, "
     "or submit a changed job with --reuse."
 )

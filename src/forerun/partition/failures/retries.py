@@ -2,7 +2,7 @@
 
 Nothing that only one failure domain reported can fail a task. An attempt counts as failed once it has errors from two
 domains, and a task counts as nondeterministic only if its outputs still differ without those of any one domain.
-Once its retries are used, attribution.py can still have it probed on other machines.
+attribution.py adds the evidence of the task's step.
 """
 
 from collections import Counter
@@ -25,9 +25,7 @@ ATTEMPT_LIMITS = {
 }
 # These count against a worker whose task succeeds elsewhere. The others depend on its load or on its batch system.
 BLAMABLE_ERRORS = (ErrorKind.PERMANENT, ErrorKind.TASK_FAILED, ErrorKind.BAD_IN_PLACE_FILE)
-# Unless they are inconclusive, these show a fault of the task or its data, so max_failed_inputs applies.
-OMISSIBLE_ERRORS = (ErrorKind.TASK_FAILED, ErrorKind.OUT_OF_MEMORY)
-DISPUTED_LIMIT_FACTOR = 4  # Applies once some execution of the task has succeeded.
+DISPUTED_LIMIT_FACTOR = 4  # Applies once some execution of the task has succeeded, or while its step works elsewhere.
 MAX_SYNTHETIC_MISMATCHES = 64
 MAX_COMMAND_MISMATCHES = 12
 MAX_HISTORY_LENGTH = 2 * MAX_SYNTHETIC_MISMATCHES
@@ -40,6 +38,14 @@ class Site(Struct, frozen=True, gc=False):
 
     worker: str
     domain: str
+
+
+class CapableWorker(NamedTuple):
+    """A known worker that is large enough for a task."""
+
+    site: Site
+    is_usable: bool  # It can get the task now.
+    absence_s: float  # Infinite if it is present, so that there is no return to wait for.
 
 
 class Observation(NamedTuple):
@@ -55,22 +61,18 @@ class TaskHistory:
         self.notes: list[str] = []
         self.observations: list[Observation] = []  # Two for each failed audit.
         self.blamable_sites: dict[Site, int] = {}  # With the role in which each failed.
-        self.error_domains: set[str] = set()  # Those with any error on verified inputs.
-        self.error_tools: set[bytes] = set()  # CommandRecord.tools of those errors.
-        self.conclusive_domains: set[str] = set()  # Those with an error that points to the task or its data.
-        self.interrupted_domains: set[str] = set()  # An execution there was cancelled after outlasting two errors.
-        self.error_roles: set[int] = set()  # Of the attempt that _errors_attempt_id names.
-        self.repeated_probe_count = 0
+        self.failed_domains: set[str] = set()  # Those in which the command has failed on verified inputs.
+        self.conclusive_domains: set[str] = set()  # Those of them whose error can be the fault of the task's data.
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
         self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
+        self._error_roles: set[int] = set()  # Likewise.
         self._errors_attempt_id = 0
         self.has_succeeded = False
-        self._unprobed_sites: list[Site] = []
-        self._probed_domain_count = 0  # The size of error_domains when the latest probe began.
+        self._avoided_sites: list[Site] = []
         self._unconfirmed_doubling_count = 0
 
     @property
@@ -81,13 +83,31 @@ class TaskHistory:
     def retry_delay_s(self) -> float:
         return min(FIRST_RETRY_DELAY_S * (1 << min(self.stall_count, 32) >> 1), MAX_RETRY_DELAY_S)
 
-    def is_omissible(self, kind: ErrorKind) -> bool:
-        """Return whether the errors point to the task itself, now that it has exhausted the retries of kind."""
-        return kind in OMISSIBLE_ERRORS and len(self.conclusive_domains) > 1 and not self.has_succeeded
+    @property
+    def has_retries(self) -> bool:
+        """Whether the task runs again after an attempt whose error is TASK_FAILED."""
+        kind = ErrorKind.TASK_FAILED
+        return (
+            self.has_extra_attempts if self.has_succeeded else self._failed_attempt_counts[kind] < ATTEMPT_LIMITS[kind]
+        )
 
-    def are_outputs_distinct(self) -> bool:
-        """Return False if some output was computed twice, so that the others may come from faulty machines."""
-        return len({(each.input_digest, each.signature) for each in self.observations}) == len(self.observations)
+    @property
+    def has_extra_attempts(self) -> bool:
+        kind = ErrorKind.TASK_FAILED
+        return self._failed_attempt_counts[kind] < ATTEMPT_LIMITS[kind] * DISPUTED_LIMIT_FACTOR
+
+    def record_final_mismatch(self) -> None:
+        """Replace the evidence of errors with that of mismatches. A repeated output suggests faulty machines."""
+        self.failed_domains = {each.site.domain for each in self.observations[-2 * self.mismatch_count :]}
+        is_distinct = len({(each.input_digest, each.signature) for each in self.observations}) == len(self.observations)
+        self.conclusive_domains = self.failed_domains.copy() if is_distinct else set()
+
+    def has_audit_without(self, verified: Observation) -> bool:
+        """Return whether neither execution of some failed audit on the same inputs computed the verified output."""
+        return any(
+            all(each.input_digest == verified.input_digest and each.signature != verified.signature for each in pair)
+            for pair in zip(self.observations[::2], self.observations[1::2], strict=False)
+        )
 
     def add_note(self, attempt_id: int, sites: list[Site], description: str) -> None:
         """Record a failure or a reissue. The task's next executions avoid sites."""
@@ -102,40 +122,31 @@ class TaskHistory:
         self.stall_reason = reason
 
     def list_avoided(self) -> tuple[Site, ...]:
-        """Return the sites outside a probe, then those of failures unless another domain has reproduced the output."""
+        """Return the sites of failures, unless another domain has reproduced their output, and those of avoid_sites."""
         domain_counts = Counter(signature for _, signature in {(site.domain, s) for site, _, s in self.observations})
         confirmed = {each.site: domain_counts[each.signature] > 1 for each in self.observations}
         failed = [site for site in self._failed_sites if not confirmed.get(site)][-MAX_HISTORY_LENGTH:]
-        return (*(site for site in self._unprobed_sites if site not in self._failed_sites), *failed)
+        return (*(site for site in self._avoided_sites if site not in self._failed_sites), *failed)
 
-    def start_probe(self, sites: list[Site], domains: Set[str]) -> None:
-        """Direct the next executions to domains, by avoiding the rest of sites."""
-        self._unprobed_sites = [site for site in sites if site.domain not in domains]
-        self._failed_sites = {site: None for site in self._failed_sites if site.domain not in domains}
-        if self._probed_domain_count == len(self.error_domains):
-            self.repeated_probe_count += 1
-            self.stall_count = self.repeated_probe_count
-            self.stall_reason = f"it has failed in {len(self.error_domains)} failure domains, and awaits {min(domains)}"
-        self._probed_domain_count = len(self.error_domains)
+    def avoid_sites(self, sites: list[Site]) -> None:
+        self._avoided_sites = sites
 
-    def record_interruption(self, domains: Set[str]) -> None:
-        self.interrupted_domains |= domains
+    def record_failed_domain(self, domain: str, is_conclusive: bool) -> None:
+        self.failed_domains.add(domain)
+        if is_conclusive:
+            self.conclusive_domains.add(domain)
 
-    def record_machine(self, site: Site, tools: bytes) -> None:
-        """Record where an error on verified inputs occurred."""
-        self.error_domains.add(site.domain)
-        if tools:
-            self.error_tools.add(tools)
+    def get_error_roles(self, attempt_id: int) -> Set[int]:
+        return self._error_roles if attempt_id == self._errors_attempt_id else set()
 
-    def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind, is_inconclusive: bool) -> bool:
+    def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind) -> bool:
         """Returns whether the attempt already had an error in site's domain."""
         if attempt_id != self._errors_attempt_id:
-            self._errors_attempt_id, self._errors, self.error_roles = attempt_id, {}, set()
-        self.error_roles.add(role)
+            self._errors_attempt_id, self._errors, self._error_roles = attempt_id, {}, set()
+        if kind in ATTEMPT_LIMITS:
+            self._error_roles.add(role)
         if kind in BLAMABLE_ERRORS:
             self.blamable_sites[site] = role
-        if kind in OMISSIBLE_ERRORS and not is_inconclusive:
-            self.conclusive_domains.add(site.domain)
         is_repeated = site.domain in self._errors
         if is_repeated and kind is ErrorKind.OUT_OF_MEMORY:
             # No second domain may ever confirm it: the other execution can have had more memory in an earlier epoch.
@@ -147,7 +158,13 @@ class TaskHistory:
     def find_confirmed_error(self) -> ErrorKind | None:
         """If two domains have reported errors of the task in the latest attempt, return the more lenient kind."""
         kinds = [kind for kind in self._errors.values() if kind in ATTEMPT_LIMITS]
-        kinds.sort(key=lambda kind: (kind not in OMISSIBLE_ERRORS, ATTEMPT_LIMITS[kind]))
+        kinds.sort(
+            key=lambda kind: (
+                kind is not ErrorKind.TASK_FAILED,
+                kind is not ErrorKind.OUT_OF_MEMORY,
+                ATTEMPT_LIMITS[kind],
+            )
+        )
         return kinds[-1] if len(kinds) > 1 else None
 
     def count_failed_attempt(self, kind: ErrorKind, has_result: bool) -> bool:
@@ -156,7 +173,7 @@ class TaskHistory:
         self.stall_count, self.stall_reason = 0, ""
         self.has_succeeded |= has_result
         limit = ATTEMPT_LIMITS[kind] * (DISPUTED_LIMIT_FACTOR if self.has_succeeded else 1)
-        self._failed_attempt_counts[kind] = min(self._failed_attempt_counts[kind] + 1, limit)  # Probes use no retry.
+        self._failed_attempt_counts[kind] += 1
         return self._failed_attempt_counts[kind] < limit
 
     def record_mismatch(self, observations: list[Observation], inputs_verified: bool) -> None:

@@ -73,6 +73,7 @@ class Attempt(Struct, gc=False, eq=False):
     command: CommandRecord | None = None
     audit_tool_set: bytes = b""
     reused_from: str = ""  # The job that ran the two executions, if it is another one.
+    held_error_sites: dict[int, Site] | None = None  # By role. Placement treats a held error like a result.
 
     def discard_audit_files(self) -> None:
         assert self.audit_files is not None
@@ -148,6 +149,9 @@ class AttemptTable:
         self.update_requirements(attempt)
         self.auxiliary[vertex] = attempt
         return attempt
+
+    def set_held_error_sites(self, attempt: Attempt, sites: dict[int, Site] | None) -> None:
+        attempt.held_error_sites = sites
 
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""

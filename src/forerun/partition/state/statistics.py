@@ -10,6 +10,7 @@ from forerun.partition.state.attempts import Attempt
 from forerun.sink.records import Counters, RollbackStats
 
 RETAINED_ROLLBACK_COUNT = 8
+MAX_NAMED_STEP_COUNT = 32  # The counters are written with every log entry.
 
 
 class Statistics:
@@ -49,6 +50,9 @@ class Statistics:
             counters.attempt_count, compared_count + counters.invalidated_count + adopted_count
         )
         counters.execution_count = max(counters.execution_count, 2 * compared_count + result_count)
+
+    def set_unreproducible_steps(self, names: list[str]) -> None:
+        self._counters.unreproducible_steps = names[:MAX_NAMED_STEP_COUNT]
 
     def count_tags(self, attempts: list[Attempt]) -> None:
         counts = self._tag_size_counts

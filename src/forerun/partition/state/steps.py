@@ -1,27 +1,15 @@
-"""Groups a partition's tasks into steps, and counts each worker's verdicts by step (journal/quarantine.md).
-
-A *step* is a set of sibling tasks, such as the alignments of all samples. Siblings have the same level, similar
-resources, and ids that differ only in digits. The grouping is a heuristic: no result depends on it.
-"""
+"""What a partition has observed of each step: verdicts by worker (journal/quarantine.md), and where it has worked."""
 
 from collections import Counter, defaultdict
-from hashlib import shake_256
 from typing import Any
 
 import numpy as np
 
-from forerun.job.arrays import Array, compute_offsets
-from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
+from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.manifest import JobManifest
+from forerun.lineage.tasks import narrow_integers
 from forerun.partition.state.attempts import Attempt
-from forerun.partition.state.specs import locate_task_ids
-
-MIN_STEP_SIZE = 4  # A smaller set joins the tasks with which it shares a coarser key.
-MAX_STEPS_PER_KEY = 85  # With three keys, a step's index fits a byte.
-IDS_PER_CHUNK = 1024  # Hashing takes 25 bytes of temporary arrays for each byte of an id.
-
-_BYTE_WEIGHTS = np.frombuffer(shake_256().digest(4 * 256), np.uint32).copy()
-_BYTE_WEIGHTS[list(b"0123456789")] = 0
-_HASH_MULTIPLIER = np.uint32(0x9E3779B1)
+from forerun.sink.records import CommitBatch
 
 
 class StepVerdicts:
@@ -30,9 +18,6 @@ class StepVerdicts:
         self.related.append(self)
         self.verdict_counts: defaultdict[str, int] = defaultdict(int)  # By worker, so each attempt counts twice.
         self.mismatch_counts: Counter[str] = Counter()
-
-    def has_passed_on(self, worker: str) -> bool:
-        return self.verdict_counts.get(worker, 0) > self.mismatch_counts[worker]
 
     def count_attempts_with(self, worker: str) -> tuple[int, int]:
         """Return the mismatches and the verdicts of the attempts in which worker took part."""
@@ -48,91 +33,67 @@ class StepVerdicts:
 
 
 class Step:
-    def __init__(self, related: list[StepVerdicts]) -> None:
+    def __init__(self, index: int, name: str, own_task_count: int, related: list[StepVerdicts]) -> None:
+        self.index = index
+        self.name = name
+        self.own_task_count = own_task_count
+        self.job_task_count: int | None = None  # Unknown until the other partitions have been asked.
+        self.verified_domains: set[str] = set()  # Each ran a committed attempt of one of its tasks in this job.
+        self.is_reproducible = True
         # Retries have another mismatch rate, and go to other workers.
         self.first_attempts, self.retries = StepVerdicts(related), StepVerdicts(related)
-        self.tools: dict[str, bytes] = {}  # By worker: CommandRecord.tools of its latest primary execution.
-        self.faulty_domains: set[str] = set()  # Each has failed a task that was then verified elsewhere.
 
-    def has_passed_on(self, worker: str) -> bool:
-        return self.first_attempts.has_passed_on(worker) or self.retries.has_passed_on(worker)
-
-    def add_faulty_domains(self, domains: set[str]) -> None:
-        self.faulty_domains |= domains
+    def record_job_evidence(self, task_count: int, verified_domains: set[str]) -> None:
+        self.job_task_count = task_count
+        self.verified_domains |= verified_domains
 
 
 class StepTable:
-    def __init__(self, graph: PartitionGraph) -> None:
-        indices = _assign_steps(graph)
-        self._indices = indices.tobytes()  # By vertex.
+    def __init__(self, graph: PartitionGraph, manifest: JobManifest, batches: list[CommitBatch]) -> None:
+        self.indices = narrow_integers(graph.step_indices)  # By vertex.
         related: list[StepVerdicts] = []
-        self._steps = [Step(related) for _ in range(int(indices.max()) + 1)]
+        names, counts = manifest.step_names, enumerate(np.bincount(self.indices).tolist())
+        self.by_index = {index: Step(index, names[index], count, related) for index, count in counts if count}
+        self.unreproducible_indices: list[int] = []
+        self._indices = self.indices.data
+        for step in self.by_index.values() if manifest.partition_count == 1 else ():
+            step.job_task_count = step.own_task_count
+        for batch in batches:
+            self.add_verified_domains(batch)
 
     def get_step(self, vertex: int) -> Step:
-        return self._steps[self._indices[vertex]]
+        return self.by_index[self._indices[vertex]]
 
     def get_verdicts(self, attempt: Attempt) -> StepVerdicts:
         step = self.get_step(attempt.vertex)
         return step.retries if attempt.requirements.avoided else step.first_attempts
 
-    def collect_tools(self, examples: set[bytes]) -> dict[str, bytes]:
-        """Return each worker's tools in the steps that have also run with one of examples, so with no other image."""
-        tools: dict[str, bytes] = {}
-        for step in self._steps:
-            if not examples.isdisjoint(step.tools.values()):
-                tools |= step.tools
-        return tools
+    def mark_unreproducible(self, step: Step) -> None:
+        if step.is_reproducible:
+            step.is_reproducible = False
+            self.unreproducible_indices.append(step.index)
+
+    def find_new_domains(self, attempts: list[Any]) -> dict[int, list[str]]:
+        """Return CommitBatch.verified_domains for verified attempts."""
+        steps, indices = self.by_index, self._indices
+        found: defaultdict[int, set[str]] = defaultdict(set)
+        for attempt in attempts:
+            known = steps[index := indices[attempt.vertex]].verified_domains
+            if not (attempt.worker.domain in known and attempt.auditor.domain in known) and not attempt.reused_from:
+                found[index] |= {attempt.worker.domain, attempt.auditor.domain} - known
+        return {index: sorted(domains) for index, domains in found.items()}
+
+    def add_verified_domains(self, batch: CommitBatch) -> None:
+        for index, domains in batch.verified_domains.items():
+            self.by_index[index].verified_domains.update(domains)
 
     def record_verdicts(self, compared: list[Any], failed: list[Any]) -> None:
         """Count the compared attempts, which include the failed ones."""
-        steps, indices = self._steps, self._indices
+        steps, indices = self.by_index, self._indices
         for attempt in compared:
             step = steps[indices[attempt.vertex]]
             counts = (step.retries if attempt.requirements.avoided else step.first_attempts).verdict_counts
             counts[attempt.worker.worker] += 1
             counts[attempt.auditor.worker] += 1
-            if attempt.command and attempt.command.tools:
-                step.tools[attempt.worker.worker] = attempt.command.tools
         for attempt in failed:
             self.get_verdicts(attempt).mismatch_counts.update((attempt.worker.worker, attempt.auditor.worker))
-
-
-def _assign_steps(graph: PartitionGraph) -> Array:
-    """Give each task the step of the finest key that it shares with enough other tasks."""
-    resources = _hash_columns(graph.flags & COMMAND_FLAG, graph.cpus, np.frexp(graph.memory_mb)[1])
-    if len(graph.mount_set_indices):
-        resources = _hash_columns(resources, graph.mount_set_indices)
-    position = _hash_columns(resources, graph.levels)
-    indices = np.zeros(graph.task_count, np.uint8)
-    unassigned = np.arange(graph.task_count)
-    for keys in _hash_columns(position, _hash_task_ids(graph)), _hash_columns(position, graph.heights), resources:
-        values, counts = np.unique(keys[unassigned], return_counts=True)
-        largest = np.argsort(-counts, kind="stable")[:MAX_STEPS_PER_KEY]
-        largest = largest[counts[largest] >= MIN_STEP_SIZE]
-        step_indices = np.zeros(len(values), np.uint8)
-        step_indices[largest] = indices.max() + 1 + np.arange(len(largest))
-        indices[unassigned] = step_indices[values.searchsorted(keys[unassigned])]
-        unassigned = unassigned[indices[unassigned] == 0]
-    return indices
-
-
-def _hash_columns(*columns: Array) -> Array:
-    hashes = np.zeros(len(columns[0]), np.uint32)
-    for column in columns:
-        hashes = (hashes + column.astype(np.uint32)) * _HASH_MULTIPLIER
-    return hashes
-
-
-def _hash_task_ids(graph: PartitionGraph) -> Array:
-    """Return a hash of each id that ignores its digits."""
-    chunk_count = graph.task_count // IDS_PER_CHUNK + 1
-    starts, lengths = (np.array_split(each, chunk_count) for each in locate_task_ids(graph))
-    return np.concatenate([_hash_ranges(graph.specs, *chunk) for chunk in zip(starts, lengths, strict=True)])
-
-
-def _hash_ranges(data: bytes, starts: Array, lengths: Array) -> Array:
-    offsets = compute_offsets(lengths)
-    positions = (starts - offsets[:-1]).repeat(lengths) + np.arange(offsets[-1])
-    weights = _BYTE_WEIGHTS.take(np.frombuffer(data, np.uint8).take(positions))
-    hashes: Array = np.add.reduceat(weights, offsets[:-1], dtype=np.uint32)
-    return hashes
