@@ -280,7 +280,7 @@ def test_timestamp_in_an_output_is_diagnosed_and_removing_it_fixes_the_task(clie
     job_id = client.submit(job)
     failure = wait_for_failure(client, job_id)
     assert failure.id == "stamped"
-    for expected in ("'calls.vcf'", "line 2", "docs/commands.md"):
+    for expected in ("'calls.vcf'", "line 2", "< ##fileDate=", "docs/reproducible-outputs.md"):
         assert expected in failure.message
     assert read_results(client, job_id) == {"fixed": "##fileformat=VCFv4.2\nchr1\n"}
     assert {worker.state for worker in client.get_status().workers} == {"healthy"}

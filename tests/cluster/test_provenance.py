@@ -219,7 +219,7 @@ def test_logs_of_committed_and_failed_tasks(client, job_id, tmp_path):
 
 
 def test_explain_names_the_failures_that_block_a_task(client, tmp_path):
-    tasks = [create_task(f"{name}/read", "exit 3") for name in ("bob", "carol")]
+    tasks = [create_task(f"{name}/read", "exit 3", step=name) for name in ("bob", "carol")]
     tasks += [create_task(f"{name}/call", "true", f"{name}/read") for name in ("bob", "carol")]
     tasks.append(create_task("cohort", "true", "bob/call", "carol/call", max_failed_inputs=1))
     job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id

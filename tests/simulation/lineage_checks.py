@@ -20,6 +20,7 @@ MAX_TAG_BYTES = 64
 # A task may fail only after this many errors or mismatches on verified inputs.
 MIN_ERROR_COUNT = 3
 MIN_TERMINATION_COUNT = 16  # These retries can stay within one attempt.
+MIN_DISPUTED_ERROR_COUNT = 24  # So can these: 12 rounds of two errors, beside the other execution's result.
 MIN_COMMAND_MISMATCH_COUNT = 12
 MIN_SYNTHETIC_MISMATCH_COUNT = 64
 MAX_RETRY_COUNT = 300
@@ -334,6 +335,7 @@ class LineageChecker:
         is_justified = (
             self._error_counts[task.index] >= MIN_ERROR_COUNT
             or (self._error_counts[task.index] and self._has_whole_step_failed(task))
+            or task.command_error_count >= MIN_DISPUTED_ERROR_COUNT
             or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count
             or any(each.recomputation_counts["failed"] >= MIN_ERROR_COUNT for each in ancestors)

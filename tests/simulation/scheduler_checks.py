@@ -215,4 +215,7 @@ def _record_failure(lineage, execution, failure):
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:
         attempt.has_error = True
+        attempt.task.command_error_count += failure.kind is ErrorKind.TASK_FAILED and lineage.has_released_inputs(
+            attempt
+        )
         attempt.task.termination_count += failure.kind is ErrorKind.TERMINATED and lineage.has_released_inputs(attempt)

@@ -138,7 +138,16 @@ def _run_to_completion(cluster, has_faults):
         if min(each.max_blob_count for each in cluster.options.workers) < inf:
             del redone["checkpoints"]
             redone["recomputations"] *= max(cluster.options.checkpoint_capacities) > 2 * BLOB_BYTES  # Else evicted.
+        if any(
+            map(_has_two_wrong_results, (each for job in cluster.sink.jobs.values() for each in job.attempts.values()))
+        ):
+            redone.pop("checkpoints", None)  # Its step counts as unreproducible.
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
+
+
+def _has_two_wrong_results(attempt):
+    digests = attempt.latest_progress.digests
+    return attempt.task.program.is_command and len(digests) == 2 and attempt.expected_digest not in digests.values()
 
 
 def _list_avoidable_failures(job):

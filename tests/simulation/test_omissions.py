@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from forerun.messages.worker import ErrorKind
+from forerun.messages.worker import AUDIT, PRIMARY, ErrorKind
 from forerun.partition.failures.omissions import KEPT_FAILED_MESSAGE, NOT_OMISSIBLE_MESSAGE
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
@@ -117,7 +117,7 @@ def make_samples(count):
     return [*samples, make_synthetic("cohort", [each["id"] for each in samples], max_failed_inputs=count)]
 
 
-@pytest.mark.parametrize(("worker_count", "faulty_count", "sample_count"), [(4, 2, 1), (14, 12, 1), (14, 12, 8)])
+@pytest.mark.parametrize(("worker_count", "faulty_count", "sample_count"), [(4, 2, 1), (7, 5, 1), (14, 12, 8)])
 def test_sample_runs_on_the_few_hosts_that_have_its_library(worker_count, faulty_count, sample_count):
     cluster = start_cluster_without_library(worker_count, faulty_count)
 
@@ -165,12 +165,13 @@ def test_quick_errors_of_two_hosts_do_not_outvote_the_slow_success_of_the_third(
     assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
 
 
-@pytest.mark.parametrize("healthy_indices", [[0], [0, 23], [12, 23]])
-def test_quick_errors_on_many_hosts_do_not_omit_a_sample_that_has_started_on_a_healthy_one(healthy_indices):
+@pytest.mark.parametrize("role", [PRIMARY, AUDIT])
+def test_quick_errors_on_many_hosts_do_not_omit_a_sample_that_has_started_on_a_healthy_one(role):
     cluster = start_cluster_without_library(24, 24)
-    for index in healthy_indices:
-        cluster.nodes[f"worker-{index}"].executor.missing_versions = set()
     job = cluster.submit_job(make_samples(1))
+    attempts = job["s0/call"].attempts
+    cluster.run_until(lambda: attempts and role in attempts[0].executions)
+    cluster.nodes[attempts[0].executions[role].worker.name].executor.missing_versions = set()
 
     cluster.run_until(lambda: job.record.state != "running")
 

@@ -217,8 +217,8 @@ class FailureHandler:
         has_result = bool(attempt.worker or attempt.auditor)
         may_retry = history.count_failed_attempt(kind, has_result)
         failure = _build_failure(attempt, site.worker, error.message, error.command)
-        if may_retry and (role == RECOMPUTE or (has_result and kind is ErrorKind.TERMINATED)):
-            self._reissue_execution(attempt, role)  # A signal casts no doubt on the other execution's result.
+        if may_retry and (role == RECOMPUTE or (has_result and kind in (ErrorKind.TERMINATED, ErrorKind.TASK_FAILED))):
+            self._reissue_execution(attempt, role)  # The other execution's result is still audited.
         elif kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY:
             self._rollbacks.supersede_attempt(attempt)
             self._attribution.add_failure(attempt.vertex, failure)
@@ -272,7 +272,7 @@ class FailureHandler:
         elif attempt.role == RECOMPUTE:
             self._abandon_recomputation(attempt.vertex, message)
         else:
-            self._fail_task(attempt, _build_failure(attempt, "", message, False, None))
+            self._fail_task(attempt, _build_failure(attempt, "", message, None))
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         task_id = self._specs.read_task_id(vertex)

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -20,6 +21,11 @@ _MACHINE_FAULT_MESSAGES = (
     *(": command not found", ": error while loading shared libraries"),
     *("ModuleNotFoundError: ", "there is no package called", ".pm in @INC"),
 )
+# A program whose allocation fails, or whose child the kernel kills, often exits with an ordinary status.
+_mentions_lack_of_memory = re.compile(
+    r"(?i)MemoryError|bad_alloc|(out of|not enough|insufficient) memory|memory exhausted|memory allocation"
+    r"|(cannot|could not|couldn't|unable to|failed to) allocate|\bkilled\b|SIGKILL|signal 9\b"
+).search
 _UNUSABLE_PROGRAM_STATUSES = (126, 127)  # A shell or a loader could not execute or find a program.
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
@@ -102,6 +108,7 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
         fatal_signal in (signal.SIGBUS, signal.SIGILL)
         or result.exit_status in _UNUSABLE_PROGRAM_STATUSES
         or any(message in result.stderr_text for message in _MACHINE_FAULT_MESSAGES)
+        or bool(_mentions_lack_of_memory(result.stderr_text + result.stdout_text))
     )
     return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]), is_inconclusive=is_inconclusive)
 

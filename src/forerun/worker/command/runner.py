@@ -27,6 +27,7 @@ from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, La
 from forerun.worker.command.launcher.trees import create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.process import Launcher, LauncherError, SupervisorConnection, build_launcher_command
+from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import ShellRequest
@@ -140,12 +141,16 @@ class CommandRunner:
                 if shell and result.outcome == "exited" and result.exit_status is not None:
                     shell.exit_status, files = result.exit_status, []
                 else:
+                    if not _has_succeeded(result):
+                        result = await run_blocking(append_redirected_log, result, spec.command, launch)
                     files = await self._collect_outputs(supervisor, launch, result)
             if jvm_options:
                 await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)
             if request.corruption:
                 files = await run_blocking(corrupt_files, files, directory, request.corruption)
         except ExecutionError as error:
+            if result and _has_succeeded(result):  # An output is invalid.
+                result = await run_blocking(append_redirected_log, result, spec.command, launch)
             error.args = (format_failure(str(error), spec.command, result),)
             error.command = await self._create_record(result, tools) if result else None
             raise
@@ -235,7 +240,7 @@ class CommandRunner:
     async def _collect_outputs(
         self, supervisor: SupervisorConnection, launch: Launch, result: ProcessResult
     ) -> list[OutputFile]:
-        if result.outcome != "exited" or result.exit_status != 0:
+        if not _has_succeeded(result):
             if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
                 self._trees.retire_trees()
             raise await run_blocking(classify_failure, result, launch, Path(launch.directory))
@@ -294,3 +299,7 @@ class CommandRunner:
                 await run_blocking(remove_tree, *directories)
             await self._trees.remove_unused_trees()
         self._cleanup_task = None
+
+
+def _has_succeeded(result: ProcessResult) -> bool:
+    return result.outcome == "exited" and result.exit_status == 0
