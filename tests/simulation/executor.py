@@ -162,7 +162,7 @@ class Executor:
         """Raise the task's error, or return bytes that make its output differ, or return None."""
         if self.error_kind is not None:
             raise ExecutionError(self.error_kind, "the machine is broken")
-        if len(task.attempts) <= task.program.differing_attempt_count and role != RECOMPUTE:
+        if 0 < len(task.attempts) <= task.program.differing_attempt_count and role != RECOMPUTE:
             return self._rng.randbytes(16)
         match task.program.behavior:
             case Behavior.CRASHES_ON_CORRUPT_INPUT if has_corrupt_input:
