@@ -12,7 +12,7 @@ MAX_TRANSFER_HORIZON_S = 10.0
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
 MAX_PREFETCH_COUNT = 1024
-MAX_TOTAL_PREFETCH_COUNT = 16_384
+MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
 FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker causes no launches and is chosen last.
 
@@ -40,6 +40,7 @@ class LoadTable:
         self.horizon_s = MIN_HORIZON_S
         self.mean_duration_s = 0.0  # Of the recent executions.
         self.longest_duration_s = 0.0
+        self._max_depth = float(MAX_PREFETCH_COUNT)
 
     def add_worker(self, worker: Worker) -> None:
         """Also call this when a known worker reconnects."""
@@ -103,15 +104,15 @@ class LoadTable:
 
     def record_backlog(self, execution_count: int, slot_count: float) -> None:
         """Set the horizon from the number of executions that wait for slot_count slots."""
-        limit_s = MAX_HORIZON_S
+        limit_s, self._max_depth = MAX_HORIZON_S, MAX_TOTAL_PREFETCH_COUNT / max(slot_count, 1)
         if self.has_transfers:
             limit_s = min(TRANSFER_HORIZON_COUNT * self.mean_duration_s, MAX_TRANSFER_HORIZON_S)
         self.horizon_s = max(min(execution_count * self.mean_duration_s / max(slot_count, 1), limit_s), MIN_HORIZON_S)
 
     def get_min_duration_s(self, load: WorkerLoad, horizon_s: float) -> float:
         """Return the duration that a shorter execution counts as, which bounds the length of the worker's queue."""
-        max_count = min(MAX_PREFETCH_COUNT, MAX_TOTAL_PREFETCH_COUNT / len(self.by_name))
-        return horizon_s / max(max_count / load.worker.size.slots, MAX_PREFETCH_PER_SLOT)
+        depth = min(MAX_PREFETCH_COUNT / load.worker.size.slots, self._max_depth)
+        return horizon_s / max(depth, MAX_PREFETCH_PER_SLOT)
 
     def estimate_queued_s(self) -> float:
         """Return the work behind a slot of a typical worker whose grant is filled."""

@@ -11,6 +11,7 @@
 
 import logging
 from collections.abc import Callable
+from heapq import nlargest
 
 from forerun.messages.worker import PartitionKey
 from forerun.partition.components import StoredPartition
@@ -26,6 +27,8 @@ from forerun.sink.records import Assignments, Ownership
 
 logger = logging.getLogger(__name__)
 
+MAX_LOADING_COUNT = 16  # The other partitions wait in order of priority.
+
 
 class OwnedPartitions:
     def __init__(
@@ -37,6 +40,7 @@ class OwnedPartitions:
         self.active: dict[PartitionKey, Partition] = {}
         self.abandoned: dict[PartitionKey, Claim] = {}
         self.load_errors: dict[PartitionKey, str] = {}
+        self._unloaded: dict[PartitionKey, bool] = {}  # With whether the load has begun.
         self._tables = tables
         self._peers = peers
         self._is_own = is_own
@@ -60,14 +64,23 @@ class OwnedPartitions:
                 self.abandoned.pop(key, None)
         for key, claim in claims.items():
             if key not in self.claims:
-                self.claims[key] = claim
-                self._effects.load_partition(claim)
+                self.claims[key], self._unloaded[key] = claim, False
+        self._start_loads()
         self._update_reactors()
+
+    def _start_loads(self) -> None:
+        """A load that has failed does not count, because it may never end."""
+        loading_count = sum(has_begun and key not in self.load_errors for key, has_begun in self._unloaded.items())
+        waiting = [self.claims[key] for key, has_begun in self._unloaded.items() if not has_begun]
+        for claim in nlargest(MAX_LOADING_COUNT - loading_count, waiting, key=lambda each: each.job.priority):
+            self._unloaded[claim.key] = True
+            self._effects.load_partition(claim)
 
     def record_load_error(self, claim: Claim, error: str) -> None:
         if self.load_errors.get(claim.key) != error:
             logger.warning("cannot load partition %d of job %s: %s", claim.partition, claim.job.id, error)
         self.load_errors[claim.key] = error
+        self._start_loads()
 
     def build_partition(self, claim: Claim, stored: StoredPartition) -> Partition:
         """Changes no state, so it may run on another thread."""
@@ -82,6 +95,8 @@ class OwnedPartitions:
             return
         logger.info("owns partition %d of job %s in epoch %d", claim.partition, claim.job.id, claim.ownership.epoch)
         self.load_errors.pop(claim.key, None)
+        self._unloaded.pop(claim.key, None)
+        self._start_loads()
         if claim.ownership.epoch == 1:
             self.active[claim.key] = partition
         else:
@@ -127,6 +142,7 @@ class OwnedPartitions:
         key, tables = claim.key, self._tables
         self._effects.unload_partition(claim)
         self.load_errors.pop(key, None)
+        self._unloaded.pop(key, None)
         self.takeovers.pop(key, None)
         runs = {assignment.job.key: assignment.job.run for assignment in self.assignments.jobs}
         if partition := self.active.pop(key, None):
