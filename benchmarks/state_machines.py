@@ -54,6 +54,7 @@ class InProcessCluster:
                 list_replicas=lambda _: [],
                 abort_execution=lambda _: True,
                 take_transferred_bytes=lambda _: 0,
+                get_transfer_speeds=lambda: None,
                 get_disk_usage=lambda: 0.0,
             )
             self._workers[name] = WorkerSlots(effects, Random(0), 1, 1024)

@@ -25,7 +25,8 @@ def build_case(arguments):
     if arguments.case in CASES:
         return CASES[arguments.case](random.Random(arguments.seed))
     tasks = list(Workload(arguments.case, arguments.samples, seed=arguments.seed).generate_tasks())
-    return Case(mixed.FLEET if arguments.case == "mixed" else [(1, 1000)] * arguments.workers, 4, tasks)
+    fleet = [(slots, memory_gb << 10) for slots, memory_gb in mixed.FLEET]
+    return Case(fleet if arguments.case == "mixed" else [(1, 1000)] * arguments.workers, 4, tasks)
 
 
 def sort_tasks(tasks):

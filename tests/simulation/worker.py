@@ -61,6 +61,7 @@ class WorkerProcess(Process):
         rng = Random(self.loop.rng.getrandbits(64))
         self.slots = WorkerSlots(self, rng, options.slots, options.memory_mb, options.corrupt_rate, options.slowdown)
         self.is_draining = False
+        self.transfer_speeds = None
         self._cluster = cluster
         self._network = cluster.network
         self._counts = cluster.counts
@@ -199,6 +200,9 @@ class WorkerProcess(Process):
 
     def list_replicas(self, key):
         return self.executor.list_replicas(key)
+
+    def get_transfer_speeds(self):
+        return self.transfer_speeds
 
     def get_disk_usage(self):
         return len(self.executor.blobs) / self.options.max_blob_count

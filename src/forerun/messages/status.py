@@ -58,6 +58,7 @@ class WorkerStatus(Struct):
     assigned_count: int
     execution_count: int
     blame_count: int
+    slowness: str = ""  # What it does far more slowly than the median worker.
     confinement_error: str = ""  # Why it runs no confined command.
 
 

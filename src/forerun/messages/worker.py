@@ -418,11 +418,19 @@ class Draining(Message):
     """The worker takes no more executions. It exits once they are reported and every partition is handed over."""
 
 
+class TransferSpeeds(Struct, array_like=True):
+    """Of a worker's recent downloads of large blobs, in bytes per second."""
+
+    by_source: dict[str, float]  # Of one request, by blob address.
+    disk_speed: float
+
+
 class Pong(Message):
     sent_at: float
     worker_time: float
     is_idle: bool  # It has reported every execution of the partitions that the scheduler owns.
     disk_usage: float = 0  # As in Report.
+    speeds: TransferSpeeds | None = None
 
 
 CacheMessage = Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress

@@ -7,6 +7,7 @@ from itertools import accumulate, islice, takewhile
 from math import ceil, inf, log2
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from forerun.messages.worker import (
@@ -31,11 +32,13 @@ from forerun.placement.waiting import NEW, URGENT, GroupKey
 MAX_UNFIT_COUNT = 1024  # Of a class that no two domains can run. Its open attempts show why the job waits.
 MAX_AUDIT_BACKLOG_HORIZONS = 2
 MAX_UNSENT_WIDE_INPUTS = 16_384
+MIN_BULK_COUNT = 12  # From this many attempts on, numpy estimates their durations sooner.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
 REPORT_INTERVAL_FRACTION = 0.08  # Of the horizon.
 # The workers of a job's other partitions are used only after this many times the duration of the transfer that they
 # would need. Otherwise the first of several references would go to every worker.
 SPREAD_DELAY_FACTOR = 3
+MAX_DECLINE_S = 60.0  # An attempt of this age takes a slow worker too, because the others may never be free.
 
 
 class _Group(NamedTuple):
@@ -167,15 +170,18 @@ class Dispatcher:
     def _estimate_durations_s(self, group: _Group, attempts: list[Attempt]) -> list[float]:
         """At most one execution is queued behind one of an unknown step."""
         unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
-        estimates = map(group.partition.reactor.parts.costs.estimate_duration_s, [each.vertex for each in attempts])
-        return [unknown_s if each is None else each for each in estimates]
+        costs, vertices = group.partition.reactor.parts.costs, [each.vertex for each in attempts]
+        if len(vertices) >= MIN_BULK_COUNT:
+            estimates_s = costs.estimate_durations_s(np.array(vertices))
+            return list(np.where(np.isnan(estimates_s), unknown_s, estimates_s).tolist())
+        return [unknown_s if each is None else each for each in map(costs.estimate_duration_s, vertices)]
 
     # Launches
 
     def _launch_group(self, group: _Group, ready_count: int) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         key, (reactor, _), demand, candidates = group
-        request = Request(demand.cpus, demand.memory_mb, max_duration_s=0.0)
+        request = Request(demand.cpus, demand.memory_mb, max_duration_s=0.0, max_delay_s=inf)
         while ready_count and not self._waiting.get_group(key):
             load = self._selector.choose_worker(demand, self._exclude_congested(key, candidates), request)
             if load is None or (
@@ -226,19 +232,18 @@ class Dispatcher:
             if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
                 return
             candidates = self._exclude_congested(key, candidates)
-            duration_s, request = self._build_request(group, first)
+            request = self._build_request(group, first)
             if (load := self._selector.choose_worker(demand, candidates, request)) is None:
                 return self._check_congestion(group) if key.role == AUDIT else None
             if request.inputs and request.is_short:
-                batches = self._take_local_batches(group, candidates, load, duration_s)
+                batches = self._take_local_batches(group, candidates, load, request.duration_s)
             else:
-                batches = {load: self._take_batch(group, load, request, duration_s)}
+                batches = {load: self._take_batch(group, load, request)}
             audit_keys = [each for load, batch in batches.items() for each in self._assign_batch(group, load, batch)]
             for audits in filter(None, map(self._find_group, audit_keys)):
                 self._serve_group(audits)
 
-    def _build_request(self, group: _Group, attempt: Attempt) -> tuple[float, Request]:
-        """Returns the estimated duration too."""
+    def _build_request(self, group: _Group, attempt: Attempt) -> Request:
         tables, costs, requirements = self._tables, group.partition.reactor.parts.costs, attempt.requirements
         (duration_s,) = self._estimate_durations_s(group, [attempt])
         max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
@@ -250,12 +255,21 @@ class Dispatcher:
                 limit = pool.slot_count * tables.progress.shares[group.key.partition_key]
         memory_mb = self._waiting.size_classes.grant_memory(requirements)
         is_short = duration_s < self._get_horizon_s(group)
-        return duration_s, Request(requirements.cpus, memory_mb, max_duration_s, is_short, inputs, limit)
+        request = Request(requirements.cpus, memory_mb, max_duration_s, is_short, inputs, limit, duration_s)
+        if tables.speeds.slow:
+            output_bytes, waited_s = costs.estimate_output_bytes(attempt.vertex), self._now - attempt.launched_at
+            max_delay_s = (
+                inf if waited_s > MAX_DECLINE_S else waited_s + self._loads.backlog_s * (not group.demand.urgent)
+            )
+            request = request._replace(
+                output_bytes=inf if output_bytes is None else output_bytes, max_delay_s=max_delay_s
+            )
+        return request
 
-    def _take_batch(self, group: _Group, load: WorkerLoad, request: Request, duration_s: float) -> dict[Attempt, float]:
+    def _take_batch(self, group: _Group, load: WorkerLoad, request: Request) -> dict[Attempt, float]:
         """Take the leading attempts that the worker's grant admits, all short or all long, with their durations."""
-        grant, horizon_s = load.grant, self._get_horizon_s(group)
-        is_single = request.inputs or grant.max_duration_s < inf
+        grant, horizon_s, duration_s = load.grant, self._get_horizon_s(group), request.duration_s
+        is_single = request.inputs or grant.max_duration_s < inf or load.worker.name in self._tables.speeds.slow
         count = 1 if is_single else self._get_batch_size(group, load, request, duration_s)
         min_duration_s = self._loads.get_min_duration_s(load, horizon_s)
         estimates_s = [duration_s, *self._estimate_durations_s(group, self._waiting.list_leading(group.key, count)[1:])]
@@ -279,11 +293,11 @@ class Dispatcher:
             if load not in grants:
                 grants[load] = replace(load.grant)
             loads.deduct_executions(load, 1, 0, max(duration_s, loads.get_min_duration_s(load, horizon_s)) / horizon_s)
-            duration_s, request = self._build_request(group, attempt)
+            request = self._build_request(group, attempt)
             chosen = self._selector.choose_worker(group.demand, candidates, request) if request.is_short else None
             if chosen is None:
                 break
-            batches.setdefault(load := chosen, {})[attempt] = duration_s
+            batches.setdefault(load := chosen, {})[attempt] = duration_s = request.duration_s
             count += 1
         for load, grant in grants.items():  # Each Dispatch is deducted when it is sent.
             loads.restore_grant(load, grant)
@@ -301,12 +315,12 @@ class Dispatcher:
         if not attempts:
             return {}
         requirements, horizon_s = attempts[0].requirements, self._get_horizon_s(group)
-        mean_duration_s = sum(durations_s.values()) / len(durations_s)
+        mean_duration_s = sum(durations_s.values()) / len(durations_s) * self._tables.speeds.get_slowdown(site.worker)
         dispatch = Dispatch(
             reactor.key,
             key.role,
             self._executions.next_id,
-            entries,
+            [self._tables.revise_sources(reactor, each) for each in entries] if reactor.has_blobs else entries,
             demand.urgent,
             requirements.cpus,
             self._waiting.size_classes.grant_memory(requirements),

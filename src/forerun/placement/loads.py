@@ -37,6 +37,7 @@ class LoadTable:
         self.spare: dict[WorkerLoad, None] = {}  # The workers whose grant is fillable, least recently used first.
         self.idle: dict[WorkerLoad, None] = {}  # Those of them with an idle slot.
         self.has_transfers = False
+        self.backlog_s = 0.0  # Until the last waiting execution starts.
         self.horizon_s = MIN_HORIZON_S
         self.mean_duration_s = 0.0  # Of the recent executions.
         self.longest_duration_s = 0.0
@@ -107,7 +108,8 @@ class LoadTable:
         limit_s, self._max_depth = MAX_HORIZON_S, MAX_TOTAL_PREFETCH_COUNT / max(slot_count, 1)
         if self.has_transfers:
             limit_s = min(TRANSFER_HORIZON_COUNT * self.mean_duration_s, MAX_TRANSFER_HORIZON_S)
-        self.horizon_s = max(min(execution_count * self.mean_duration_s / max(slot_count, 1), limit_s), MIN_HORIZON_S)
+        self.backlog_s = execution_count * self.mean_duration_s / max(slot_count, 1)
+        self.horizon_s = max(min(self.backlog_s, limit_s), MIN_HORIZON_S)
 
     def get_min_duration_s(self, load: WorkerLoad, horizon_s: float) -> float:
         """Return the duration that a shorter execution counts as, which bounds the length of the worker's queue."""

@@ -12,6 +12,7 @@ from forerun.partition.failures.retries import Site
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.registry import Size, WorkerRegistry
 from forerun.placement.sizes import SizeClasses
+from forerun.placement.speeds import WorkerSpeeds
 from forerun.placement.waiting import URGENT, WaitingQueue
 
 SAMPLE_SIZE = 8
@@ -65,6 +66,9 @@ class Request(NamedTuple):
     is_short: bool = False
     inputs: Collection[InputLocation] = ()
     max_preceding_slots: float = inf  # Workers that are later in the pool are declined unless they hold an input.
+    duration_s: float = 0.0
+    output_bytes: float = inf
+    max_delay_s: float = 0.0  # What a slow worker may add before another one would finish sooner.
 
 
 def order_workers(loads: Collection[WorkerLoad], position: float) -> Pool:
@@ -95,10 +99,11 @@ def order_workers(loads: Collection[WorkerLoad], position: float) -> Pool:
 class WorkerSelector:
     """Caches the eligible workers of each partition and size class in two pools: the healthy ones, and all."""
 
-    def __init__(self, registry: WorkerRegistry, loads: LoadTable, waiting: WaitingQueue) -> None:
+    def __init__(self, registry: WorkerRegistry, loads: LoadTable, speeds: WorkerSpeeds, waiting: WaitingQueue) -> None:
         self.slot_count = 0
         self._registry = registry
         self._loads = loads
+        self._speeds = speeds
         self._waiting = waiting
         self._positions: dict[PartitionKey, float] = {}
         self._pools: dict[tuple[PartitionKey, Size | None], list[Pool]] = {}
@@ -168,16 +173,28 @@ class WorkerSelector:
         is_vacant = granted.partition_key == demand.partition_key or granted.partition_key not in self._backlogged
         return is_vacant and demand.rank <= granted.rank and demand.urgent >= granted.urgent
 
+    def _is_too_slow(self, load: WorkerLoad, candidates: Candidates, request: Request) -> bool:
+        """A slow transfer delays its other end too, so it may not take longer than the execution."""
+        slow, name = self._speeds.slow, load.worker.name
+        _, extra_s_per_byte, slowdown = slow[name]
+        byte_count = request.output_bytes + sum([size for size, workers in request.inputs if name not in workers])
+        transfer_s = extra_s_per_byte and extra_s_per_byte * byte_count
+        delay_s = transfer_s + (slowdown - 1 and (slowdown - 1) * request.duration_s)
+        is_late = delay_s > request.max_delay_s or (transfer_s > request.duration_s and request.max_delay_s < inf)
+        return is_late and any(each.worker.name not in slow for each in candidates.list_loads())
+
     def choose_worker(self, demand: DemandKey, candidates: Candidates, request: Request) -> WorkerLoad | None:
         """Return the best of the inputs' holders and a few candidates with a grant, or None to wait for one."""
-        (pool, blocked, avoided), (cpus, memory_mb, max_duration_s, is_short, inputs, limit) = candidates, request
-        members, idle = pool.loads, self._loads.idle
+        (pool, blocked, avoided), (cpus, memory_mb, max_duration_s, is_short, inputs, limit, *_) = candidates, request
+        members, idle, slow = pool.loads, self._loads.idle, self._speeds.slow
 
         def is_usable(load: WorkerLoad, may_overdraw: bool = False) -> bool:
             grant = load.grant
             if load not in members or not grant.has_space(cpus, memory_mb) or load.worker.site.domain in blocked:
                 return False
             if max_duration_s > grant.max_duration_s:
+                return False
+            if slow and load.worker.name in slow and self._is_too_slow(load, candidates, request):
                 return False
             if may_overdraw:
                 return grant.slot_credit > -MAX_OVERDRAFT_HORIZONS * grant.slots

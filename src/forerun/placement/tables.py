@@ -3,9 +3,13 @@
 from collections.abc import Callable, Collection, Sequence
 from heapq import nlargest
 from operator import itemgetter
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
-from forerun.messages.worker import Dispatch, ToWorker
+from msgspec.structs import replace
+
+from forerun.blobs.protocol import CHUNK_BYTES
+from forerun.messages.worker import Dispatch, DispatchEntry, ToWorker
+from forerun.outputs import FileSet
 from forerun.partition.introspection import find_live_attempt
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
@@ -18,6 +22,7 @@ from forerun.placement.progress import JobProgress
 from forerun.placement.registry import WorkerRegistry
 from forerun.placement.replicas import ReplicaIndex
 from forerun.placement.selection import SAMPLE_SIZE, InputLocation, WorkerSelector
+from forerun.placement.speeds import WorkerSpeeds
 
 
 class Partition(NamedTuple):
@@ -37,7 +42,8 @@ class PlacementTables:
         self.registry = WorkerRegistry(self.outbox, get_time, get_wall_time)
         self.loads = LoadTable()
         self.executions = ExecutionTable(incarnation, self.outbox)
-        self.selector = WorkerSelector(self.registry, self.loads, self.executions.waiting)
+        self.speeds = WorkerSpeeds(self.registry)
+        self.selector = WorkerSelector(self.registry, self.loads, self.speeds, self.executions.waiting)
         self.progress = JobProgress()
         self.demands = DemandTable(self.loads, self.selector, self.progress, self.outbox)
 
@@ -51,6 +57,31 @@ class PlacementTables:
         self.outbox.define_partition(load.worker.name, reactor.get_definition())
         self.outbox.queue_message(load.worker.name, dispatch)
 
+    def revise_sources(self, reactor: PartitionReactor, entry: DispatchEntry) -> DispatchEntry:
+        """A large input arrives in pieces from all of its sources, so it needs a second one, and no slow one."""
+        if not any(map(_is_large, entry.inputs)):
+            return entry
+        inputs = [
+            replace(value, sources=self._list_sources(reactor, task, value.sources)) if _is_large(value) else value
+            for task, value in zip(entry.input_tasks or (), entry.inputs, strict=True)
+        ]
+        return replace(entry, inputs=inputs)
+
+    def _list_sources(self, reactor: PartitionReactor, task: int, addresses: list[str]) -> list[str]:
+        registry, slow = self.registry, self.speeds.slow
+        slow_addresses = {registry.workers[name].hello.blob_address for name in slow if name in registry.workers}
+        sources = [each for each in addresses if each not in slow_addresses] or addresses
+        auditor = registry.workers.get(self._find_auditor(reactor, task)) if len(sources) == 1 else None
+        if auditor and auditor.is_responsive and auditor.name not in slow:
+            return list(dict.fromkeys([*sources, auditor.hello.blob_address]))
+        return sources
+
+    def _find_auditor(self, reactor: PartitionReactor, task: int) -> str:
+        """The auditor of a live attempt probably has its output, although the result may not be due yet."""
+        producer = find_live_attempt(reactor, task)
+        site = self.executions.find_site(producer, is_audit=True) if producer else None
+        return site.worker if site else ""
+
     def locate_inputs(self, partition: Partition, attempt: Attempt) -> list[InputLocation]:
         """Return where the attempt's largest inputs are."""
         reactor = partition.reactor
@@ -63,9 +94,9 @@ class PlacementTables:
 
     def locate_output(self, partition: Partition, task: int, digest: bytes) -> Collection[str]:
         workers = partition.replicas.get_workers(task, digest)
-        if len(workers) < SAMPLE_SIZE and (producer := find_live_attempt(partition.reactor, task)):
-            # Its auditor probably has the same bytes, although the result is not due yet.
-            auditor = self.executions.find_site(producer, is_audit=True)
-            if auditor and auditor.worker not in workers:
-                return [*workers, auditor.worker]
-        return workers
+        auditor = self._find_auditor(partition.reactor, task) if len(workers) < SAMPLE_SIZE else ""
+        return [*workers, auditor] if auditor and auditor not in workers else workers
+
+
+def _is_large(value: object) -> TypeGuard[FileSet]:
+    return type(value) is FileSet and any(file.size > CHUNK_BYTES for file in value.files)

@@ -122,6 +122,7 @@ class Scheduler:
     def remove_worker(self, name: str) -> None:
         self.tables.registry.disconnect_worker(self.tables.registry.workers[name])
         self.tables.executions.mark_unconfirmed(name)
+        self.tables.speeds.forget_worker(name)
         self.tables.demands.forget_worker(self.tables.loads.by_name[name])
         self._early_starter.record_offers(name, [])
         self._replicator.reset_worker(name)
@@ -144,6 +145,7 @@ class Scheduler:
                 case Pong():
                     registry.record_pong(worker, message)
                     self.tables.loads.record_disk_usage(name, message.disk_usage)
+                    self.tables.speeds.record_transfers(name, message.speeds)
                     if message.is_idle:
                         self.tables.executions.reissue_unreported(name, message.sent_at)
                 case Occupancy():
@@ -410,6 +412,7 @@ class Scheduler:
         tables.registry.check_liveness(lambda name: is_busy(name) or loads[name].disk_usage > DEPTH_FIRST_USAGE)
         self._disks.reduce_usage(now)
         tables.executions.compact_tables()
+        tables.speeds.update_slow_workers()
         for worker in tables.registry.expire_workers():
             tables.executions.remove_worker(worker.name)
             tables.loads.remove_worker(worker.name)

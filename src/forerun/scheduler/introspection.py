@@ -69,6 +69,7 @@ def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatu
         assigned_count=len(tables.executions.list_running(worker.name)),
         execution_count=tables.loads.by_name[worker.name].execution_count,
         blame_count=health.get_blame_count(worker.name),
+        slowness=tables.speeds.slow[worker.name].description if worker.name in tables.speeds.slow else "",
         confinement_error=worker.confinement_error,
     )
 

@@ -1,7 +1,7 @@
 """Applies what a worker says about a partition to the execution table and to the partition."""
 
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
-from forerun.messages.worker import Cancel, ErrorKind, Failure, Inventory, Report, Result
+from forerun.messages.worker import AUDIT, Cancel, ErrorKind, Failure, Inventory, Report, Result
 from forerun.partition.failures.retries import ATTEMPT_LIMITS
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Worker
@@ -20,6 +20,9 @@ def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, 
     if report.results:
         tables.registry.record_outcome(worker, is_error=False)
         ended = executions.end_executions(name, reactor.key, report.results)
+        sample, duration_s = ended[-1], report.results[-1].duration_s
+        if sample and sample.role == AUDIT and duration_s and sample.attempt.duration_s:
+            tables.speeds.record_durations(name, duration_s, sample.attempt.duration_s)
         if refused := reactor.accept_results(worker.site, ended, report.results, now):
             tables.outbox.discard_executions(name, refused)
             stale_count = len(refused)

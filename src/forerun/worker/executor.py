@@ -18,7 +18,7 @@ from forerun.concurrency import TaskSet
 from forerun.config import ClusterConfig, NodeConfig, get_config_path
 from forerun.errors import BlobUnavailableError
 from forerun.job.format.spec import CommandSpec, ExternalFile, get_task_settings
-from forerun.messages.worker import ErrorKind, PartitionKey
+from forerun.messages.worker import ErrorKind, PartitionKey, TransferSpeeds
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
@@ -211,6 +211,9 @@ class Executor:
     def list_job_keys(self) -> list[int]:
         """Return the jobs that have pins."""
         return self._pins.list_job_keys()
+
+    def get_transfer_speeds(self) -> TransferSpeeds:
+        return self._fetcher.meter.get_speeds()
 
     def get_disk_usage(self) -> float:
         return self._cache.get_usage()

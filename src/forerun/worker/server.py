@@ -28,6 +28,7 @@ from forerun.messages.worker import (
     PartitionKey,
     RetainedJobs,
     ToWorker,
+    TransferSpeeds,
 )
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
@@ -165,6 +166,9 @@ class WorkerServer:
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         return self._executor.list_replicas(*key)
+
+    def get_transfer_speeds(self) -> TransferSpeeds:
+        return self._executor.get_transfer_speeds()
 
     def get_disk_usage(self) -> float:
         return self._executor.get_disk_usage()

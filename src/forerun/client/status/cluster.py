@@ -17,6 +17,8 @@ from forerun.sink.records import StoreStatus
 from forerun.text import format_bytes, format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
+MAX_NAMED_SLOW_WORKERS = 10
+
 _WORKER_STATES_BY_SEVERITY: list[WorkerState] = [
     "healthy",
     "probation",
@@ -75,6 +77,7 @@ def build_cluster_status(
                 for text in describe_confinement_errors({each.name: each.confinement_error for each in workers})
             ),
             *_list_space_notices(stores),
+            *_list_slowness_notices(workers),
             *describe_certificates(expiry_times),
             *_list_set_aside_notices(stores),
             *_list_job_notices(jobs or [], now),
@@ -101,6 +104,7 @@ def _merge_workers(schedulers: Iterable[SchedulerStatus]) -> list[WorkerStatus]:
                 total.assigned_count += worker.assigned_count
                 total.execution_count += worker.execution_count
                 total.blame_count += worker.blame_count
+                total.slowness = total.slowness or worker.slowness
             else:
                 merged[worker.name] = replace(worker)
     return sorted(merged.values(), key=lambda worker: rank_node_name(worker.name))
@@ -116,6 +120,13 @@ def _list_problems(schedulers: Sequence[SchedulerStatus], workers: Sequence[Work
             f"An audit needs a second failure domain, but every worker is in {domains.pop()!r}. "
             "Start a worker on another machine, or with another --failure-domain."
         )
+
+
+def _list_slowness_notices(workers: Sequence[WorkerStatus]) -> Iterator[Notice]:
+    if slow := {worker.name: worker.slowness for worker in workers if worker.slowness}:
+        names = ", ".join(f"{name} ({slow[name]})" for name in list(slow)[:MAX_NAMED_SLOW_WORKERS])
+        rest = f" and {len(slow) - MAX_NAMED_SLOW_WORKERS:,} more" * (len(slow) > MAX_NAMED_SLOW_WORKERS)
+        yield Notice("slow", f"{len(slow):,} slow worker{'s' * (len(slow) > 1)}: {names}{rest}", list(slow))
 
 
 def _list_space_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:

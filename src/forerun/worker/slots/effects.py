@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
-from forerun.messages.worker import CacheMessage, FromWorker, PartitionKey
+from forerun.messages.worker import CacheMessage, FromWorker, PartitionKey, TransferSpeeds
 from forerun.outputs import FileSet
 from forerun.worker.request import ExecutionRequest, ExecutionResult
 from forerun.worker.slots.execution import AcceptedExecution
@@ -33,6 +33,8 @@ class WorkerEffects(Protocol):
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         """Return Inventory.replicas."""
+
+    def get_transfer_speeds(self) -> TransferSpeeds | None: ...
 
     def get_disk_usage(self) -> float:
         """Return Report.disk_usage."""

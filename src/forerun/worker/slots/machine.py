@@ -171,7 +171,8 @@ class WorkerSlots:
     def _answer_ping(self, scheduler: str, sent_at: float) -> None:
         has_executions = any(each.partition.owner == scheduler for each in self._iterate_accepted())
         is_idle = not (has_executions or self._results.has_unreported(scheduler))
-        pong = Pong(sent_at, self._effects.get_time(), is_idle, self._effects.get_disk_usage())
+        effects = self._effects
+        pong = Pong(sent_at, effects.get_time(), is_idle, effects.get_disk_usage(), effects.get_transfer_speeds())
         self._results.add_message(scheduler, pong)
 
     def _define_partition(self, scheduler: str, definition: DefinePartition) -> None:

@@ -9,6 +9,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blocking import run_blocking
 from forerun.concurrency import cancel_tasks, ignore_exception
 from forerun.worker.cache.blobs import BlobCache
+from forerun.worker.transfer.speeds import SpeedMeter
 from forerun.worker.transfer.swarm import Holder, SwarmDownload
 
 MIN_SWARM_BYTES = CHUNK_BYTES + 1
@@ -21,6 +22,7 @@ _MAX_CONCURRENT_DOWNLOADS = 8
 
 class DownloadTable:
     def __init__(self, cache: BlobCache, server: PieceServer, own_address: str, peer_client: BlobClient) -> None:
+        self.meter = SpeedMeter()
         self._cache = cache
         self._server = server
         self._own_address = own_address
@@ -66,7 +68,7 @@ class DownloadTable:
     ) -> list[str]:
         directory = self._cache.directory
         blob = PartialBlob(directory.temporary_directory / f"pieces-{digest.hex()}")
-        download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client)
+        download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client, self.meter)
         try:
             async with self._cache.hold_blobs([digest]), self._limit:
                 self._server.partial_blobs[digest] = blob

@@ -97,6 +97,7 @@ class InputFetcher:
         self._worker_client = BlobClient(config.credentials, Role.WORKER, max_idle_connections=_MAX_IDLE_PEERS)
         self._store_client = BlobClient(config.credentials, Role.STORE)
         self._downloads = DownloadTable(cache, piece_server, own_address, self._worker_client)
+        self.meter = self._downloads.meter
         # Each worker has its own order, which spreads the load over the stores.
         self._store_addresses = sorted(
             (store.address for store in config.stores), key=lambda address: hash((own_address, address))

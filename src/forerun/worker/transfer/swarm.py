@@ -31,6 +31,7 @@ from forerun.blocking import raise_if_cancelled, read_chunks
 from forerun.concurrency import cancel_tasks
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.rpc import InternalError
+from forerun.worker.transfer.speeds import SpeedMeter
 
 logger = logging.getLogger(__name__)
 
@@ -65,10 +66,17 @@ class SwarmDownload:
     """Fills blob, which server offers to the peers meanwhile."""
 
     def __init__(
-        self, digest: bytes, blob: PartialBlob, server: PieceServer, own_address: str, peer_client: BlobClient
+        self,
+        digest: bytes,
+        blob: PartialBlob,
+        server: PieceServer,
+        own_address: str,
+        peer_client: BlobClient,
+        meter: SpeedMeter,
     ) -> None:
         self.received_bytes = 0
         self._digest = digest
+        self._meter = meter
         self._blob = blob
         self._server = server
         self._own_address = own_address
@@ -218,6 +226,7 @@ class SwarmDownload:
         candidates = _draw_candidates(bits)
         key = object() if holder.is_source else holder
         self._claims[key] = sum(1 << index for index in candidates)
+        requested_at = time.monotonic()
         timer = asyncio.get_running_loop().call_later(CLAIM_TIMEOUT_S, self._remove_claim, key)
         try:
             request = ReadPiece(self._digest, self._own_address, candidates)
@@ -229,6 +238,8 @@ class SwarmDownload:
         offset = piece.index * CHUNK_BYTES
         if piece.index not in candidates or len(piece.data) != min(CHUNK_BYTES, self._blob.size - offset):
             raise BlobUnavailableError(f"piece {piece.index} has an unexpected index or size")
+        if len(piece.data) == CHUNK_BYTES:
+            self._meter.record_piece(holder.address, CHUNK_BYTES, time.monotonic() - requested_at)
         holder.set_bitmap(piece.bitmap)
         if not holder.is_source:
             self._peer_progress_at = time.monotonic()
@@ -236,7 +247,9 @@ class SwarmDownload:
             self._received_bits |= 1 << piece.index
             self._senders[piece.index] = holder
             async with self._write_lock:  # Concurrent writers would spin on the lock of the inode.
+                started_at = time.monotonic()
                 await run_disk_io(self._write_piece, offset, piece.data)
+                self._meter.record_write(len(piece.data), time.monotonic() - started_at)
             self._blob.set_bits(self._blob.bits | 1 << piece.index)
 
     def _remove_claim(self, key: object) -> None:
