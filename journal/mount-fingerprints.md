@@ -1,5 +1,7 @@
 # Mount fingerprints
 
+The workers' votes, shared pin sets, watches on single files and the periodic scan are superseded by [one table of pins](tool-pins.md).
+
 With a mounted tool at v1 on three workers and v2 on two, a job committed 35 results from v1 and 5 from v2. An audit
 cannot see that. A fingerprint must be equal for equal trees on any machine, differ between versions of equal size, and
 stay cheap for a terabyte.

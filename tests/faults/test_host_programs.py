@@ -17,12 +17,12 @@ def cluster(open_cluster, require_mount_namespaces):
         yield cluster
 
 
-def add_host(cluster, host, version):
+def add_host(cluster, host, version, name="genotype"):
     """Return the name of its worker. With version=None, it lacks the program."""
     (directory := cluster.directory / f"bin-{host}").mkdir()
     if version is not None:
-        (directory / "genotype").write_text(SCRIPT.format(version))
-        (directory / "genotype").chmod(0o755)
+        (directory / name).write_text(SCRIPT.format(version))
+        (directory / name).chmod(0o755)
     return cluster.add_workers(1, domain=host, prefix=build_bind_prefix(directory, "/usr/local/bin"))[0]
 
 
@@ -44,3 +44,28 @@ def test_job_uses_one_version_of_a_program_that_differs_on_two_of_four_hosts(clu
     expected = {"path": "/usr/local/bin/genotype", "sha256": sha256(SCRIPT.format(pinned_version).encode()).hexdigest()}
     assert all(record["tools"]["programs"]["genotype"] == expected for record in job.read_ledger().values())
     assert list_suspected_workers(cluster) == []
+
+
+def test_host_on_which_another_program_shadows_the_pinned_one_is_not_used(cluster):
+    for host in "abc":
+        add_host(cluster, host, "shadow" if host == "a" else None, "basename")
+    cluster.wait_until_ready()
+    job = SubmittedJob(cluster, [create_command(task_id, "timeout 60 basename /v1 > output") for task_id in TASK_IDS])
+    assert job.run_to_end().audit_failure_count == 0
+    assert {output.strip() for output in job.read_outputs().values()} == {"v1"}
+
+
+def test_argument_that_names_a_program_on_one_of_two_hosts_stops_no_task(cluster):
+    for host in "ab":
+        add_host(cluster, host, "v1" if host == "a" else None)
+    job = SubmittedJob(cluster, [create_command("task", "printf genotype > output", corrupt_attempts=1)])
+    assert job.run_to_end().audit_failure_count == 1
+    assert job.read_outputs() == {"task": "genotype"}
+
+
+def test_single_task_finds_the_two_hosts_that_have_its_program(cluster):
+    for host in "abcdefgh":
+        add_host(cluster, host, "v1" if host in "gh" else None)
+    cluster.wait_until_ready()
+    (job := SubmittedJob(cluster, [create_command("task", "genotype > output")])).run_to_end()
+    assert job.read_outputs() == {"task": "v1"}

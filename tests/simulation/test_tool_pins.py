@@ -48,6 +48,17 @@ def test_job_uses_the_working_version_of_most_domains(scheduler_count, others):
     assert_nobody_is_blamed(cluster, job)
 
 
+def test_outage_of_the_sink_before_the_first_pin_fails_no_task():
+    cluster = start_hosts([b"v2", b"v2", b"v1", b"v1", b"v1"], tick_interval_s=0.1)
+    job = cluster.submit_job(make_chains(10, 1))
+    cluster.run_for(0.5)
+    cluster.sink.is_available = False
+    cluster.run_for(2 * MIN_REDO_S)
+    assert job.pins == {}
+    cluster.sink.is_available = True
+    finish_job(cluster, job)
+
+
 def test_new_owner_keeps_to_the_pin_although_most_domains_were_upgraded():
     cluster = start_hosts([b"v1"] * 5, scheduler_count=2)
     job = cluster.submit_job(make_chains(40, 1))

@@ -19,6 +19,8 @@ from typing import IO, Any, NamedTuple, TypeVar
 
 from msgspec import DecodeError, Struct, json
 
+from forerun.machine import ARCHITECTURE
+
 if sys.version_info >= (3, 14):
     from compression import zstd
 else:
@@ -87,9 +89,9 @@ class _RootFilesystem(Struct, frozen=True):
 
 
 class _Configuration(Struct):
-    architecture: str = "unknown"
+    architecture: str = ""  # Like os, it is empty if crane has built the image from nothing.
     variant: str = ""
-    os: str = "linux"
+    os: str = ""
     config: ProcessConfiguration | None = None
     rootfs: _RootFilesystem = _RootFilesystem()
 
@@ -179,12 +181,12 @@ class ImageArchive:
 
     def _read_image(self, manifest: _DockerManifest) -> ArchivedImage | None:
         configuration = self._decode_member(manifest.config, _Configuration)
-        if configuration.os != "linux" or configuration.architecture == "unknown":  # Such as an attestation.
+        if configuration.os not in ("", "linux") or configuration.architecture == "unknown":  # Such as an attestation.
             return None
         if len(digests := configuration.rootfs.diff_ids) != len(manifest.layers):
             raise ValueError(f"{manifest.config!r} has {len(digests)} digests for {len(manifest.layers)} layers")
         return ArchivedImage(
-            configuration.architecture,
+            configuration.architecture or ARCHITECTURE,
             configuration.variant,
             hashlib.sha256(self._open_member(manifest.config).read()).digest(),
             next(iter(manifest.repo_tags or ()), ""),

@@ -20,7 +20,7 @@ _ANY_SIZE = Size(1, 0)
 
 
 class ToolShortages:
-    """A *shortage* is a class of tasks without enough matching workers, or an attempt that awaits a pin."""
+    """A *shortage* is a class of tasks without enough matching workers, or an attempt with a deadlocked ballot."""
 
     def __init__(self, tables: PlacementTables) -> None:
         self._tables = tables
@@ -45,7 +45,10 @@ class ToolShortages:
         start_times: dict[Size | Attempt, float] = {
             size: earlier.get(size, now) for size in sorted(sizes) if self._lacks_tools(reactor, size)
         }
-        start_times |= {each: earlier.get(each, now) for each in parts.tools.held_attempts if each.phase != CLOSED}
+        deadlocked_tools = parts.tools.table.list_deadlocked_tools()
+        for attempt, tools in parts.tools.held_attempts.items():
+            if attempt.phase != CLOSED and not deadlocked_tools.isdisjoint(tools):
+                start_times[attempt] = earlier.get(attempt, now)
         if now < min(start_times.values(), default=now) + MIN_REDO_S:
             return start_times
         max_wait_s = self._compute_max_wait_s(reactor)

@@ -1,5 +1,6 @@
 """Observes the tools around each execution, and on request. A worker knows no pins: schedulers compare its reports."""
 
+import asyncio
 import logging
 import os
 from collections.abc import AsyncIterator
@@ -20,7 +21,7 @@ from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.tools.words import list_words
 from forerun.worker.host.monitor import HostPrograms
 from forerun.worker.host.programs import describe_program, hash_file
-from forerun.worker.host.resolver import ProgramResolver
+from forerun.worker.host.resolver import ProgramResolver, Resolution
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.monitor import MountMonitor
 from forerun.worker.mounts.scanner import MountScanner, MountState
@@ -50,12 +51,15 @@ class ToolGuard:
         self._mounts = mounts
         self._resolver = resolver
         spec = request.spec
-        self._words = list_words(spec.command) if isinstance(spec, CommandSpec) and not request.settings.image else None
+        self._words = (
+            list_words(spec.command) if isinstance(spec, CommandSpec) and not request.settings.image else set()
+        )
+        self._resolution: Resolution | None = None
         self._tools = ToolSet()
         self._stamps: list[bytes] = []
 
     async def record_programs(self) -> None:
-        self._tools = await self._resolve_programs()
+        self._resolution = await self._resolve_programs() if self._words else None
 
     async def check_tools(self) -> None:
         """Raise ExecutionError unless the command, which has ended, saw one version of each tool."""
@@ -73,19 +77,19 @@ class ToolGuard:
                 versions.update({names.name_large_file(path, suffix): digest for suffix, digest in digests.items()})
             versions[path] = state.fingerprint
             self._stamps.append(state.stamp if state.stamp == first_state.stamp else b"changed")
-        before, after = self._tools.versions, (await self._resolve_programs()).versions
-        if before != after:
-            tool = min(before.items() ^ after.items())[0]
-            raise ExecutionError(ErrorKind.TERMINATED, f"the {describe_tool(tool)} changed while the task ran")
-        self._tools = replace(self._tools, versions=before | versions)
+        self._tools = ToolSet(versions)
+        if self._resolution:
+            before, after = self._resolution, await self._resolve_programs()
+            if before.versions != after.versions:
+                tool = min(before.versions.items() ^ after.versions.items())[0]
+                raise ExecutionError(ErrorKind.TERMINATED, f"the {describe_tool(tool)} changed while the task ran")
+            self._tools = ToolSet(versions | before.versions, await asyncio.shield(before.programs))
 
     def complete_record(self, record: CommandRecord | None) -> CommandRecord | None:
         """Return record with what check_tools has found."""
         return record and replace(record, mount_stamps=tuple(self._stamps), tool_set=encode_tool_set(self._tools))
 
-    async def _resolve_programs(self) -> ToolSet:
-        if not self._words:
-            return ToolSet()
+    async def _resolve_programs(self) -> Resolution:
         mounts = {os.fsdecode(each.state.snapshot.root): each.state.fingerprint for each in self._mounts.values()}
         return await self._resolver.resolve_words(self._words, self._request.settings, mounts)
 

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -88,10 +89,18 @@ def create_mounting_command(root, command):
 
 def run_during_change(harness, worker, request, change):
     """Return the task that ran request, whose command includes WAIT_FOR_TEST."""
+    markers = []
+
+    def find_marker():
+        """That of an earlier execution is empty, and may be deleted at any time."""
+        with suppress(FileNotFoundError):
+            markers.extend(path for path in worker.data_dir.rglob("started") if path.stat().st_size)
+        return markers
+
     task = harness.start_task(worker.executor.run_request(request))
-    harness.wait_until(lambda: "started" in worker.list_files())
+    harness.wait_until(find_marker)
     change()
-    next(worker.data_dir.rglob("started")).write_bytes(b"")
+    markers[0].write_bytes(b"")
     harness.wait_until(task.done)
     return task
 

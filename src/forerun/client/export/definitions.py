@@ -47,6 +47,7 @@ def describe_command(
         confined=settings.confined,
         large_files={path: pin_set.hex() for path, pin_set in pin_sets if pin_set} | _hash_large_files(tool_set),
         programs=tool_set.programs,
+        entrypoint=settings.image_summary.entrypoint if settings.image_summary and settings.entrypoint else [],
         image_tag=settings.image_summary.tag or None if settings.image_summary else None,
     )
     files = {name: ExternalSource(path, digest.hex()) for name, path, digest in _list_sources(spec)}

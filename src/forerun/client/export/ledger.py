@@ -37,6 +37,7 @@ class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
     large_files: dict[str, str] = {}  # Mount path -> a digest of its large files that were opened, if any was.
     programs: dict[str, Program] = {}  # Without an image: by the word of the script.
     image_tag: str | None = None
+    entrypoint: list[str] = []  # The image's, if the script was passed through it.
 
 
 class ExternalSource(Struct, frozen=True, gc=False):

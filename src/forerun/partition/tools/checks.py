@@ -5,6 +5,7 @@ and its worker. An attempt gets its verdict only once the tools that both execut
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import chain, takewhile
 
 from forerun.job.format.spec import CommandSpec, JobSettings, decode_spec, get_task_settings
 from forerun.lru import LruCache
@@ -49,16 +50,8 @@ class ToolChecks:
 
     def list_required_programs(self, vertex: int) -> list[str]:
         """Return the task's programs in which some worker differs. Normally none does, and no script is read."""
-        if not (disputed_tools := self.table.disputed_tools):
-            return []
-        tools, pins = set(self._void_tools.get(vertex, ())), self.table.pins
-        spec = decode_spec(self._specs.read_spec(vertex))
-        if isinstance(spec, CommandSpec) and not (settings := get_task_settings(self.table.settings, spec)).image:
-            search_path = get_search_path(settings.environment, settings.mounts, settings.confined)
-            for word in list_command_words(spec.command):
-                candidates = [PROGRAM + path for path in search_path.list_candidates(word)]
-                tools.update(candidates[: next((end for end, each in enumerate(candidates, 1) if pins.get(each)), 0)])
-        return sorted(tool for tool in tools & disputed_tools if not is_mount(tool))
+        void_tools = self.table.disputed_tools.intersection(self._void_tools.get(vertex, ()))
+        return sorted(tool for tool in void_tools.union(self._list_disputed_commands(vertex)) if not is_mount(tool))
 
     def remove_void_executions(
         self, site: Site, executions: Sequence[EndedExecution | None], outcomes: Sequence[Result | Failure]
@@ -120,7 +113,8 @@ class ToolChecks:
         # What only one execution saw has had no effect if the outputs are equal.
         tools = [tool for tool in first if tool in second]
         if attempt.digest != attempt.audit_digest:
-            tools += sorted(tool for tool in first.keys() ^ second.keys() if tool.startswith(PROGRAM))
+            commands = chain.from_iterable(self._list_command_candidates(attempt.vertex))
+            tools += sorted((first.keys() ^ second.keys()).intersection(commands))
         if not (unpinned := table.list_unpinned(tools)):
             return True
         self.held_attempts[attempt] = unpinned
@@ -139,12 +133,29 @@ class ToolChecks:
 
     def _record_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void. It is also if it lacked one of its commands."""
-        programs = (tool for tool in self.list_required_programs(vertex) if tool.startswith(PROGRAM))
-        if conflicts := self.table.find_conflicts(dict.fromkeys(programs, ABSENT) | versions):
+        if conflicts := self.table.find_conflicts(
+            dict.fromkeys(self._list_disputed_commands(vertex), ABSENT) | versions
+        ):
             self.table.record_versions(site.worker, site.domain, conflicts)
             self._void_tools.setdefault(vertex, set()).update(map(get_requirement, conflicts))
             self._require_programs()
         return bool(conflicts)
+
+    def _list_disputed_commands(self, vertex: int) -> set[str]:
+        tools, pins = set(), self.table.pins
+        for candidates in self._list_command_candidates(vertex) if self.table.disputed_tools else ():
+            absent_count = len(list(takewhile(lambda tool: pins.get(tool) == ABSENT, candidates)))
+            tools.update(candidates[: absent_count + 1])
+        return tools & self.table.disputed_tools
+
+    def _list_command_candidates(self, vertex: int) -> list[list[str]]:
+        """Return, for each word that starts a command of the task, the programs that it may name, in PATH order."""
+        spec = decode_spec(self._specs.read_spec(vertex))
+        if not isinstance(spec, CommandSpec) or (settings := get_task_settings(self.table.settings, spec)).image:
+            return []
+        search_path = get_search_path(settings.environment, settings.mounts, settings.confined)
+        words = list_command_words(spec.command)
+        return [[PROGRAM + path for path in search_path.list_candidates(word)] for word in words]
 
     def _require_programs(self) -> None:
         self._attempts.require_programs(self.list_required_programs if self.table.disputed_tools else None)

@@ -12,7 +12,7 @@ from math import inf
 from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.text import join_names
-from forerun.tools.names import ABSENT, describe_tool, get_requirement, is_mount
+from forerun.tools.names import ABSENT, LIBRARY, describe_tool, get_requirement, is_mount
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_REQUEST_BYTES = 256 << 10
@@ -34,6 +34,7 @@ class WorkerTools:
 class _Ballot:
     present_tools: Collection[str]  # A worker that lacks one of these has no vote.
     agreed_at: float = inf
+    is_deadlocked: bool = False  # Every worker has answered, and no two domains agree.
 
 
 class ToolTable:
@@ -103,6 +104,11 @@ class ToolTable:
     def list_open_tools(self) -> list[str]:
         return self.list_unpinned(dict.fromkeys(tool for tools in self._ballots for tool in tools))
 
+    def list_deadlocked_tools(self) -> set[str]:
+        """Return the unpinned tools that wait for neither a worker's answer nor the sink's."""
+        pending_tools = {tool for tools, ballot in self._ballots.items() if not ballot.is_deadlocked for tool in tools}
+        return set(self.list_open_tools()) - pending_tools
+
     def count_votes(self, domains: Mapping[str, str], now: float) -> None:
         """Propose the winner of each ballot that is decided. domains has the responsive workers."""
         for tools, ballot in self._ballots.items():
@@ -114,7 +120,9 @@ class ToolTable:
                 elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
                     votes[tuple(worker.versions[tool] for tool in tools)].append(worker)
             best = max(votes.items(), key=lambda item: _rank_votes(*item), default=((), []))
-            if (domain_count := len({each.domain for each in best[1]})) > 1:
+            domain_count = len({each.domain for each in best[1]})
+            ballot.is_deadlocked = domain_count < 2 and not silent_domains
+            if domain_count > 1:
                 ballot.agreed_at = min(ballot.agreed_at, now)
                 is_decided = (
                     2 * domain_count > len(set(domains.values())) or now >= ballot.agreed_at + AGREEMENT_DELAY_S
@@ -186,16 +194,16 @@ class ToolTable:
                 for tool in worker.differing_tools.values():
                     names[tool, worker.versions[tool] == ABSENT].append(name)
         for (tool, is_absent), workers in sorted(names.items()):
-            if is_absent:
-                yield f"The {describe_tool(tool)} is missing on {join_names(workers)}, so its tasks do not run there."
-            else:
+            if is_absent and (requirements is not None or not tool.startswith(LIBRARY)):
+                yield f"The {describe_tool(tool)} is missing on {join_names(workers)}; its tasks run elsewhere."
+            elif not is_absent:
                 yield (
                     f"The {describe_tool(tool)} differs from the job's pinned version on {join_names(workers)}, so "
                     f"its tasks do not run there. {_REMEDY}"
                 )
-        for tool in self.list_open_tools():
+        for tool in sorted(self.list_deadlocked_tools()):
             versions = {name: each.versions[tool] for name, each in self.workers.items() if tool in each.versions}
-            distinct_versions = set(versions.values()) - ({ABSENT} if is_mount(tool) else set())
+            distinct_versions = set(versions.values()) - ({ABSENT} if is_mount(tool) or requirements is None else set())
             if len(distinct_versions) > 1 and (requirements is None or get_requirement(tool) in requirements):
                 yield f"The {describe_tool(tool)} differs between {join_names(versions)}; two domains must agree."
 

@@ -6,6 +6,7 @@ import os
 import re
 import stat
 import subprocess
+import zlib
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import cache
@@ -44,6 +45,7 @@ class ProgramFiles(Struct):
 
 
 _FILES_FORMAT = StoredFormat("program-files", 1, tuple[str, ProgramFiles])
+_PACKAGE_FORMAT = StoredFormat("program-package", 1, tuple[str, list[str]])
 
 
 def read_identity(path: str) -> Identity:
@@ -66,8 +68,27 @@ def describe_program(path: str, library_path: str = "", is_rehash: bool = False)
             return entry
         return key, _read_files(path, library_path, is_rehash)
 
-    name = f"program-{int.from_bytes(hashlib.sha256(key.encode()).digest()) % _CACHE_FILE_COUNT}"
-    return update_cached_value(name, _FILES_FORMAT, update_entry, _LOCK_TIMEOUT_S)[1]
+    return update_cached_value(_name_cache_file("program", key), _FILES_FORMAT, update_entry, _LOCK_TIMEOUT_S)[1]
+
+
+def add_packages(programs: dict[str, Program]) -> dict[str, Program]:
+    """A package database takes far longer than the hashing, so this runs beside the command."""
+    database_identities = list(map(read_identity, _DATABASE_PATHS))
+
+    def add_package(program: Program) -> Program:
+        real_path = os.path.realpath(program.path)
+        key = ascii((real_path, program.sha256, database_identities))
+
+        def update_entry(entry: tuple[str, list[str]] | None) -> tuple[str, list[str]]:
+            return entry if entry and entry[0] == key else (key, _find_package(real_path))
+
+        with suppress(OSError):
+            name = _name_cache_file("package", program.path)
+            _, package = update_cached_value(name, _PACKAGE_FORMAT, update_entry, _LOCK_TIMEOUT_S)
+            return Program(program.path, program.sha256, *package)
+        return program
+
+    return {word: add_package(program) for word, program in programs.items()}
 
 
 def hash_file(path: str, is_rehash: bool = False) -> bytes:
@@ -79,6 +100,10 @@ def hash_file(path: str, is_rehash: bool = False) -> bytes:
             return hashlib.file_digest(file, "sha256").digest()
     except (FileNotFoundError, NotADirectoryError, IsADirectoryError, PermissionError):
         return ABSENT
+
+
+def _name_cache_file(prefix: str, key: str) -> str:
+    return f"{prefix}-{zlib.crc32(key.encode()) % _CACHE_FILE_COUNT}"
 
 
 def _read_files(path: str, library_path: str, is_rehash: bool) -> ProgramFiles:
@@ -109,7 +134,7 @@ def _read_files(path: str, library_path: str, is_rehash: bool) -> ProgramFiles:
     combined_digest = hashlib.sha256(digests[path] + b"".join(sorted(digests[each] for each in default_libraries)))
     files.versions = {LIBRARY + each: digests[each][:VERSION_BYTES] for each in libraries}
     files.versions[PROGRAM + path] = combined_digest.digest()[:VERSION_BYTES]
-    files.program = Program(path, digests[path].hex(), *_find_package(os.path.realpath(path)))
+    files.program = Program(path, digests[path].hex())
     return files
 
 

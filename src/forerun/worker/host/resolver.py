@@ -1,5 +1,6 @@
 """Finds the programs that a script names. Once they are known, that takes one stat call for each of their files."""
 
+import asyncio
 import os
 from collections.abc import Iterable
 from contextlib import suppress
@@ -8,10 +9,10 @@ from typing import NamedTuple
 
 from forerun.job.format.spec import JobSettings
 from forerun.lru import LruCache
-from forerun.tools.sets import ToolSet
+from forerun.tools.sets import Program, ToolSet
 from forerun.tools.words import SearchPath, get_search_path
 from forerun.worker.command.files import is_recently_changed
-from forerun.worker.host.programs import Identity, describe_program, read_identity
+from forerun.worker.host.programs import Identity, add_packages, describe_program, read_identity
 from forerun.worker.mounts.layout import is_inside
 from forerun.worker.mounts.threads import DaemonThreadPool
 
@@ -39,13 +40,18 @@ class _Entry(NamedTuple):
         return list(map(read_identity, self.identities)) == list(self.identities.values())
 
 
+class Resolution(NamedTuple):
+    versions: dict[str, bytes]
+    programs: asyncio.Future[dict[str, Program]]  # Shared between executions. Both are as in ToolSet.
+
+
 class ProgramResolver:
     def __init__(self, threads: DaemonThreadPool) -> None:
         self._threads = threads
         self._listings = LruCache[_Context, _Entry](16)
-        self._resolutions = LruCache[tuple[_Context, frozenset[str]], _Entry](1024)
+        self._resolutions = LruCache[tuple[_Context, frozenset[str]], tuple[_Entry, Resolution]](1024)
 
-    async def resolve_words(self, words: set[str], settings: JobSettings, mounts: dict[str, bytes]) -> ToolSet:
+    async def resolve_words(self, words: set[str], settings: JobSettings, mounts: dict[str, bytes]) -> Resolution:
         """mounts has the current fingerprint of each of the task's mounts, by its real path. Raises OSError."""
         search_path = get_search_path(settings.environment, settings.mounts, settings.confined)
         library_path = settings.environment.get("LD_LIBRARY_PATH", "").partition("\0")[0]
@@ -54,9 +60,11 @@ class ProgramResolver:
             listing = self._listings[context] = await self._threads.start_call(partial(_list_directories, context))
         paths = [word for word in words if word[0] == "/" and search_path.list_candidates(word)]
         key = context, listing.names.intersection(words).union(paths)
-        if (resolution := self._resolutions.get(key)) is None or not resolution.is_current():
-            resolution = self._resolutions[key] = await self._threads.start_call(partial(_resolve_words, *key))
-        return resolution.tools
+        if (cached := self._resolutions.get(key)) is None or not cached[0].is_current():
+            entry = await self._threads.start_call(partial(_resolve_words, *key))
+            programs = self._threads.start_call(partial(add_packages, entry.tools.programs))
+            cached = self._resolutions[key] = entry, Resolution(entry.tools.versions, programs)
+        return cached[1]
 
     def clear_cache(self) -> None:
         self._resolutions.clear()

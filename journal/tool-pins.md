@@ -1,0 +1,87 @@
+# One table of pins per job
+
+With samtools upgraded on two of four workers, one job released 28 BAMs of each version, and failed four good samples as not
+reproducible. Mounts and large mounted files were pinned already, by two unrelated mechanisms: schedulers polled workers for the
+first, and workers voted in the sink for the second. Host programs would have been a third.
+
+## Who compares
+
+Only the last option was built.
+
+| Option | Problem |
+| --- | --- |
+| The compiler lists the job's programs, and they are pinned before it starts | It does not know the workers' `PATH`, and would have to split 2 million scripts within a submission of 3 s. |
+| Workers vote in the sink, as for large files | The first two to finish decide, so a few fast, upgraded hosts exclude the rest. An early execution has no job to vote in. Workers need the stores for every new tool. |
+| Schedulers send the table to workers, which check before they start | A large file is known only afterwards. The table grows during the job, and may hold 80,000 files. |
+| Workers report what they saw, and the partition compares (chosen) | A worker that has just changed runs its commands to the end before they are void. |
+
+Early executions, adopted results and duplicates all pass `accept_results`, so none needs a case of its own. The simulator now
+covers the mechanism: its checker refuses a release whose tools the sink has not pinned. The rule for safety is that a verdict
+waits until the sink has answered for every tool that both executions saw. Everything else only saves work.
+
+[The earlier entry](mount-fingerprints.md#pinning-their-digests) rejected this option, because a result would need a new state across
+failovers. It needs none: a new owner reads the same results from the inventories. Its other objection, the size of a result, is
+met by compression (556 bytes for a command of `lab`), by logging each distinct set once per batch, and by a limit of 100,000 files.
+
+## Which version wins
+
+A *ballot* covers the tools that one execution used together, and the sink pins such a group entirely or not at all. Pinning a
+program and its libraries one by one could choose a combination that no host has. All workers are asked, and the most domains win.
+
+- A version that has only failed opens no ballot, so `retry` accepts its repair.
+- Domains whose last execution failed count last. Otherwise a broken installation on four of seven hosts would win.
+- A large file is pinned by its two readers. Only if they differ do other workers hash it.
+
+## Words that are no commands
+
+`samtools view` names `/usr/bin/view`, which is Vim. The first design treated a missing program like another version. On paper, Vim on
+2 of 600 hosts then excluded the other 598 as soon as those two shared an attempt. Parsing bash does not help with `xargs`, `timeout` or
+`eval`. So every word is checked for another *version*, but *absence* counts only for a word that starts a command. A program
+earlier on `PATH` is a version: each execution reports the directories before its program's as lacking it.
+
+A scheduler reads no script unless some worker differs. From then on, a task requires the disputed programs that start its commands,
+and any in which one of its own executions was void. The second part bounds the repetitions whatever the first one misses. Rereading the code
+found a loop in the first version, which took those for commands too: a host on which an unpinned program shadowed the pinned one
+was void, matched when asked, and was void again.
+
+## Cost per command
+
+A worker keeps the names in each `PATH` directory, and the result for each set of names that a script contains. Before and after a
+command it compares the stat data of those directories, programs and libraries. It does so on the event loop, because each call in
+a thread would wait for the GIL. Mounted files are left to the mount's check, since they may hang.
+
+On the 2,033 scripts of `lab --samples 40`, at a load average of 50 to 75:
+
+| Measure | Time |
+| --- | --- |
+| Both checks and the record, per command, four runs | 136 to 172 µs of CPU |
+| A host's first command, before it starts | 652 ms at first; 54 ms once `dpkg-query` ran beside the command |
+| The first command of another worker of that host | 5 to 8 ms |
+
+Libraries come from `ld.so --list`. `ldd` is a shell script, which the job's `LD_LIBRARY_PATH` would affect outside the sandbox. A
+program's own version uses the default library path, or else two tasks with different environments would contradict each other.
+
+## When to give up
+
+Giving up a pinned version means redoing the job's committed results, so the wait is their slot-seconds divided by the idle slots.
+For a job without results that is zero, and a package upgrade in progress would fail it. The least wait is therefore 30 s.
+The first version also counted the time for which a ballot waited for the sink, so an outage of the stores could have failed tasks.
+Only a ballot that every worker has answered, and in which no two domains agree, counts now.
+
+## Reuse
+
+The host's fingerprint included a history of ctimes, to notice an edit that was undone between two scans. It also ended all reuse
+after a hard link or a temporary file. Such an edit is outside the fault model, so the history is gone. A mount's stamp likewise
+dropped its large files' ctimes, and keeps only the order of its directories' mtimes, which `ls -td` shows. Directories with Python
+sources are left out, because a new `__pycache__` dates them.
+
+Each host keeps its last eight listings, compressed, and names a changed file by comparing two. A host that never had the earlier
+state is compared in the programs that the results used.
+
+## Links and mounts
+
+A mount was bound at its declared path, and one inside another was skipped. If the inner one was a link, it dangled, and `PATH` found the
+host's program instead. Now each path is resolved through the sandbox's own view, which consists of the image or the system
+directories and the other mounts, and the target is bound there. The same view checks each absolute or upward link of a mount, once
+per job and change. Mounting the targets automatically was rejected: the ledger would not name them, and one link could add a
+whole filesystem to the fingerprint.
