@@ -228,7 +228,9 @@ def find_longest_gap_s(times: Sequence[float], fault_at: float) -> float:
     return max(gaps_s, default=0.0)
 
 
-def wait_with_timeline(client: Client, job_id: str, timeline_path: Path | None) -> Report:
+def wait_with_timeline(client: Client, job_id: str, timeline_path: Path | None) -> tuple[Report, Metrics]:
+    """Also returns the worst error of the time left from 20% of the job on, as a share of the job's duration."""
+    estimates = []
     with open(timeline_path or os.devnull, "w") as timeline, show_progress() as display_report:
         print("time_s", *TIMELINE_FIELDS, sep=",", file=timeline)
         started_at = time.monotonic()
@@ -236,9 +238,16 @@ def wait_with_timeline(client: Client, job_id: str, timeline_path: Path | None) 
         def handle_report(report: Report) -> None:
             counts = (getattr(report, f"{field}_count") for field in TIMELINE_FIELDS)
             print(f"{time.monotonic() - started_at:.2f}", *counts, sep=",", file=timeline, flush=True)
+            if report.remaining_s is not None:
+                estimates.append((time.monotonic() - started_at, report.remaining_s, report.is_remaining_uncertain))
             display_report(report)
 
-        return client.wait(job_id, on_progress=handle_report)
+        report = client.wait(job_id, on_progress=handle_report)
+    errors = defaultdict(list)
+    for elapsed_s, remaining_s, is_uncertain in estimates:
+        if elapsed_s >= 0.2 * report.makespan_s > 0:
+            errors["uncertain" if is_uncertain else "certain"].append((elapsed_s + remaining_s) / report.makespan_s - 1)
+    return report, {name: round(max(values, key=abs), 3) for name, values in errors.items()}
 
 
 def start_cluster(arguments: argparse.Namespace, stack: ExitStack) -> tuple[LocalCluster | None, list[WorkerSeries]]:
@@ -284,7 +293,7 @@ def run_job(arguments: argparse.Namespace, job_file: Path, ledger: Path) -> tupl
             turnover = Turnover(fleet, arguments.turnover, arguments.turnover_period, time.time())
             turnover.start()
             stack.callback(turnover.stop)
-        report = wait_with_timeline(client, job_id, arguments.timeline)
+        report, metrics["time_left_error"] = wait_with_timeline(client, job_id, arguments.timeline)
         if arguments.turnover:
             turnover.stop()
             metrics["drain_s"] = turnover.exit_durations_s if arguments.turnover == "drain" else None

@@ -48,6 +48,10 @@ def format_duration(duration_s: float | None) -> str:
     return "-" if duration_s is None else str(timedelta(seconds=math.ceil(duration_s)))
 
 
+def format_time_left(remaining_s: float | None, is_uncertain: bool) -> str:
+    return format_duration(remaining_s) + " (uncertain)" * is_uncertain
+
+
 def format_time(unix_time: float) -> str:
     """Return the local time, with the date unless it is today's."""
     moment = datetime.fromtimestamp(unix_time)

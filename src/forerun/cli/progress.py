@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from datetime import timedelta
 from itertools import accumulate
 
-from forerun.cli.output import format_duration, print_lines
+from forerun.cli.output import format_time_left, print_lines
 from forerun.cli.reports import format_notice
 from forerun.client.status.report import Report
 from forerun.text import escape_text
@@ -50,7 +50,8 @@ def _format_counts(report: Report) -> str:
     return (
         f"running {report.running_count:,}  unverified {report.unverified_count:,}  "
         f"committed {report.committed_count:,}/{report.task_count:,}  "
-        f"rolled back {report.invalidated_count:,}{failed}  ETA {format_duration(report.remaining_s)}"
+        f"rolled back {report.invalidated_count:,}{failed}  "
+        f"ETA {format_time_left(report.remaining_s, report.is_remaining_uncertain)}"
     )
 
 

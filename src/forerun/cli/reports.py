@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from forerun.atomic import open_atomically
-from forerun.cli.output import format_duration, format_json, format_table, format_time, indent_text
+from forerun.cli.output import format_duration, format_json, format_table, format_time, format_time_left, indent_text
 from forerun.client.groups.status import GroupStatus
 from forerun.client.status.explain import TaskStatus
 from forerun.client.status.notices import Notice
@@ -36,7 +36,8 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield f"  samples: {report.released_group_count:,} of {report.group_count:,} released"
     if report.state == "running":
         end = "" if report.remaining_s is None else f", at about {format_time(time.time() + report.remaining_s)}"
-        yield f"  progress: {report.committed_percent}%, ETA {format_duration(report.remaining_s)}{end}"
+        time_left = format_time_left(report.remaining_s, report.is_remaining_uncertain)
+        yield f"  progress: {report.committed_percent}%, ETA {time_left}{end}"
         yield (
             f"  in progress: {report.running_count:,} running, {report.unverified_count:,} unverified, "
             f"{report.ready_count:,} ready, {report.throttled_count:,} throttled"

@@ -11,7 +11,7 @@ from typing import Annotated, Any, TypeVar
 import typer
 
 from forerun.cli.options import ClusterOption, GroupOption, JsonOption
-from forerun.cli.output import format_duration, format_table, print_value
+from forerun.cli.output import format_table, format_time_left, print_value
 from forerun.cli.reports import (
     format_awaited_tasks,
     format_causes,
@@ -163,7 +163,7 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
             (
                 *(job.job_id, job.name, job.state, f"{datetime.fromtimestamp(job.submitted_at):%Y-%m-%d %H:%M}"),
                 *(job.task_count, job.committed_count, job.unverified_count, job.running_count, job.failed_count),
-                *(f"{job.committed_percent}%", format_duration(job.remaining_s)),
+                *(f"{job.committed_percent}%", format_time_left(job.remaining_s, job.is_remaining_uncertain)),
                 f"{job.released_group_count:,}/{job.group_count:,}" if job.group_count else "-",
             )
             for job in jobs

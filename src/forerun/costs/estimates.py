@@ -28,6 +28,8 @@ class CostEstimates:
         row_indices[steps] = np.arange(len(steps))
         self.row_indices = row_indices[graph.step_indices]  # By own task. The last row never has a sample.
         self.task_counts = np.bincount(self.row_indices, minlength=len(steps) + 1)  # By row.
+        self.cpus = narrow_integers(graph.cpus)
+        self.produced_slot_s = 0.0  # By the primary executions of this epoch.
         self.version = 0  # Changes with the estimates.
         self.encoded_samples = logged_samples  # Of this partition. Replaced whenever those of a step have doubled.
         self._logged_samples = logged_samples
@@ -101,6 +103,7 @@ class CostEstimates:
         is_valid = (durations_s >= 0) & (durations_s <= BUCKET_EDGES_S[-1])  # A report may be damaged.
         vertices, durations_s, steps = vertices[is_valid], durations_s[is_valid], steps[is_valid]
         self._durations_s[vertices] = durations_s
+        self.produced_slot_s += float((durations_s * self.cpus[vertices]).sum())
         samples.add_values(rows, DURATIONS, steps, durations_s)
         latencies_s = np.array(self._compared_latencies_s)
         is_observed = latencies_s > 0  # Both results of an adopted attempt may arrive together.
@@ -152,8 +155,13 @@ class CostEstimates:
         return np.nan_to_num(self.mean_durations_s, nan=np.average(known_s, weights=work_s))
 
     def estimate_mean_verdict_latency_s(self) -> float | None:
-        total = self._total_rows[:, : VERDICT_LATENCIES + 2].sum(axis=0, keepdims=True)
+        """This and the next method cover all steps."""
+        total = self._total_rows.sum(axis=0, keepdims=True)
         return _convert_unknown(samples.compute_means(total, VERDICT_LATENCIES).item())
+
+    def estimate_verdict_latency_quantile_s(self, quantile: float) -> float | None:
+        total = self._total_rows.sum(axis=0, keepdims=True)
+        return _convert_unknown(samples.compute_quantiles(total, VERDICT_LATENCIES, quantile).item())
 
     def estimate_durations_s(self, vertices: NDArray[Any] | slice) -> NDArray[np.float64]:
         """Like estimate_duration_s, for own tasks."""

@@ -20,6 +20,7 @@ class GetStatus(Struct, tag=True):
     job_key: int | None = None  # None selects every job.
     include_workers: bool = False
     include_levels: bool = False
+    include_forecasts: bool = False
 
 
 class LevelCounts(Struct):
@@ -31,6 +32,19 @@ class LevelCounts(Struct):
     running: list[int]
     unverified: list[int]
     committed: list[int]
+
+
+class Forecast(Struct):
+    """What a partition still has to do, by the job's step costs and the workers that respond now."""
+
+    work_s: float  # For its remaining executions, if they had every slot.
+    slot_share: float | None  # What it has had of the slots while it had tasks to launch.
+    scarce_work_s: dict[int, float]  # Like work_s, by the bit length of memory_mb, on the slots with that much memory.
+    path_s: float  # For its longest chain of remaining tasks.
+    unaudited_count: int  # Tasks that await an execution or a verdict.
+    mean_verdict_latency_s: float
+    last_verdict_s: float  # From now, or from its last execution, until that one's verdict.
+    is_uncertain: bool  # Some of its remaining steps are unknown.
 
 
 class PartitionStatus(Struct):
@@ -45,6 +59,7 @@ class PartitionStatus(Struct):
     counters: Counters
     wait_reasons: list[str]  # Sentences that say what the partition waits for.
     levels: LevelCounts | None
+    forecast: Forecast | None = None
 
 
 class WorkerStatus(Struct):

@@ -23,6 +23,7 @@ from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.survey import StepSurvey
+from forerun.partition.forecast import Forecaster
 from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.reuse.handler import ResultReuse
 from forerun.partition.state.attempts import CLOSED, Attempt, EndedExecution, Requirements
@@ -37,6 +38,7 @@ class PartitionReactor:
         self.claim = claim
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
+        self.forecaster = Forecaster(self.parts, claim.job.speculation)
         self._instructions = instructions
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
         self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None

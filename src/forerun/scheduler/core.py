@@ -392,7 +392,7 @@ class Scheduler:
         self._has_ticked = True
         if is_check_due := now >= self._next_check_at:
             self._next_check_at = now + LIVENESS_INTERVAL_S
-            self._costs.exchange_samples()
+            self._costs.exchange_samples(self.tables.registry.workers.values(), now)
             self._check_workers(now)
             self._exchange_progress(now)
             self._tool_shortages.check_partitions([each.reactor for each in self._active.values()], now)

@@ -1,13 +1,14 @@
 """Shares the samples of step costs between the partitions of a job, whichever schedulers own them."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from forerun.costs.samples import decode_samples
 from forerun.costs.table import CostTable
 from forerun.messages.peer import StepCosts
 from forerun.messages.worker import PartitionKey
 from forerun.partition.reactor import PartitionReactor
+from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition
 from forerun.scheduler.routing import PeerOutbox
 from forerun.sink.records import Assignments
@@ -35,10 +36,13 @@ class CostExchange:
         if message.partition_key not in self._partitions:
             self._tables[job_key].set_samples(partition, decode_samples(message.samples))
 
-    def exchange_samples(self) -> None:
+    def exchange_samples(self, workers: Iterable[Worker], now: float) -> None:
+        """Call every LIVENESS_INTERVAL_S."""
+        slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in workers if worker.is_responsive)
         previous, self._sent = self._sent, {}
         for key, (reactor, _) in self._partitions.items():
             reactor.parts.costs.refresh_estimates()
+            reactor.forecaster.record_capacity(slot_s, now)
             if (samples := reactor.parts.costs.encoded_samples) and reactor.claim.job.partition_count > 1:
                 self._sent[key] = samples
                 if samples is not previous.get(key):

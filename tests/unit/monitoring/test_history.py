@@ -1,4 +1,4 @@
-"""Incidents, the bounded history, the stores' rules for writing it, and the estimate that is made from it."""
+"""Incidents, the bounded history, and the stores' rules for writing it."""
 
 from functools import reduce
 from itertools import pairwise
@@ -6,7 +6,6 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from forerun.client.status.eta import estimate_remaining_s
 from forerun.client.status.notices import describe_incidents
 from forerun.messages.status import SchedulerStatus
 from forerun.monitoring.history import (
@@ -126,21 +125,6 @@ def test_isolated_store_does_not_record_the_others_as_down(end):
         return create_observation(time, down=([0] if index else [1, 2]) if 23 <= time < end else [])
 
     assert record_with_three_stores(observe, end + 20).incidents == [Incident("store", "store-0", 23, end)]
-
-
-@pytest.mark.parametrize("outage_s", [0, 5000])
-def test_eta_includes_the_audit_delay_and_excludes_outages(outage_s):
-    """10 tasks execute each second and commit 20 s later, so the job ends after 120 s of work."""
-    history = decode_history(JOB, b"")
-    for second in range(1, 120):
-        executed, committed = min(10 * second, 1000), max(10 * (second - 20), 0)
-        counts = committed, executed - committed, 0, executed
-        history = extend_history(history, create_observation(second + outage_s * (second > 50), counts))
-        if second == 50:
-            history = extend_history(history, create_observation(50 + outage_s, counts, since=50 + outage_s))
-        assert estimate_remaining_s(history, 1000, 0) == pytest.approx(120 - max(second, 20), abs=0.2)
-    assert estimate_remaining_s(history, 1000, 50) > 5
-    assert estimate_remaining_s(extend_history(history, create_observation(9000, counts, down=[0, 1])), 1000, 0) is None
 
 
 def test_store_whose_clock_is_behind_stops_writing_the_history_of_an_ended_job():

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_batches
 from forerun.client.status.cluster import ClusterStatus, build_cluster_status, describe_store_outage
-from forerun.client.status.eta import estimate_remaining_s
+from forerun.client.status.eta import estimate_time_left
 from forerun.client.status.failures import FailureLog, summarize_causes
 from forerun.client.status.notices import CLIENT_NAME, describe_incidents
 from forerun.client.status.report import Report, build_report
@@ -95,6 +95,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         return self.schedulers[max(statuses, key=lambda status: status.worker_count).name] if statuses else None
 
     async def query_nodes(self, request: GetStatus) -> NodeStatuses:
+        request = replace(request, include_forecasts=True)
         stores, schedulers = self.sink.get_store_statuses(), self.call_schedulers(request, SchedulerStatus)
         return NodeStatuses(*await asyncio.gather(stores, schedulers))
 
@@ -134,7 +135,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
                 nodes = await asyncio.shield(querying)
                 history = await self._read_history(job, summaries, nodes)
                 incidents.extend(history.incidents)
-                return _build_progress_report(job, summaries, nodes, history)
+                return _build_progress_report(job, summaries, nodes)
             return None
 
         async def read_reports() -> list[Report]:
@@ -176,7 +177,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         if nodes is None:
             nodes = await self.query_nodes(GetStatus(job.key)) if job.state == "running" else NodeStatuses([], [])
         history = await self._read_history(job, summaries, nodes)
-        report = _build_progress_report(job, summaries, nodes, history)
+        report = _build_progress_report(job, summaries, nodes)
         report.timeline, report.incidents = history.points, describe_incidents(history.incidents)
         report.dropped_incident_count = history.dropped_incident_count
         return report
@@ -244,15 +245,12 @@ def select_jobs(jobs: Iterable[JobRecord], ended_job_limit: int | None) -> list[
     return [job for job in jobs if job.state == "running" or job.key in ended_keys]
 
 
-def _build_progress_report(
-    job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses, history: JobHistory
-) -> Report:
+def _build_progress_report(job: JobRecord, summaries: Sequence[PartitionSummary], nodes: NodeStatuses) -> Report:
     report = build_report(job, summaries, nodes.schedulers)
     full_names = ", ".join(store.name for store in nodes.stores if store.state == "full")
     ready_count = sum(store.state == "ready" for store in nodes.stores)
     if job.state == "running" and full_names and ready_count < compute_majority(len(nodes.stores)):
         report.wait_reasons.append(f"Results wait for disk space on {full_names}. Delete jobs or free space.")
     if job.state == "running" and any(scheduler.worker_count >= 2 for scheduler in nodes.schedulers):
-        task_count = job.task_count - report.failed_count - report.blocked_count
-        report.remaining_s = estimate_remaining_s(history, task_count, report.audit_failure_count)
+        report.remaining_s, report.is_remaining_uncertain = estimate_time_left(job, summaries, nodes.schedulers)
     return report

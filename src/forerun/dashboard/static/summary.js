@@ -42,13 +42,14 @@ function listStatistics(report) {
   ];
 }
 
-function describeEnd({ state, remaining_s, submitted_at, timeline }) {
+function describeEnd({ state, remaining_s, is_remaining_uncertain, submitted_at, timeline }) {
   const { time } = timeline.at(-1);
   const elapsed = formatDuration(time - submitted_at);
   if (state !== "running") return ["Duration", elapsed, `ended ${formatTime(time)}`];
   if (remaining_s === null) return ["Time left", "–", `no estimate · ${elapsed} so far`];
   const end = formatTime(time + remaining_s, remaining_s < PRECISE_END_S);
-  return ["Time left", formatDuration(Math.ceil(remaining_s)), `ends about ${end} · ${elapsed} so far`];
+  const label = is_remaining_uncertain ? "Time left (uncertain)" : "Time left";
+  return [label, formatDuration(Math.ceil(remaining_s)), `ends about ${end} · ${elapsed} so far`];
 }
 
 function createStatistic([label, value, note, className = ""]) {

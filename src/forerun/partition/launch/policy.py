@@ -54,6 +54,7 @@ class ReadyQueue:
             self._window_levels = copy_to_array(np.where(is_wide, np.iinfo(np.int32).max, graph.levels))
 
         self._ranking = Ranking(graph, tasks, costs)
+        self.paths = self._ranking.paths
         self._costs = costs
         self._costs_version = costs.version
         self._ranked_launch_count = 0
@@ -68,6 +69,10 @@ class ReadyQueue:
     def ready_count(self) -> int:
         """An upper bound, because it includes entries that a rollback made obsolete."""
         return self.buckets.count_tasks()
+
+    @property
+    def has_backlog(self) -> bool:
+        return bool(self._throttled or self.ready_count)
 
     def require_verified_inputs(self, vertex: int) -> None:
         """Stop speculating on a task that failed on unverified inputs, unless one of them is superseded."""

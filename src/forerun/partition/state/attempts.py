@@ -11,10 +11,11 @@
 """
 
 from collections.abc import Callable, Iterable, Sequence
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from forerun.job.format.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tags import TASK_BITS
@@ -157,6 +158,9 @@ class AttemptTable:
         """Apply the task's history to the attempt's later executions."""
         programs = self._list_programs(attempt.vertex) if self._list_programs else ()
         attempt.requirements = self.build_requirements(attempt.vertex, self.histories.get(attempt.vertex), programs)
+
+    def get_memory_sizes(self) -> NDArray[Any]:
+        return np.asarray(self._memory_mb)
 
     def build_requirements(
         self, vertex: int, history: TaskHistory | None = None, programs: Iterable[str] = ()
