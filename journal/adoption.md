@@ -85,6 +85,39 @@ With 60 workers and instant tasks, one scheduler verified 24,300 and 27,800 task
 attempts. Two runs per side on machines whose speeds vary do not separate handover's gain from the draw of machines.
 [A longer series](roofline.md#a-longer-series) gave 30 to 42%, and 52 to 56% after two fixes.
 
+## Workers that are absent at the takeover
+
+A new owner adopted what its first inventories showed, and the entry with the adopted set superseded everything else. It decided 1.2 s
+after the first worker had connected. With 600 worker processes on a dedicated 32-core machine, a restart of the only scheduler adopted
+27, 28 and 38 of 300 running attempts, and a job of 20 s took 40 s. A successor that reached two of 20 workers killed the other 18
+executions.
+
+| Option | Outcome |
+| --- | --- |
+| Wait longer for inventories | One dead worker then delays every commit, and no fixed time suits both 9 ms and one hour. |
+| Adopt a late attempt if its task has not been launched again | The log would no longer say which attempts are superseded, and with free slots the task is launched again at once. |
+| Log an attempt with its workers once it proves long | This was the plan. It is not enough: a long execution is adoptable only with its unverified ancestors, which may be short, and whose results wait in other absent workers' memory. |
+| **Log every attempt that outlives a log entry** | It needs no threshold, and ancestors are included because they are older. |
+
+The workers' names turned out to have no use. A pending attempt is simply an adopted one without known executions. It gets new ones,
+exactly as if its workers had gone silent, and a late inventory attaches the originals and cancels the younger duplicates. Names could only
+have delayed those duplicates, which the section on duplicates found unnecessary. The log needs the attempt's id, the hubs of its tag, and
+the attempts of its remote inputs. That adds 4 bytes to the 141 that a task takes in the log. No launch waits for the entry, and one is
+written within a second even if nothing commits.
+
+Two details were needed.
+
+- A pending attempt's input may run again and give other bytes than those that the absent execution read. Every late execution's input
+  digest is therefore compared with the accepted inputs, and a difference supersedes the attempt. Otherwise the check before the commit
+  would have caught it, with a false alarm.
+- Executions are requested only once the attempt's inputs exist. Otherwise each descendant of a pending attempt would wait in the table of
+  lost outputs, which is polled.
+
+An owner that cannot reach the stores cannot log its launches. Those are adopted only from the inventories that arrive in time, as before.
+
+Keeping the work does not help a job whose owner can use two workers of 20. The rule that replaced an owner with fewer than two workers
+now applies below half of the best scheduler's count, and such a scheduler declines handovers.
+
 ## Loading before the claim
 
 The full main job (`run.py nightly --seed 31`) ran on 60 one-core machines with 10 slots each and 8 one-core schedulers.

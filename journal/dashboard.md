@@ -49,6 +49,8 @@ of two nest, and the test passes.
 
 ## The time left
 
+Superseded by [time-left.md](time-left.md), except for the term for repeated audit failures.
+
 `wait` had an estimate, but built it from its own successive reports, which `status` does not have. It is now a function of the stored
 history. The table gives the median absolute error as a share of the job's duration, from replaying one recorded run of each workload
 with sleeping tasks. The last two runs had failovers, because the machine starved their schedulers.

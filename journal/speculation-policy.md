@@ -1,5 +1,7 @@
 # Speculation policy
 
+[launch-order.md](launch-order.md) extends the order to unequal steps. For short, equal tasks it is still the one below.
+
 ## Problem
 
 Order and throttle decide what speculation gains. On `nightly --samples 1600` with 24 slots, the model takes 158 s when

@@ -22,7 +22,7 @@ def measure_errors(cluster, job):
         estimates.append((cluster.loop.now - started_at, *read_time_left(cluster, job)))
     makespan_s = cluster.loop.now - started_at
     return [
-        (abs(elapsed_s + remaining_s - makespan_s) / makespan_s, is_uncertain)
+        ((elapsed_s + remaining_s) / makespan_s - 1, is_uncertain)
         for elapsed_s, remaining_s, is_uncertain in estimates
         if elapsed_s >= 0.2 * makespan_s
     ]
@@ -36,7 +36,7 @@ def cluster():
 def test_first_night_is_uncertain_until_every_step_has_run(cluster):
     errors = measure_errors(cluster, cluster.submit_job(make_night(80), partition_count=2))
     assert errors[0][1] and not errors[-1][1]
-    assert max(error for error, is_uncertain in errors if not is_uncertain) < 0.3
+    assert max(abs(error) for error, is_uncertain in errors if not is_uncertain) < 0.3
 
 
 @pytest.mark.parametrize("change", ["samples", "workers", "outage"])
@@ -53,7 +53,7 @@ def test_earlier_night_gives_the_time_left(cluster, change):
     errors = measure_errors(cluster, job)
 
     assert not any(is_uncertain for _, is_uncertain in errors)
-    assert max(errors)[0] < 0.15
+    assert max(abs(error) for error, _ in errors) < 0.15
 
 
 @pytest.mark.parametrize("speculation", [True, False])
@@ -62,7 +62,8 @@ def test_time_left_follows_a_chain_that_leaves_slots_idle(cluster, speculation):
         make_synthetic(f"a{index}", [f"a{index - 1}"][:index], sleep_ms=4000, audit_delay_ms=2000) for index in range(5)
     ]
     finish_job(cluster, cluster.submit_job(lines))
-    assert max(measure_errors(cluster, cluster.submit_job(lines, speculation=speculation)))[0] < 0.15
+    errors = measure_errors(cluster, cluster.submit_job(lines, speculation=speculation))
+    assert max(abs(error) for error, _ in errors) < 0.15
 
 
 def test_time_left_is_unknown_before_the_first_output(cluster):
