@@ -7,18 +7,19 @@ import argparse
 import logging
 from contextlib import nullcontext
 from copy import copy
-from unittest.mock import PropertyMock, patch
+from unittest.mock import patch
 
 from experiments.slots.simulate import build_case, sort_tasks
 from experiments.slots.unchecked import disable_checks
 from forerun.partition.launch.ranking import Ranking
+from tests.simulation.jobs import Task
 from tests.simulation.scenarios import start_cluster, sum_counter
 from tests.simulation.test_time_left import measure_errors
 from tests.simulation.worker import WorkerOptions
 
 
-def fix_attribute(name, value):
-    return patch.object(Ranking, name, PropertyMock(return_value=value), create=True)
+def fix_attribute(name, value, owner=Ranking):
+    return patch.object(owner, name, property(lambda _: value, lambda *_: None), create=True)
 
 
 VARIANTS = {
@@ -60,7 +61,7 @@ def main():
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
     logging.disable()
-    with disable_checks(), VARIANTS[arguments.variant]:
+    with disable_checks(), fix_attribute("ancestors", (), Task), VARIANTS[arguments.variant]:
         run_nights(arguments)
 
 
