@@ -11,10 +11,14 @@ from tests.simulation.early_start import draw_submission
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import BLOB_BYTES, Behavior
+from tests.simulation.nights import make_night
 from tests.simulation.omission_checks import lacks_evidence_to_omit
 from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
+from tests.simulation.waste_checks import check_execution_count
 from tests.simulation.worker import WorkerOptions
+
+LONG_NIGHT_INTERVAL_S = 25
 
 
 def run_seed(seed, is_tracing=False):
@@ -38,7 +42,23 @@ def run_seed(seed, is_tracing=False):
                 cluster.start_node(name)
             has_faults |= _run_with_faults(cluster, rng, turnover_rng, partial(_submit_next_night, jobs))
             _run_to_completion(cluster, has_faults)
+        if (night_rng := Random(f"long night {seed}")).random() < 0.08:
+            _run_long_night(cluster, night_rng, has_faults)
     return cluster
+
+
+def _run_long_night(cluster, rng, had_faults):
+    """Its heavy-tailed tasks are long enough for the checks of wasted work."""
+    for name in list(cluster.nodes):
+        cluster.start_node(name)
+    job = draw_layout(rng, make_night(rng.randint(1, 4), rng.choice([5, 15]), rng.getrandbits(32)))
+    cluster.sink.submit_job(job)
+    faults, fault_count = RandomFaults(cluster), rng.choice([0, 2, 4, 8, 16])
+    faults.schedule_faults(fault_count, LONG_NIGHT_INTERVAL_S)
+    cluster.run_for(max(faults.ends_at - cluster.loop.now, 0) + 0.001)
+    _run_to_completion(cluster, had_faults or fault_count > 0)
+    if not (had_faults or fault_count):
+        check_execution_count(cluster, job)
 
 
 def _draw_cluster_options(rng):

@@ -1,4 +1,6 @@
-"""Checks that no long execution is discarded without a cause."""
+"""Checks that no long execution is discarded or repeated without a cause."""
+
+from math import inf
 
 from forerun.messages.worker import AUDIT
 from tests.simulation.violations import require
@@ -20,6 +22,13 @@ def check_aborted_execution(cluster, execution_id, job_key, run, age_s):
     cluster.counts["discarded long executions"] += duplicates[0] is execution
     is_adoptable = _is_logged(job, attempt) and not any(map(job.is_logged_superseded, attempt.ancestors.values()))
     require(len(duplicates) > 1 or not is_adoptable, "wasted work", "{} is stopped after {:.1f} s", attempt, age_s)
+
+
+def check_execution_count(cluster, job):
+    """Call this after a synthetic job has run without faults."""
+    if all(each.slowdown == 1 and each.max_blob_count == inf for each in cluster.worker_options.values()):
+        count = sum(summary.counters.execution_count for summary in job.summaries)
+        require(count <= 2 * len(job.attempts), "wasted work", "{} executions of {} attempts", count, len(job.attempts))
 
 
 def _is_logged(job, attempt):

@@ -1,0 +1,24 @@
+# The time left
+
+## The problem
+
+The estimate extrapolated the recent rate of tasks ([dashboard.md](dashboard.md#the-time-left)). A night runs its long steps first, so on
+`mixed` it was up to nine times too long. It knew nothing of a serial chain either.
+
+## The design
+
+The owner of a partition has both the step costs and the task states, so it computes a forecast, and the client adds those up. Sending the
+table to clients instead would have needed the remaining tasks by step and the graph for the critical path.
+
+A forecast costs a pass over the partition's edges. It is computed only when a client asks, and is reused for 10 microseconds per task,
+which is 2.5 s in a partition of the main job.
+
+Work is divided by the slots that respond now, so fewer workers or an outage need no special case. That time is then divided by the share
+of the slots that the job has had while it had ready or throttled tasks. This one measured factor covers other jobs, transfers and the
+throttle.
+
+## What went wrong
+
+| Guess | Result in the simulator | Fix |
+| --- | --- | --- |
+| A launched task has been running since its launch | Prefetched tasks counted as done. The job's share of the slots came out as 4.2, and the estimate was 27% of the night too short. | Only the elapsed time that workers report counts. |
