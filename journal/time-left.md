@@ -10,8 +10,8 @@ The estimate extrapolated the recent rate of tasks ([dashboard.md](dashboard.md#
 The owner of a partition has both the step costs and the task states, so it computes a forecast, and the client adds those up. Sending the
 table to clients instead would have needed the remaining tasks by step and the graph for the critical path.
 
-A forecast costs a pass over the partition's edges. It is computed only when a client asks, and is reused for 10 microseconds per task,
-which is 2.5 s in a partition of the main job.
+A forecast costs a pass over the partition's edges: 16 ms for 250,000 tasks. A scheduler computes its forecasts only when a client asks,
+and reuses them, less their age, for about 100 times as long.
 
 Work is divided by the slots that respond now, so fewer workers or an outage need no special case. That time is then divided by the share
 of the slots that the job has had while it had ready or throttled tasks. This one measured factor covers other jobs, transfers and the

@@ -45,6 +45,7 @@ class Forecast(Struct):
     mean_verdict_latency_s: float
     last_verdict_s: float  # From now, or from its last execution, until that one's verdict.
     is_uncertain: bool  # Some of its remaining steps are unknown.
+    age_s: float = 0
 
 
 class PartitionStatus(Struct):

@@ -13,7 +13,6 @@ WorkerSizes = list[tuple[int, int]]  # The slots and the memory_mb of each worke
 
 EXECUTIONS_PER_TASK = 2
 LAST_VERDICT_QUANTILE = 0.9
-MAX_AGE_PER_TASK_S = 10e-6  # Of a forecast. Keeps them to about 1% of a core.
 
 
 class Forecaster:
@@ -24,8 +23,6 @@ class Forecaster:
         self._used_slot_s = self._offered_slot_s = 0.0
         self._produced_slot_s = 0.0
         self._produced_at = -inf
-        self._forecast: Forecast | None = None
-        self._expires_at = -inf
 
     def record_capacity(self, slot_s: float, now: float) -> None:
         """Call this at regular intervals, with the slot-seconds of the responsive workers in the latest one."""
@@ -37,14 +34,8 @@ class Forecaster:
             self._used_slot_s += self._produced_slot_s - previous_s
             self._offered_slot_s += slot_s
 
-    def get_forecast(self, worker_sizes: WorkerSizes, progress_s: dict[int, float], now: float) -> Forecast | None:
+    def build_forecast(self, worker_sizes: WorkerSizes, progress_s: dict[int, float], now: float) -> Forecast | None:
         """progress_s has the elapsed time of long primary executions by vertex. Returns None if no step is known."""
-        if now >= self._expires_at:
-            self._expires_at = now + MAX_AGE_PER_TASK_S * self._parts.tasks.task_count
-            self._forecast = self._build_forecast(worker_sizes, progress_s, now) if worker_sizes else None
-        return self._forecast
-
-    def _build_forecast(self, worker_sizes: WorkerSizes, progress_s: dict[int, float], now: float) -> Forecast | None:
         parts, costs = self._parts, self._parts.costs
         if (step_durations_s := costs.presume_step_durations_s()) is None:
             return None

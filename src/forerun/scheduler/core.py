@@ -60,6 +60,7 @@ from forerun.placement.stragglers import Duplicator
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.costs import CostExchange
 from forerun.scheduler.effects import SchedulerEffects
+from forerun.scheduler.forecasts import ForecastCache
 from forerun.scheduler.handover import HandoverPlanner
 from forerun.scheduler.ownership import MIN_WORKER_COUNT, OwnershipTracker
 from forerun.scheduler.partitions import OwnedPartitions
@@ -97,6 +98,7 @@ class Scheduler:
         self._handover = HandoverPlanner()
         self._position = sorted(scheduler_names).index(name) / len(scheduler_names)
         self._peer_rotation = count()
+        self.forecasts = ForecastCache(tables, active)
         self._costs = CostExchange(self._peers, active)
         self._peer_clocks: dict[str, RemoteClock] = {}
         self._pending_claims: set[PartitionKey] = set()

@@ -1,6 +1,5 @@
 """Answers clients' read-only questions about a scheduler's state."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
@@ -11,14 +10,13 @@ from forerun.messages.status import (
     ExplainTasks,
     GetCommittedTasks,
     GetStatus,
-    PartitionStatus,
     SchedulerStatus,
     TaskExplanation,
     WorkerState,
     WorkerStatus,
     describe_confinement_errors,
 )
-from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
+from forerun.messages.worker import AUDIT, PartitionKey
 from forerun.partition.commit.groups import encode_task_bitmap
 from forerun.partition.introspection import build_partition_status, explain_task, find_live_attempt
 from forerun.placement.registry import Worker
@@ -41,7 +39,10 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
         if request.job_key in (None, key.job_key)
     ]
     if request.include_forecasts:
-        partitions = list(_add_forecasts(scheduler, partitions, now))
+        partitions = [
+            replace(each, forecast=scheduler.forecasts.get_forecast(PartitionKey(each.job_key, each.partition), now))
+            for each in partitions
+        ]
     connected = tables.registry.list_connected() if request.include_workers else []
     workers = tables.registry.workers
     return SchedulerStatus(
@@ -58,21 +59,6 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
         },
         quarantined_workers=list(tables.registry.health.quarantined),
     )
-
-
-def _add_forecasts(scheduler: Scheduler, statuses: list[PartitionStatus], now: float) -> Iterator[PartitionStatus]:
-    tables, sizes = scheduler.tables, []
-    progress_s = defaultdict[PartitionKey, dict[int, float]](dict)
-    for name, load in tables.loads.by_name.items():
-        if load.worker.is_responsive:
-            sizes.append(load.worker.size[:2])
-        for execution_id, elapsed_s in load.long_running.items():
-            if (execution := tables.executions.by_worker.get(name, {}).get(execution_id)) and execution.role == PRIMARY:
-                progress_s[execution.attempt.partition_key][execution.attempt.vertex] = elapsed_s
-    for status in statuses:
-        key = PartitionKey(status.job_key, status.partition)
-        forecaster = scheduler.partitions.active[key].reactor.forecaster
-        yield replace(status, forecast=forecaster.get_forecast(sizes, progress_s[key], now))
 
 
 def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatus:

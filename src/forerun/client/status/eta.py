@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Sequence
+from statistics import fmean
 
 from forerun.messages.status import Forecast, SchedulerStatus
 from forerun.monitoring.history import select_live_partitions
@@ -23,7 +24,7 @@ def estimate_time_left(
     failure_count = sum(status.counters.audit_failure_count for status in live.values())
     verdict_count = job.task_count - sum(each.unaudited_count for each in forecasts) + failure_count
     remaining_s = _combine_forecasts(forecasts, failure_count / (verdict_count + PRIOR_VERDICT_COUNT))
-    return remaining_s, any(each.is_uncertain for each in forecasts)
+    return max(remaining_s - fmean(each.age_s for each in forecasts), 0), any(each.is_uncertain for each in forecasts)
 
 
 def _combine_forecasts(forecasts: Sequence[Forecast], audit_failure_rate: float) -> float:
