@@ -13,6 +13,8 @@ from msgspec import msgpack
 from forerun import Job
 from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import compile_tasks
+from forerun.job.compile.parser import StepColumnBuilder
+from forerun.job.compile.steps import assign_steps
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.job.format.limits import MAX_DECLARED_STEP_COUNT, MAX_DERIVED_STEP_COUNT
 from forerun.scheduler.loading import _read_submission
@@ -88,6 +90,17 @@ def test_irregular_ids_give_few_steps_in_any_order():
     steps = read_steps(compile_lines([{"id": each} for each in ids]))
     assert len(set(steps.values())) <= MAX_DERIVED_STEP_COUNT
     assert read_steps(compile_lines([{"id": each} for each in reversed(ids)], 4)) == steps
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [([f"{word}/align" for word in WORDS], "*/align"), ([f"call/{index // 2}" for index in range(676)], "call/*")],
+)
+def test_short_last_chunk_gets_the_steps_of_the_others(names, expected):
+    builders = StepColumnBuilder(), StepColumnBuilder()
+    builders[0].add_keys(names[:-4])
+    builders[1].add_keys(names[-4:])
+    assert assign_steps([each.pack_column() for each in builders], 2).names == [expected]
 
 
 def test_declared_steps_are_never_merged():

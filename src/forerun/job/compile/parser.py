@@ -13,7 +13,7 @@ from zlib import crc32
 
 from msgspec import Struct, json, msgpack
 
-from forerun.job.compile.step_names import derive_step_names
+from forerun.job.compile.step_names import Wildcards, derive_step_names
 from forerun.job.format import limits
 from forerun.job.format.paths import (
     INPUTS_DIRECTORY,
@@ -67,6 +67,7 @@ class StepColumn(Struct):
 
     keys: bytes  # Distinct, in UTF-8; a NUL byte follows each.
     indices: bytes  # int32 index into keys, by task.
+    wildcards: Wildcards  # Those that are applied to keys.
 
 
 class StepColumnBuilder:
@@ -78,7 +79,14 @@ class StepColumnBuilder:
         self._indices.fromlist(list(map(self._key_indices.__getitem__, keys)))
 
     def pack_column(self) -> StepColumn:
-        return StepColumn("\0".join([*self._key_indices, ""]).encode(), self._indices.tobytes())
+        keys, indices, wildcards = list(self._key_indices), self._indices, Wildcards()
+        names = [key for key in keys if not key.startswith(DECLARED_STEP_PREFIX)]
+        if (shortened_names := wildcards.shorten_names(names)) != names:
+            shortened = StepColumnBuilder()
+            replacements = dict(zip(names, shortened_names, strict=True))
+            shortened.add_keys([replacements.get(key, key) for key in keys])
+            keys, indices = list(shortened._key_indices), array("i", map(shortened._indices.__getitem__, indices))
+        return StepColumn("\0".join([*keys, ""]).encode(), indices.tobytes(), wildcards)
 
 
 class ParsedChunk(Struct):

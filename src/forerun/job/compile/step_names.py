@@ -6,6 +6,10 @@ Parser processes use this module, so it does not import numpy.
 import re
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from itertools import chain
+from math import inf
+
+from msgspec import Struct
 
 from forerun.job.format.limits import MAX_DERIVED_STEP_COUNT
 
@@ -14,6 +18,24 @@ WILDCARD = "*"
 _SEPARATORS = "/._-: "
 _NUMBER = re.compile("[0-9]+")
 _SEPARATOR = re.compile(f"([{re.escape(_SEPARATORS)}])")
+
+WordPosition = tuple[int, int]  # The number of a name's words and separators, and the index of one of them.
+
+
+class Wildcards(Struct):
+    """What too many names differ in. Each chunk finds its own, so that few names reach the compiler's main process."""
+
+    patterns: set[str] = set()  # The names that match one of these lose their numbers.
+    word_positions: set[WordPosition] = set()  # If there is any, every name loses its numbers and these words.
+
+    def shorten_names(self, names: list[str]) -> list[str]:
+        """Add the wildcards that the distinct names require, and return the names with all wildcards applied."""
+        patterns = _replace_numbers(names)
+        name_counts = Counter(patterns)
+        if self.word_positions or len(name_counts) > MAX_DERIVED_STEP_COUNT:
+            return list(map(_replace_varied_words(list(name_counts), self.word_positions).__getitem__, patterns))
+        self.patterns.update(pattern for pattern, count in name_counts.items() if count > MAX_DERIVED_STEP_COUNT)
+        return [pattern if pattern in self.patterns else name for name, pattern in zip(names, patterns, strict=True)]
 
 
 def derive_step_names(ids: Sequence[str], groups: Sequence[str | None]) -> list[str]:
@@ -29,7 +51,7 @@ def derive_step_names(ids: Sequence[str], groups: Sequence[str | None]) -> list[
 
 
 def merge_step_names(names: list[str], task_counts: list[int], group_count: int) -> list[str]:
-    """Return the step of each of names, which are the distinct results of derive_step_names for a whole job."""
+    """Return the step of each of names, which are the results of Wildcards.shorten_names for a whole job."""
     patterns = _replace_numbers(names)
     if group_count > 1:
         unique_counts = Counter([pattern for pattern, count in zip(patterns, task_counts, strict=True) if count == 1])
@@ -38,8 +60,6 @@ def merge_step_names(names: list[str], task_counts: list[int], group_count: int)
             for name, pattern, count in zip(names, patterns, task_counts, strict=True)
         ]
     name_counts = Counter(dict(zip(names, patterns, strict=True)).values())
-    if len(name_counts) > MAX_DERIVED_STEP_COUNT:
-        return list(map(_replace_varied_words(list(name_counts)).__getitem__, patterns))
     step_count, merged_patterns = name_counts.total(), set()
     for pattern in sorted(name_counts, key=lambda each: (-name_counts[each], each)):
         if step_count > MAX_DERIVED_STEP_COUNT:
@@ -61,22 +81,27 @@ def _remove_group(task_id: str, group: str | None) -> str:
     return _NUMBER.sub(WILDCARD, task_id)
 
 
-def _replace_varied_words(names: list[str]) -> dict[str, str]:
-    """Map names to at most MAX_DERIVED_STEP_COUNT steps. Words are compared among names with equal word counts."""
-    rows_by_length: defaultdict[int, list[list[str]]] = defaultdict(list)
-    for row in map(_SEPARATOR.split, names):
-        rows_by_length[len(row)].append(row)
-    tables = {length: list(zip(*rows, strict=True)) for length, rows in rows_by_length.items()}
+def _replace_varied_words(names: list[str], positions: set[WordPosition]) -> dict[str, str]:
+    """Replace the words at positions, adding the most varied ones until at most MAX_DERIVED_STEP_COUNT names remain."""
+    rows_by_length: defaultdict[int, dict[str, list[str]]] = defaultdict(dict)
+    for name, row in zip(names, map(_SEPARATOR.split, names), strict=True):
+        rows_by_length[len(row)][name] = row
+    tables = {length: list(zip(*rows.values(), strict=True)) for length, rows in rows_by_length.items()}
+    word_counts = {
+        (length, index): inf if (length, index) in positions else len(set(column))
+        for length, columns in tables.items()
+        for index, column in enumerate(columns)
+    }
     step_counts = {length: len(rows) for length, rows in rows_by_length.items()}
-    for _, length, index in sorted(
-        (-len(set(column)), length, index) for length, columns in tables.items() for index, column in enumerate(columns)
-    ):
+    changed_lengths: set[int] = set()
+    for length, index in sorted(word_counts, key=lambda position: (-word_counts[position], position)):
+        if word_counts[length, index] <= MAX_DERIVED_STEP_COUNT:
+            step_counts |= {each: len(set(zip(*tables[each], strict=True))) for each in changed_lengths}
+            changed_lengths.clear()
+            if sum(step_counts.values()) <= MAX_DERIVED_STEP_COUNT:
+                steps = (map("".join, zip(*columns, strict=True)) for columns in tables.values())
+                return dict(zip(chain(*rows_by_length.values()), chain(*steps), strict=True))
         tables[length][index] = (WILDCARD,) * len(rows_by_length[length])
-        step_counts[length] = len(set(zip(*tables[length], strict=True)))
-        if sum(step_counts.values()) <= MAX_DERIVED_STEP_COUNT:
-            return {
-                "".join(row): "".join(step)
-                for length, rows in rows_by_length.items()
-                for row, step in zip(rows, zip(*tables[length], strict=True), strict=True)
-            }
+        positions.add((length, index))
+        changed_lengths.add(length)
     return dict.fromkeys(names, WILDCARD)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from forerun.errors import InvalidInputError
 from forerun.job.compile.parser import DECLARED_STEP_PREFIX, StepColumn, StepColumnBuilder
-from forerun.job.compile.step_names import derive_step_names, merge_step_names
+from forerun.job.compile.step_names import Wildcards, derive_step_names, merge_step_names
 from forerun.job.compile.strings import unpack_strings
 from forerun.job.format.codec import decode_names
 from forerun.job.format.limits import MAX_DECLARED_STEP_COUNT
@@ -36,7 +36,10 @@ def assign_steps(columns: Sequence[StepColumn], group_count: int) -> JobSteps:
         )
     keys[is_declared] = [key.removeprefix(DECLARED_STEP_PREFIX) for key in keys[is_declared]]
     task_counts = np.bincount(task_keys)[~is_declared]
-    keys[~is_declared] = merge_step_names(keys[~is_declared].tolist(), task_counts.tolist(), group_count)
+    patterns = {each for column in columns for each in column.wildcards.patterns}
+    word_positions = {each for column in columns for each in column.wildcards.word_positions}
+    names = Wildcards(patterns, word_positions).shorten_names(keys[~is_declared].tolist())
+    keys[~is_declared] = merge_step_names(names, task_counts.tolist(), group_count)
     step_indices = {name: index for index, name in enumerate(sorted(set(keys)))}
     key_steps = np.fromiter(map(step_indices.__getitem__, keys), np.uint16)
     return JobSteps(list(step_indices), key_steps.take(task_keys), bool(is_declared.any()))
