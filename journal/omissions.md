@@ -1,5 +1,7 @@
 # Omitting failed inputs
 
+The probes described below are superseded: see [Qualified domains](#qualified-domains). They run at 903259a. A lack of memory no longer omits.
+
 ## Problem
 
 In a trial with 32 samples, two truncated FASTQs blocked every cohort step. With 40,000 samples some are always bad.
@@ -66,6 +68,51 @@ omitted. Good ones were omitted in 6 jobs, all with more than 16 hosts of which 
 
 A fault that every reachable host shares, in a task without siblings, remains indistinguishable from bad data.
 
+## Qualified domains
+
+Probes asked whether any *reachable* machine differs, so they omitted a good sample whenever the machines that differ were away: the hosts
+with a newer tool during a reboot, or one of two large workers for 4 s. The rule now needs positive evidence: failures in two domains that have
+verified another task of the step. Absence can then only prevent an omission. Three limits, the fingerprints and the guessed siblings are gone.
+
+Each log entry names the domains that are new for a step, so the evidence survives failovers. A partition with undecided tasks asks the others
+four times a second. Counting the step's open tasks is not enough to end the wait, because they may descend from the undecided one, as in
+`pass1 -> pass2`, and in other partitions. Propagating a tentative "blocked" would need a way to take it back. The wait instead also ends
+when two rounds find the whole job idle. A wrong answer fails a task without omitting it.
+
+The rule is weaker than the probes for a step of one task: its three attempts reach six domains, where probes reached at least eight. With 12 of 14
+hosts broken, such a task is now omitted in the simulator. Reused results qualify nothing, because their hosts may have changed since.
+
+## The cost of a typo
+
+Executions of a step of 500 tasks that all fail, on 40 simulated workers. The correct step takes 1,000.
+
+| Version | On verified inputs | On unverified inputs |
+| --- | --- | --- |
+| Probes | 9,779 | 10,430 |
+| Errors are held, and two tasks are retried | 1,163 | 1,244 |
+| Placement also treats a held error like a result | 1,008 | 1,008 |
+
+An error used to be repeated elsewhere at once, and one on unverified inputs was discarded even if those inputs then passed. It now waits for its
+partner and for the inputs' audits. The surplus in the second row came from recalled primaries, whose new dispatch requested the failed audit again.
+
+| Retries while no task of the step is verified | Outcome |
+| --- | --- |
+| Fail the remaining tasks without running them | Rejected: the first hundred samples may be the bad ones. |
+| None | Rejected: two broken hosts would fail a small step. |
+| The first task to fail | With one truly bad sample first, and 12 of 14 hosts broken, the good samples failed too. |
+| The first and the last | Chosen. It costs 8 executions for each partition. |
+
+All tasks of such a step now fail at one moment, so log entries needed a bound on the bytes of their failures.
+
+Waiting for the partner made each disputed attempt as long as a success, and twelve of them exceeded a test's 120 s. A result now stays
+while the other role is repeated. It is still audited.
+
+## Lists in the builder
+
+`paste {names:file} <(cat {counts})` shifted every count after an omitted one. Shrinking both lists needs a guess that they are parallel, and a
+wrong guess drops a region silently. The builder refuses instead. Refusing every second list would break joins over regions, so it refuses one of
+equal length, or one that names every sample. Names written into the script's own text, or into an external file, are not seen.
+
 ## Retry
 
 The partition of an omitted input must know, before it launches anything in the next run, that a consumer in another
@@ -82,4 +129,4 @@ Only the omitted inputs stay failed. Their failed ancestors run again, because a
 ## Checks
 
 The simulator derives each attempt's inputs from the omissions in the sink, and checks those against the whole graph.
-Seven seeded bugs in `experiments/mutations` cover this design.
+Eight seeded bugs in `experiments/mutations` cover this design.

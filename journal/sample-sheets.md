@@ -36,3 +36,12 @@ All are refused now. A repeated lane is accepted only if a flowcell or run colum
 the paths differ was rejected, because a mistyped sample name looks exactly like that.
 
 Not detected: a one-word subheading, and ids that differ only in case, which stay two samples.
+
+## Listing what may differ
+
+A list of columns that must agree missed `patientName` and `replicate`, and would miss the next name too. Rows without a lane, flowcell
+or library now merge only if they differ in nothing but listed columns. Rows with one still rely on names, because dates, yields and
+barcodes legitimately differ between lanes. `constant_columns` used to replace the default names, so adding one check removed the check of
+the patient; it now only adds.
+
+Three sheets were rewritten in 175 ways. None merged two samples. Three changed a lane's id, as `1.0` for `1` does, because ids stay text.

@@ -258,6 +258,17 @@ def test_typo_runs_twice_per_task_apart_from_the_retries_of_two_tasks(worker_cou
     assert sum_counter(job, "execution_count") == 2 * 200 + 8
 
 
+def test_failures_of_a_whole_step_are_logged_in_bounded_entries(monkeypatch):
+    monkeypatch.setattr("forerun.partition.commit.pipeline.MAX_BATCH_FILES", 8)
+    cluster = start_cluster()
+    job = cluster.submit_job([make_command(f"s{index}", [], Program(Behavior.ALWAYS_FAILS)) for index in range(50)])
+
+    finish_job(cluster, job, "failed")
+
+    assert len(job.get_failures()) == 50
+    assert max(len(batch.failures) for batch in job.logs[0]) <= 8
+
+
 def test_host_that_never_returns_does_not_prevent_an_omission():
     cluster = start_cluster(tick_interval_s=0.1)
     cluster.kill_node("worker-3")

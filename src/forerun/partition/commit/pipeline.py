@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from msgspec import msgpack
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -167,6 +168,8 @@ class CommitPipeline:
         vertices = np.fromiter([attempt.vertex for attempt in attempts], np.int32)
         self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
         values, published = self._select_logged_values(attempts, vertices)
+        failure_count = _count_fitting_failures(self._failures)
+        self._failures, later_failures = self._failures[:failure_count], self._failures[failure_count:]
         if attempts or self._failures:
             self._committed_at = self._instructions.get_wall_time()
         self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
@@ -175,8 +178,8 @@ class CommitPipeline:
             command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
         )
         self._logged_attempts = attempts + self._superseded
-        self._failures, self._superseded, self._adopted_ids = [], [], None
-        self._is_urgent = bool(self._verified) and len(attempts) < MAX_BATCH_TASKS
+        self._failures, self._superseded, self._adopted_ids = later_failures, [], None
+        self._is_urgent = bool(later_failures or (self._verified and len(attempts) < MAX_BATCH_TASKS))
         self._has_exports = self._has_exports and bool(self._verified)
         if batch.omitted_inputs:
             self._omitting_entries = [*self._omitting_entries, self._log_length]
@@ -318,6 +321,16 @@ class CommitPipeline:
         """Block or release the consumers of failed and blocked tasks, given as task index -> is_omissible."""
         losses = {self._tasks.get_vertex(task): is_omissible for task, is_omissible in lost_tasks.items()}
         self._failures += self._omissions.propagate_losses(losses)
+
+
+def _count_fitting_failures(failures: list[TaskFailure]) -> int:
+    """Return the length of the prefix that fits an entry. All tasks of a step can fail at once."""
+    byte_count = 0
+    for index, failure in enumerate(failures):
+        if byte_count >= MAX_BATCH_FILES * BYTES_PER_FILE:
+            return index
+        byte_count += len(msgpack.encode(failure))
+    return len(failures)
 
 
 def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:

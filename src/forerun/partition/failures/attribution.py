@@ -8,7 +8,7 @@ while the other tasks of its step can still qualify domains.
 from collections import defaultdict
 from collections.abc import Iterator
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from forerun.costs.estimates import CostEstimates
 from forerun.lineage.tasks import FAILED, TaskTable
@@ -21,6 +21,8 @@ from forerun.partition.state.steps import Step, StepTable
 from forerun.sink.records import TaskFailure
 
 MAX_REASON_LENGTH = 300
+
+_WorkerLists = tuple[list[CapableWorker], list[CapableWorker]]
 
 
 class FailureAttribution:
@@ -45,7 +47,7 @@ class FailureAttribution:
         # Until a task of a step is verified, only the first and the last of its tasks to fail are retried.
         self._first_failed_vertices: dict[Step, int] = {}
         self._last_failed_vertices: dict[Step, int] = {}
-        self._capable_workers: dict[tuple[int, int, tuple[str, ...]], list[CapableWorker]] = {}  # Within one event.
+        self._capable_workers: dict[tuple[object, ...], _WorkerLists] = {}  # By requirements, within one call.
 
     def add_failure(self, vertex: int, failure: TaskFailure) -> None:
         """Take a task whose attempt has failed in two domains and is superseded. A FAILED one does not run again."""
@@ -95,22 +97,24 @@ class FailureAttribution:
             is_omissible = len(history.conclusive_domains & qualified) > 1 and (can_run or step.is_reproducible)
             return self._fail_task(vertex, replace(failure, is_omissible=is_omissible))
         elif can_run and qualified and history.has_extra_attempts:
-            workers, untried = self._list_capable_workers(vertex), qualified - history.failed_domains
-            targets = [each for each in workers if each.site.domain in untried]
+            workers, qualified_workers = self._list_capable_workers(vertex, qualified)
+            targets = [each for each in qualified_workers if each.site.domain not in history.failed_domains]
             if any(each.is_usable for each in targets):
                 history.avoid_sites([each.site for each in workers if each.site.domain not in qualified])
                 return True
-            if any(each.absence_s <= self._estimate_attempt_s(vertex) for each in targets):
+            if targets and min(each.absence_s for each in targets) <= self._estimate_attempt_s(vertex):
                 return False
         if is_step_exhausted and history.conclusive_domains:
             reason = f"fewer than two of them have verified another task of step {step.name!r}"
             failure = _add_hint(failure, history, reason)
         return is_step_exhausted and self._fail_task(vertex, failure)
 
-    def _list_capable_workers(self, vertex: int) -> list[CapableWorker]:
+    def _list_capable_workers(self, vertex: int, qualified: set[str]) -> _WorkerLists:
+        """Return the workers that are large enough for the task, and those of them in qualified domains."""
         requirements = self._attempts.build_requirements(vertex)
-        if (key := (requirements.cpus, requirements.memory_mb, requirements.mounts)) not in self._capable_workers:
-            self._capable_workers[key] = self._instructions.list_capable_workers(requirements)
+        if (key := astuple(requirements)) not in self._capable_workers:
+            workers = self._instructions.list_capable_workers(requirements)
+            self._capable_workers[key] = workers, [each for each in workers if each.site.domain in qualified]
         return self._capable_workers[key]
 
     def _estimate_attempt_s(self, vertex: int) -> float:
