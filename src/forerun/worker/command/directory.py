@@ -1,11 +1,16 @@
 """Creates and deletes scratch directories."""
 
+import fcntl
 import os
+import struct
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
 from forerun.worker.command.launcher.trees import remove_directory
+
+_FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_TOPDIR_FL = 0x8008_6601, 0x4008_6602, 0x2_0000
+_FLAGS = struct.Struct("I")
 
 
 def create_scratch_root(path: Path) -> None:
@@ -15,6 +20,18 @@ def create_scratch_root(path: Path) -> None:
         path.mkdir()
         path.chmod(0o700)
         os.removexattr(path, "system.posix_acl_default")
+    with suppress(OSError):
+        _spread_subdirectories(path)
+
+
+def _spread_subdirectories(path: Path) -> None:
+    """Like `chattr +T`. Otherwise ext4 allocates the inodes of all executions in one block group."""
+    fd = os.open(path, os.O_RDONLY)
+    try:
+        (flags,) = _FLAGS.unpack(fcntl.ioctl(fd, _FS_IOC_GETFLAGS, _FLAGS.pack(0)))
+        fcntl.ioctl(fd, _FS_IOC_SETFLAGS, _FLAGS.pack(flags | _FS_TOPDIR_FL))
+    finally:
+        os.close(fd)
 
 
 def remove_tree(*paths: Path) -> None:
