@@ -127,7 +127,7 @@ def test_supervisor_that_waits_for_staging_holds_no_permit(start_launcher):
 
 
 def wait_for_supervisors(harness, worker):
-    bubblewrap = psutil.Process(worker.executor._command_runner._confined_launcher._process._process.pid)
+    bubblewrap = psutil.Process(worker.executor._command_runner._confined_launcher._processes[0]._process.pid)
     harness.wait_until(lambda: len(bubblewrap.children(recursive=True)) == 1)
 
 
@@ -175,3 +175,10 @@ def test_nested_namespaces_work_and_reach_no_mount_of_the_host(worker):
         test "$(ls -A /..)" = "$(ls -A /)" && test -d /../forerun
     '"""
     assert worker.read_stdout(command).split() == ["mounted", "locked", "refused"]
+
+
+def test_busy_launcher_gets_a_peer(harness, worker, monkeypatch):
+    monkeypatch.setattr("forerun.worker.command.process.MAX_SUPERVISORS_PER_LAUNCHER", 1)
+    with harness.pause_command(worker, "readlink /proc/self/ns/user > out") as task:
+        (namespace,) = {worker.read_stdout("readlink /proc/self/ns/user") for _ in range(3)}
+    assert worker.read_file(task.result().output.files[0]).decode() != namespace

@@ -70,7 +70,7 @@ class BlobFiles(BlobDirectory):
         change_times = {}
         for digest in self.list_digests():
             try:
-                status = os.stat(self.get_path(digest))
+                status = self._read_status(digest)
             except OSError:
                 self.delete_blob(digest)
                 continue
@@ -86,7 +86,7 @@ class BlobFiles(BlobDirectory):
         """Index a new copy for each of digests that has a file, which was just hashed."""
         for digest in digests:
             with suppress(FileNotFoundError):
-                status = os.stat(self.get_path(digest))
+                status = self._read_status(digest)
                 self._replace_copy(
                     digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, time.monotonic())
                 )
@@ -164,9 +164,12 @@ class BlobFiles(BlobDirectory):
         self._lent_paths.pop(digest, None)
         self.register_files([digest])
 
+    def _read_status(self, digest: bytes) -> os.stat_result:
+        return os.stat(f"{self.root}/{digest.hex()}")  # Building a Path takes longer than the call.
+
     def _has_metadata(self, digest: bytes, copy: BlobCopy) -> bool:
         try:
-            status = os.stat(self.get_path(digest))
+            status = self._read_status(digest)
         except OSError:
             return False
         is_current = self._copies.get(digest) is copy

@@ -32,6 +32,8 @@ from forerun.worker.command.launcher.protocol import (
 
 # A worker without commands keeps no second Python process and no copy of /etc in memory.
 LAUNCHER_IDLE_TIMEOUT_S = 30.0
+# A launcher forks about 400 supervisors a second, so a worker with many slots has several.
+MAX_SUPERVISORS_PER_LAUNCHER = 96
 
 _EXIT_TIMEOUT_S = 10
 _FULL_QUEUE_DELAY_S = 0.01
@@ -55,8 +57,7 @@ def build_launcher_command() -> list[str]:
 
 
 def _build_launcher_environment() -> dict[str, str]:
-    # Without these two, each supervisor would resolve symbols again and create an arena for its second thread.
-    environment = {"LD_BIND_NOW": "1", "MALLOC_ARENA_MAX": "1"}
+    environment = {"LD_BIND_NOW": "1"}  # Otherwise each supervisor would resolve symbols again.
     return environment | {name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"}
 
 
@@ -114,11 +115,11 @@ class SupervisorConnection:
 
 
 class Launcher:
-    """Keeps a launcher process running while it is in use. build_command may block."""
+    """Keeps launcher processes running while they are in use. build_command may block."""
 
     def __init__(self, build_command: Callable[[], list[str]]) -> None:
         self._build_command = build_command
-        self._process: _LauncherProcess | None = None
+        self._processes: list[_LauncherProcess] = []
         # A replaced process stays here, and keeps running, until its last command has ended.
         self._connection_counts: Counter[_LauncherProcess] = Counter()
         self._lock = asyncio.Lock()
@@ -153,40 +154,43 @@ class Launcher:
 
     def request_refresh(self) -> None:
         """Make the next command see the host's current /etc."""
-        if self._process is not None:
-            self._process.request_refresh()
+        for process in self._processes:
+            process.request_refresh()
 
     def stop_if_idle(self) -> None:
-        if self._process is not None and not self._connection_counts[self._process] and not self._lock.locked():
-            self._retire_process()
+        if not self._lock.locked():
+            self._retire_processes([each for each in self._processes if not self._connection_counts[each]])
 
     async def close(self) -> None:
-        self._retire_process()
+        self._retire_processes(self._processes.copy())
         await self._stop_tasks.wait_for_tasks()
 
     async def _pass_descriptors(self, fds: list[int]) -> "_LauncherProcess":
         """A failed start is not cached, so a repaired host needs no restart of the worker."""
+        counts = self._connection_counts
         async with self._lock:
-            if (process := self._process) is not None and not process.has_outdated_mounts():
-                with suppress(ConnectionError):  # The launcher was killed.
-                    await process.pass_descriptors(fds)
-                    return process
-            self._retire_process()
-            process = await run_blocking(self._start_process, await asyncio.to_thread(self._build_command))
-            await process.pass_descriptors(fds)
-            return process
+            while process := min(self._processes, key=counts.__getitem__, default=None):
+                if counts[process] >= MAX_SUPERVISORS_PER_LAUNCHER:
+                    break
+                if not process.has_outdated_mounts():
+                    with suppress(ConnectionError):  # The launcher was killed.
+                        await process.pass_descriptors(fds)
+                        return process
+                self._retire_processes([process])
+            await run_blocking(self._start_process, await asyncio.to_thread(self._build_command))
+            await self._processes[-1].pass_descriptors(fds)
+            return self._processes[-1]
 
-    def _start_process(self, command: list[str]) -> "_LauncherProcess":
-        self._process = process = _LauncherProcess(command)  # Assigned here, because a cancelled caller gets no result.
-        return process
+    def _start_process(self, command: list[str]) -> None:
+        self._processes.append(_LauncherProcess(command))  # Added here, because a cancelled caller gets no result.
 
-    def _retire_process(self) -> None:
-        process, self._process = self._process, None
-        if process is not None:
+    def _retire_processes(self, processes: list["_LauncherProcess"]) -> None:
+        for process in processes:
+            self._processes.remove(process)
             self._stop_if_replaced(process)
 
     def _stop_if_replaced(self, process: "_LauncherProcess") -> None:
-        if process is not self._process and not self._connection_counts[process]:
+        if process not in self._processes and not self._connection_counts[process]:
             del self._connection_counts[process]
             self._stop_tasks.start_task(run_blocking(process.stop))
 
