@@ -1,6 +1,7 @@
 """Measure what one execution of a command costs a worker, without a cluster.
 
 Everything runs on one core, so the time per execution is its CPU time, with the kernel's share on that core.
+FORERUN_STAGING selects the staging method, and TMPDIR the filesystem.
 """
 
 import argparse
@@ -28,6 +29,9 @@ FILE_COUNT = 5000  # Of the external directory.
 SCRIPTS = {
     "empty": "echo 1 > out",
     "input": "read -r line < inputs/source/out; echo $line > out",
+    "large": "read -r line < inputs/source/out; echo $line > out",
+    "large_read": "cat inputs/source/out > /dev/null; echo 1 > out",
+    "large_touched": "touch inputs/source/out; echo 1 > out",
     "stored": "read -r line < data/000001; echo $line > out",
     "in_place": "read -r line < data/000001; echo $line > out",
 }
@@ -61,12 +65,13 @@ async def measure_case(root: Path, case: str, duration_s: float) -> str:
     await executor.close()
     directories = [create_directory(root, FILE_COUNT, case == "in_place")] if case in ("stored", "in_place") else []
     await (executor := Executor(config, node)).start()
-    source = await executor.run_request(create_request("source", "seq 150000 > out", [], []))
+    size = 100_000_000 if case.startswith("large") else 1_000_000 * (case == "input")
+    source = await executor.run_request(create_request("source", f"head -c {size} < <(yes 1) > out", [], []))
     durations: list[float] = []
     while len(durations) < 3 or sum(durations[1:]) < duration_s:
         started_at = time.perf_counter()
         result = await executor.run_request(
-            create_request(case, SCRIPTS[case], [source.output] * (case == "input"), directories)
+            create_request(case, SCRIPTS[case], [source.output] * bool(size), directories)
         )
         durations.append(time.perf_counter() - started_at)
         assert isinstance(result.output, FileSet) and result.output.files[0].data == b"1\n"
