@@ -1,5 +1,8 @@
 """A worker resolves the manifests of external directories."""
 
+import os
+import subprocess
+
 import pytest
 
 from forerun.messages.worker import ErrorKind
@@ -36,3 +39,16 @@ def test_missing_manifest_is_an_unavailable_input(worker, tmp_path):
     with pytest.raises(ExecutionError) as caught:
         worker.run(create_request(compile_listing_task(tmp_path / "job")[1]))
     assert caught.value.kind == ErrorKind.INPUT_UNAVAILABLE
+
+
+def test_directory_of_many_files_and_a_large_one_keeps_every_time(harness, worker, tmp_path, method):
+    write_directory(tmp_path / "job/d", 300)
+    (tmp_path / "job/d/sub/large").write_bytes(bytes(5 << 20))
+    os.utime(tmp_path / "job/d/sub", (7, 7))
+    job = compile_commands(tmp_path / "job", {"d": {"path": "d", "in_place": True}}, outputs=["out"])
+    for data in job.blobs.values():
+        harness.store_file("", data)
+    spec = decode_tasks(job)["t0"].spec
+    spec.command = "find d -printf '%p %y %T@\\n' | LC_ALL=C sort > out"
+    subprocess.run(spec.command, shell=True, cwd=tmp_path / "job", check=True)
+    assert worker.read_file(worker.run(create_request(spec)).output.files[0]) == (tmp_path / "job/out").read_bytes()

@@ -48,6 +48,8 @@ class DirectoryLayout:
         self.root = files[0]
         self.latest_mtime_ns = max(file.mtime_ns for file in files)
         self.large_files = [file for file in files if file.is_large]
+        parent_names = {name for file in self.large_files for name in iterate_ancestors(file.name)}
+        self.large_parents = [file for file in files if file.name in parent_names]
         self.other_files = [file for file in files if not file.is_large]
         self.has_many_files = sum(file.size + _INODE_COST_BYTES for file in self.other_files) >= MIN_SHARED_BYTES
         self.large_sources = [file for file in manifest.files if file.size >= MIN_SHARED_BYTES]

@@ -46,8 +46,8 @@ HoldFiles = Callable[[ExecutionRequest, list[ExternalFile]], AbstractAsyncContex
 class StagingMethod(StrEnum):
     """In order of preference."""
 
-    REFLINK = "reflink"  # The root is an overlay over the image. Large files are reflinks in its upper directory.
-    OVERLAY = "overlay"  # Likewise, but large inputs are lower layers.
+    REFLINK = "reflink"  # Images and directories of many files are layers of an overlay. Large files are reflinks.
+    OVERLAY = "overlay"  # Likewise, but large files are layers too.
     COPY = "copy"  # The root is a plain directory, with a copy or a reflink of each file.
 
     @property
@@ -55,7 +55,7 @@ class StagingMethod(StrEnum):
         return self is not StagingMethod.COPY
 
     def shares_small_files(self, layout: DirectoryLayout) -> bool:
-        return self is StagingMethod.OVERLAY and layout.has_many_files
+        return self.has_overlay and layout.has_many_files
 
     def list_sources(self, layout: DirectoryLayout) -> list[ExternalFile]:
         """Return the blobs that an execution must hold for a directory. A shared tree needs the small ones once."""
@@ -164,7 +164,7 @@ def _divide_files(
     files: list[StagedFile], layouts: list[DirectoryLayout], method: StagingMethod
 ) -> tuple[list[StagedFile], list[_Layer]]:
     """Return what is private to the execution, parents first, and the layers that it shares, from the top."""
-    if method is not StagingMethod.OVERLAY:
+    if not method.has_overlay:
         return add_parents(chain(files, *(each.other_files + each.large_files for each in layouts))), []
     layers = []
     for layout in layouts:
@@ -173,12 +173,16 @@ def _divide_files(
             layers.append(_Layer(layout.directory, layout.other_files, [layout.directory.digest], layout.small_sources))
         else:
             files += layout.other_files
-        if layout.large_files:
+        if method is StagingMethod.REFLINK:
+            files += layout.large_files + layout.large_parents
+        elif layout.large_files:
+            files += layout.large_parents
             digests = [file.digest for file in layout.large_files]
             layers.append(_Layer((layout.directory, "large"), layout.large_files, digests, []))
-    large_files = sorted((file for file in files if file.is_large), key=lambda file: -file.size)
-    layers += [_Layer(file, [file], [file.digest], []) for file in large_files]
+    shared_files = {file for file in files if file.is_large and method is StagingMethod.OVERLAY}
+    for file in sorted(shared_files, key=lambda file: (-file.size, file.name)):
+        layers.append(_Layer(file, [file], [file.digest], []))
     if len(layers) > MAX_LAYER_COUNT:
         keys, *columns = zip(*layers[MAX_LAYER_COUNT - 1 :], strict=True)
         layers[MAX_LAYER_COUNT - 1 :] = [_Layer(keys, *(list(chain.from_iterable(each)) for each in columns))]
-    return [file for file in add_parents(files) if not file.is_large], layers
+    return [file for file in add_parents(files) if file not in shared_files], layers
