@@ -39,7 +39,7 @@ def create_tar(entries):
 
 @cache
 def create_base_layer():
-    programs = [shutil.which(name) for name in ("bash", "cat", "ls")]
+    programs = [shutil.which(name) for name in ("bash", "cat", "ls", "mkdir")]
     libraries = set(re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", *programs], text=True)))
     entries = {f"usr/bin/{Path(path).name}": Path(path).read_bytes() for path in programs}
     return create_tar(entries | {"bin": "/usr/bin"} | {path[1:]: Path(path).read_bytes() for path in sorted(libraries)})

@@ -3,6 +3,7 @@
 import argparse
 import csv
 import gzip
+import json
 from pathlib import Path
 from random import Random
 
@@ -63,6 +64,7 @@ def main() -> None:
 
     genome = {name: "".join(random.choices("ACGT", k=length)) for name, length in CHROMOSOME_LENGTHS.items()}
     (directory / "genome.fa").write_text("".join(f">{name}\n{sequence}\n" for name, sequence in genome.items()))
+    lanes: dict[str, list[dict[str, str]]] = {}
     with open(directory / "samples.csv", "w") as sheet_file, open(directory / "truth.tsv", "w") as truth_file:
         sheet = csv.writer(sheet_file, lineterminator="\n")
         sheet.writerow(["sample", "lane", "fastq_1", "fastq_2"])
@@ -76,6 +78,11 @@ def main() -> None:
                 names = [f"{sample}_L{lane}_R{mate}.fastq.gz" for mate in (1, 2)]
                 write_reads(random, haplotypes, COVERAGE / lane_count, lane, [directory / name for name in names])
                 sheet.writerow([sample, lane, *names])
+                paths = {f"fastq_{mate}": str(directory / name) for mate, name in enumerate(names, 1)}
+                lanes.setdefault(sample, []).append({"id": str(lane), **paths})
+    samples = [{"name": name, "lanes": each} for name, each in lanes.items()]
+    inputs = {"variant_calling.genome": str(directory / "genome.fa"), "variant_calling.samples": samples}
+    (directory / "inputs.json").write_text(json.dumps(inputs, indent=2))
 
 
 if __name__ == "__main__":

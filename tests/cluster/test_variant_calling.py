@@ -1,10 +1,12 @@
 """examples/variant-calling with real bwa, samtools and bcftools."""
 
+import json
 import subprocess
 import sys
 from pathlib import Path
 
 from forerun import Client, verify_ledger
+from forerun.wdl import run_wdl
 from tests.harness.programs import require_programs
 from tests.harness.support import wait_until
 
@@ -24,6 +26,11 @@ def write_job(data, job_file, *options):
 
 def read_tree(root):
     return {path.relative_to(root): path.read_bytes() for path in root.rglob("*") if path.is_file()}
+
+
+def list_variants(vcf):
+    line_format = r"[%SAMPLE\t%CHROM\t%POS\t%ALT\n]"
+    return sorted(run_program("bcftools", "query", "-i", 'GT="alt"', "-f", line_format, vcf).splitlines())
 
 
 def has_resumed_after_rollback(report):
@@ -49,11 +56,19 @@ def test_results_equal_a_sequential_run_despite_a_corrupt_index_and_a_killed_wor
     assert report.state == "succeeded", report.failures
     assert index.id == "index" and index.attempt >= 2
     assert read_tree(tmp_path / "results") == read_tree(tmp_path / "expected")
-    line_format = r"[%SAMPLE\t%CHROM\t%POS\t%ALT\n]"
-    calls = run_program(
-        "bcftools", "query", "-i", 'GT="alt"', "-f", line_format, tmp_path / "results/cohort/cohort.vcf"
+    assert list_variants(tmp_path / "results/cohort/cohort.vcf") == sorted(
+        (data / "truth.tsv").read_text().splitlines()
     )
-    assert sorted(calls.splitlines()) == sorted((data / "truth.tsv").read_text().splitlines())
+
+
+def test_wdl_version_finds_the_true_variants(client, tmp_path):
+    run_program(sys.executable, EXAMPLE / "simulate.py", data := tmp_path / "data")
+
+    result = run_wdl(EXAMPLE / "pipeline.wdl", json.loads((data / "inputs.json").read_text()), tmp_path, client=client)
+
+    expected = sorted((data / "truth.tsv").read_text().splitlines())
+    assert list_variants(result.outputs["variant_calling.cohort_vcf"]) == expected
+    assert set(client.iterate_released_groups(result.job_ids[1])) == {"007", "NA 12878", "child"}
 
 
 def test_second_night_runs_only_the_repaired_lane_the_late_sample_and_their_descendants(client, tmp_path):

@@ -24,7 +24,7 @@ LAYERS = [
     ["scheduler", "cluster.readiness"],
     ["cluster.local"],
     ["client"],
-    ["dashboard"],
+    ["dashboard", "wdl"],
     ["cli"],
     ["__init__", "__main__"],
 ]

@@ -12,7 +12,9 @@ from forerun.cli.options import (
     GroupOption,
     JobFileArgument,
     JobIdArgument,
+    PriorityOption,
     ReportOption,
+    ReuseOption,
     SpeculationOption,
     Switch,
     reject_nan,
@@ -35,11 +37,8 @@ def submit_job(
     cluster: ClusterOption,
     job_id: Annotated[str | None, typer.Option(metavar="ID", help="Makes the command safe to repeat.")] = None,
     speculation: SpeculationOption = Switch.ON,
-    priority: Annotated[int, typer.Option(metavar="N", help="A job with a higher priority gets free slots first.")] = 0,
-    reuse: Annotated[
-        list[str] | None,
-        typer.Option(metavar="JOB_ID", help="Take over that job's identical results. May be repeated."),
-    ] = None,
+    priority: PriorityOption = 0,
+    reuse: ReuseOption = None,
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Print how many tasks would run and why, and submit nothing.")
     ] = False,

@@ -22,6 +22,7 @@ COMMANDS = {
     "status": ("forerun.cli.status:show_status", "Show the cluster, a job or a sample."),
     "dashboard": ("forerun.cli.dashboard:serve_dashboard", "Serve a live page about the cluster."),
     "results": ("forerun.cli.results:export_results", "Export a job's ledger and files."),
+    "wdl": ("forerun.cli.wdl:run_workflow", "Run a WDL workflow."),
     "logs": ("forerun.cli.logs:show_logs", "Show a task's stdout and stderr."),
     "cancel": ("forerun.cli.jobs:cancel_job", "Stop a job."),
     "retry": ("forerun.cli.jobs:retry_job", "Resume a failed or cancelled job."),

@@ -28,6 +28,10 @@ ClusterOption = Annotated[
     Path, typer.Option(metavar="DIR", envvar="FORERUN_CLUSTER", help="A cluster directory or a connection file.")
 ]
 SpeculationOption = Annotated[Switch, typer.Option(help="With off, a task starts only when its inputs are verified.")]
+PriorityOption = Annotated[int, typer.Option(metavar="N", help="A job with a higher priority gets free slots first.")]
+ReuseOption = Annotated[
+    list[str] | None, typer.Option(metavar="JOB_ID", help="Take over that job's identical results. May be repeated.")
+]
 ReportOption = Annotated[Path | None, typer.Option("--report", metavar="FILE", help="Write the report as JSON.")]
 LedgerOption = Annotated[Path | None, typer.Option(metavar="FILE", help="Write one JSON line per commit record.")]
 OutputDirectoryOption = Annotated[

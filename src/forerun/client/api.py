@@ -20,6 +20,7 @@ from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_commits
 from forerun.client.reading.index import JobIndex
+from forerun.client.reading.listings import read_file_sets
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.status.cluster import ClusterStatus
 from forerun.client.status.explain import Explanation, explain_task
@@ -34,7 +35,7 @@ from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.job.format.spec import SourceTask
 from forerun.messages.early_start import StartSources
-from forerun.outputs import OutputFile, create_directory_entry
+from forerun.outputs import FileSet, OutputFile, create_directory_entry
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
 
@@ -114,7 +115,7 @@ class Client:
         async def create_monitor() -> ClusterMonitor:
             return ClusterMonitor(config)
 
-        self._scheduler_count = len(config.schedulers)
+        self.scheduler_count = len(config.schedulers)
         self._local_size: ClusterSize | None = None  # Set by start_local_cluster.
         self._index: JobIndex | None = None  # Of the job whose tasks or groups were requested last.
         self._loop = LoopThread()
@@ -188,7 +189,7 @@ class Client:
     def preview_reuse(self, job: "Job | StrPath | PreparedJob", reuse: str | Sequence[str]) -> ReusePreview:
         """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
         with self._start_planning(reuse) as plan_job:
-            prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self._scheduler_count)
+            prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count)
             return plan_job(prepared.compiled)[1]
 
     def _prepare_submission(
@@ -210,7 +211,7 @@ class Client:
         listeners = Listeners(
             lambda *file: self._loop.start(uploader.upload_file(*file)), start_sources if starts_early else None
         )
-        return prepare_job(job, self._scheduler_count, listeners), uploader.upload_key
+        return prepare_job(job, self.scheduler_count, listeners), uploader.upload_key
 
     def _start_planning(self, reuse: str | Sequence[str]) -> AbstractContextManager["Planner"]:
         from forerun.client.reuse.submission import start_planning
@@ -286,6 +287,10 @@ class Client:
             for entry in commits.entries:
                 files = commits.published_files.get(entry.id, ())
                 yield Result(entry, {file.path: file for file in files if not file.is_directory}, self, job)
+
+    def list_outputs(self, job_id: str) -> dict[str, FileSet]:
+        """Return the names, sizes and digests of each committed command's files, published or not, by task id."""
+        return self._loop.run(read_file_sets(self._sink, self._get_job(job_id)))
 
     def read_file(self, file: OutputFile) -> bytes:
         """Return the checked content of one of a Result's files."""

@@ -1,6 +1,7 @@
 """Output patterns. They match as in bash with globstar: no wildcard matches "/" or the dot that starts a name."""
 
 from fnmatch import fnmatchcase
+from functools import reduce
 
 # The indices of the pattern segments that the next path segment may match. Empty if no longer path can match.
 MatchState = frozenset[int]
@@ -28,6 +29,9 @@ class PathPattern:
 
     def is_complete(self, state: MatchState) -> bool:
         return len(self._segments) in state
+
+    def matches(self, path: str) -> bool:
+        return self.is_complete(reduce(self.match_segment, path.split("/"), self.initial_state))
 
     def may_overlap(self, path: str) -> bool:
         """Return whether a match can be path, contain it or lie below it."""

@@ -1,0 +1,5 @@
+"""Runs WDL workflows as a series of jobs. docs/wdl.md is the manual, and journal/wdl.md gives the reasons."""
+
+from forerun.wdl.run import WdlResult, run_wdl
+
+__all__ = ["WdlResult", "run_wdl"]

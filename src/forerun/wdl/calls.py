@@ -1,0 +1,173 @@
+"""Turns one call of a WDL task into a line of a job file, and evaluates its outputs."""
+
+import json
+import math
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from WDL import Expr, Tree, Value
+
+from forerun.wdl.evaluation import Evaluator, iterate_nodes
+from forerun.wdl.kept_files import list_inspected_outputs, list_named_outputs
+from forerun.wdl.paths import STATUS_PATH, WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.runtime import USED_KEYS, Runtime, parse_runtime
+from forerun.wdl.script import render_script
+from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
+from forerun.wdl.values import (
+    PartialValue,
+    PendingError,
+    Unknown,
+    has_optional_paths,
+    has_paths,
+    require_value,
+    rewrite_paths,
+)
+
+TaskLine = dict[str, Any]
+
+MIN_MEMORY_MB = 256  # WDL's memory is a reservation, whereas memory_mb is also a limit.
+DEFAULT_TASK_MEMORY_BYTES = 2 << 30  # The specification's value of task.memory.
+
+
+@dataclass(frozen=True)
+class CallOptions:
+    fetch_image: Callable[[str], Path] | None = None  # None selects the hosts' programs.
+    postprocess: Mapping[str, str] = field(default_factory=dict)  # Scripts by the name of a WDL task.
+    max_size: tuple[int, int] | None = None  # The cpus and memory_mb to which larger requests are reduced.
+    in_place_paths: Callable[[str], bool] = lambda path: False
+
+
+class TaskCall:
+    """The constructor raises PendingError unless the line is known. The line never depends on the call's own result."""
+
+    def __init__(
+        self,
+        evaluator: Evaluator,
+        options: CallOptions,
+        task: Tree.Task,
+        task_id: str,
+        inputs: Mapping[str, PartialValue],
+    ) -> None:
+        self._evaluator, self._task = evaluator, task
+        self._scope = scope = TaskScope(evaluator, task, task_id, inputs)
+        environment = self._evaluate_declarations()
+        self._runtime = runtime = self._evaluate_runtime(inputs, options)
+        self._set_task_value()
+        command = require_value(evaluator.evaluate(task.command, scope)).value
+        input_paths, external_files = list(scope.input_paths), dict(scope.external_files)
+        scope.start_outputs()
+        self._named_outputs: dict[str, list[CallOutput]] = {}
+        with evaluator.files.hide_result(task_id):
+            kept = self._find_kept_outputs()
+        kept_paths = {output.path for output in kept}
+        postprocess = options.postprocess.get(task.name)
+        self.line: TaskLine = {
+            "id": task_id,
+            "inputs": list({output.task_id: None for output in map(parse_output_path, input_paths) if output}),
+            "command": render_script(command, input_paths, kept_paths, runtime.return_codes, postprocess),
+            "outputs": format_outputs(kept),
+            "files": {
+                name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
+                for name, path in external_files.items()
+            },
+            "environment": environment,
+            "cpus": runtime.cpus,
+        }
+        if runtime.memory_bytes:
+            self.line["memory_mb"] = max(math.ceil(runtime.memory_bytes / 2**20), MIN_MEMORY_MB)
+        if runtime.image and options.fetch_image:
+            self.line["image"] = str(options.fetch_image(runtime.image))
+
+    def evaluate_outputs(self) -> dict[str, PartialValue]:
+        scope, outputs = self._scope, dict[str, PartialValue]()
+        if self._evaluator.files.is_committed(scope.task_id):
+            scope.forget_outputs()
+            self._set_exit_status()
+        for name, named_outputs in self._named_outputs.items():
+            if isinstance(value := scope.get_value(name), Unknown):
+                outputs[name] = Unknown(output for output in named_outputs if output.path != WORK_DIRECTORY)
+            else:
+                outputs[name] = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
+        return outputs
+
+    def _evaluate_declarations(self) -> dict[str, str]:
+        """Return the variables of `env` declarations. An Unknown that nothing uses does not delay the call."""
+        environment = {}
+        for declaration in (self._task.inputs or []) + self._task.postinputs:
+            value = self._scope.get_value(declaration.name)
+            if declaration.decor.get("env"):
+                data = require_value(value).json
+                environment[declaration.name] = data if isinstance(data, str) else json.dumps(data)
+            elif isinstance(value, Unknown) and (
+                has_paths(declaration.type) or declaration.name in _list_names(self._task.outputs)
+            ):
+                raise PendingError
+        return environment
+
+    def _evaluate_runtime(self, inputs: Mapping[str, PartialValue], options: CallOptions) -> Runtime:
+        prefixes = ("runtime.", "requirements.")
+        values = {name.partition(".")[2]: value for name, value in inputs.items() if name.startswith(prefixes)}
+        for key, expression in self._task.runtime.items():
+            if key in USED_KEYS and key not in values:
+                values[key] = self._evaluator.evaluate(expression, self._scope)
+        runtime = parse_runtime({key: require_value(value) for key, value in values.items()})
+        if not options.max_size:
+            return runtime
+        cpus, memory_mb = options.max_size
+        memory_bytes = runtime.memory_bytes and min(runtime.memory_bytes, memory_mb << 20)
+        return runtime._replace(cpus=min(runtime.cpus, cpus), memory_bytes=memory_bytes)
+
+    def _set_task_value(self, **output_members: int) -> None:
+        task, runtime = self._task, self._runtime
+        if has_source_relative_paths(self._scope.wdl_version):
+            members = {"name": task.name, "id": self._scope.task_id, "container": runtime.image, "attempt": 0}
+            sizes = {"cpu": float(runtime.cpus), "memory": runtime.memory_bytes or DEFAULT_TASK_MEMORY_BYTES}
+            metadata = {name: Expr._meta_value_to_json(getattr(task, name)) for name in ("meta", "parameter_meta")}
+            data = {**members, **sizes, **metadata, **output_members, "gpu": [], "fpga": [], "disks": {}, "ext": {}}
+            value_type = task.task_runtime_info_struct_type(output_section=bool(output_members))
+            self._scope.set_task_value(Value.from_json(value_type, data))
+
+    def _set_exit_status(self) -> list[CallOutput]:
+        """Define task.return_code, if the outputs use it. Returns the file that holds it."""
+        if not has_source_relative_paths(self._scope.wdl_version) or "task" not in _list_names(self._task.outputs):
+            return []
+        output = CallOutput(self._scope.task_id, STATUS_PATH)
+        try:
+            self._set_task_value(
+                return_code=int(Path(self._evaluator.files.fetch_file(output.format_path())).read_text())
+            )
+        except PendingError:
+            self._scope.set_task_value(Unknown())
+        return [output]
+
+    def _find_kept_outputs(self) -> dict[CallOutput, bool]:
+        """Return whether each is required."""
+        evaluator, scope = self._evaluator, self._scope
+        kept = dict.fromkeys(self._set_exit_status(), True)
+        for declaration in self._task.outputs:
+            assert declaration.expr
+            is_known = not isinstance(scope.get_value(declaration.name), Unknown)
+            named = list_named_outputs(evaluator, scope, declaration.expr, declaration.type)
+            self._named_outputs[declaration.name] = named
+            for output in named + list_inspected_outputs(evaluator, scope, declaration.expr):
+                kept.setdefault(output, False)
+            if is_known and not has_optional_paths(declaration.type):
+                kept |= dict.fromkeys(named, True)
+        return kept
+
+
+def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
+    """Return a job file's `outputs`, in which no path may contain another. kept says whether each is required."""
+    literals = {output.path for output in kept if not output.is_pattern}
+    return [
+        output.path if is_required else {"pattern" if output.is_pattern else "path": output.path, "optional": True}
+        for output, is_required in kept.items()
+        if literals.isdisjoint(list_ancestors(output.path)[0 if output.is_pattern else 1 :])
+    ]
+
+
+def _list_names(declarations: Iterable[Tree.Decl]) -> set[str]:
+    nodes = (node for each in declarations if each.expr for node in iterate_nodes(each.expr))
+    return {node.name for node in nodes if isinstance(node, Expr.Ident)}

@@ -1,0 +1,80 @@
+"""Loads a WDL document and checks its inputs."""
+
+import os
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import WDL
+from WDL import Error, Tree, Value
+
+from forerun.errors import InvalidInputError
+from forerun.wdl.paths import is_uri, resolve_host_path
+from forerun.wdl.task_scope import has_source_relative_paths
+from forerun.wdl.values import PathValue
+
+_LOAD_ERRORS = (Error.SyntaxError, Error.ValidationError, Error.MultipleValidationErrors, Error.ImportError)
+
+
+class Invocation:
+    """A workflow or a lone task with its inputs. The constructor raises InvalidInputError."""
+
+    def __init__(self, path: Path, inputs: Mapping[str, Any], task_name: str | None = None) -> None:
+        try:
+            document = WDL.load(str(path))
+        except (*_LOAD_ERRORS, UnicodeDecodeError) as error:
+            raise InvalidInputError(describe_error(error)) from None
+        except OSError as error:
+            raise InvalidInputError(f"cannot read {str(path)!r}: {error.strerror}") from None
+        self.target = _select_target(document, task_name)
+        documents = list(_iterate_documents(document))
+        self.task_names = {task.name for each in documents for task in each.tasks}
+        # The files and directories of this host that the workflow may use.
+        self.host_paths = {
+            each.source_dir.rstrip("/") for each in documents if has_source_relative_paths(each.effective_wdl_version)
+        }
+        try:
+            bindings = WDL.values_from_json(
+                dict(inputs), self.target.available_inputs, self.target.required_inputs, self.target.name
+            )
+            self.inputs = {each.name: each.value for each in Value.rewrite_env_paths(bindings, self._add_host_path)}
+        except Error.RuntimeError as error:
+            raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
+
+    def _add_host_path(self, value: PathValue) -> str:
+        path = resolve_host_path(os.getcwd(), os.path.expanduser(value.value))
+        if is_uri(path):
+            raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
+        if not (os.path.isdir(path) if isinstance(value, Value.Directory) else os.path.isfile(path)):
+            raise Error.InputError(f"{path!r} is not an existing {str(value.type).lower()}")
+        self.host_paths.add(path)
+        return path
+
+
+def describe_error(error: BaseException) -> str:
+    if isinstance(error, Error.MultipleValidationErrors):
+        return "\n".join(map(describe_error, error.exceptions))
+    message = str(error) or "a File or Directory that is not optional has no value"
+    if isinstance(error, Error.ImportError) and error.__cause__:
+        message += f": {describe_error(error.__cause__)}"
+    position = getattr(error, "pos", None)
+    return f"{position.uri}, line {position.line}: {message}" if position else message
+
+
+def _select_target(document: Tree.Document, task_name: str | None) -> Tree.Workflow | Tree.Task:
+    if document.workflow and task_name is None:
+        return document.workflow
+    tasks = [task for task in document.tasks if task_name in (None, task.name)]
+    if len(tasks) != 1:
+        names = [task.name for task in document.tasks]
+        raise InvalidInputError(
+            f"{document.pos.uri} must have a workflow, or --task must name one of its tasks {names}"
+        )
+    return tasks[0]
+
+
+def _iterate_documents(document: Tree.Document) -> Iterator[Tree.Document]:
+    yield document
+    for each in document.imports:
+        assert each.doc
+        yield from _iterate_documents(each.doc)

@@ -1,0 +1,254 @@
+"""Evaluates expressions as far as the committed results allow. miniwdl supplies the semantics."""
+
+import io
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from itertools import chain
+from typing import IO
+
+from WDL import Env, Error, Expr, StdLib, Type, Value
+from WDL._util import byte_size_units
+
+from forerun.wdl.files import RunFiles
+from forerun.wdl.values import (
+    PartialValue,
+    PendingError,
+    Unknown,
+    has_paths,
+    iterate_outputs,
+    iterate_paths,
+    require_value,
+)
+
+
+class Scope(Env.Bindings[Value.Base], ABC):
+    """The names and the files that an expression sees. A name is evaluated when it is first used."""
+
+    wdl_version: str
+    directory: str  # Where relative paths start.
+
+    @abstractmethod
+    def get_value(self, name: str) -> PartialValue: ...
+
+    @abstractmethod
+    def resolve_path(self, path: str) -> str:
+        """Translate a path of this scope to one of RunFiles."""
+
+    def localize_path(self, path: str) -> str:
+        """The inverse of resolve_path."""
+        return path
+
+    def call_output_function(self, name: str, argument: str = "") -> Value.Base:
+        """Evaluate glob, stdout or stderr. miniwdl's type check confines them to a task's outputs."""
+        raise NotImplementedError(name)
+
+    def __getitem__(self, name: str) -> Value.Base:
+        return require_value(self.get_value(name))
+
+
+class _Function(StdLib.Function):
+    def __init__(self, evaluate: Callable[[Expr.Apply, Scope], PartialValue]) -> None:
+        self._evaluate = evaluate
+
+    def infer_type(self, expr: Expr.Apply) -> Type.Base:
+        return expr.type
+
+    def __call__(self, expr: Expr.Apply, env: Env.Bindings[Value.Base], stdlib: StdLib.Base) -> Value.Base:
+        assert isinstance(env, Scope)
+        return require_value(self._evaluate(expr, env))
+
+
+class _Library(StdLib.Base):
+    """miniwdl's standard library, on the files of the last of scopes."""
+
+    def __init__(self, wdl_version: str, files: RunFiles, scopes: list[Scope]) -> None:
+        super().__init__(wdl_version)
+        self._files, self._scopes = files, scopes
+
+    def _devirtualize_filename(self, filename: str) -> str:
+        return self._files.fetch_file(self._scopes[-1].resolve_path(filename))
+
+    def _resolve_source_relative_path(self, filename: str) -> str:
+        scope = self._scopes[-1]
+        return filename if filename.startswith("/") else scope.localize_path(scope.resolve_path(filename))
+
+    def _join_paths_default_directory(self) -> str:
+        return self._scopes[-1].directory
+
+    def _write(self, serialize: Callable[[Value.Base, IO[bytes]], None]) -> Callable[[Value.Base], Value.File]:
+        def write_value(value: Value.Base) -> Value.File:
+            serialize(value, content := io.BytesIO())
+            return Value.File(self._scopes[-1].localize_path(self._files.write_file(content.getvalue())))
+
+        return write_value
+
+
+def iterate_nodes(expression: Expr.Base) -> Iterator[Expr.Base]:
+    yield expression
+    for child in _list_children(expression):
+        yield from iterate_nodes(child)
+
+
+def iterate_applications(expression: Expr.Base, *prefixes: str) -> Iterator[Expr.Apply]:
+    for node in iterate_nodes(expression):
+        if isinstance(node, Expr.Apply) and node.function_name.startswith(prefixes):
+            yield node
+
+
+def _list_children(expression: Expr.Base) -> list[Expr.Base]:
+    return [child for child in expression.children if isinstance(child, Expr.Base)]
+
+
+def coerce_to_paths(value: Value.Base) -> Value.Base:
+    """Return the argument of `size` or of a read function, with its strings as files."""
+    if has_paths(value.type):
+        return value
+    file_type = Type.File(optional=True)
+    if isinstance(value, Value.Array):
+        return Value.Array(file_type, [coerce_to_paths(item) for item in value.value])
+    return value.coerce(file_type) if isinstance(value, Value.String) else value
+
+
+class Evaluator:
+    """Serves one expansion. Beyond miniwdl, it indexes, measures and zips arrays of which some items are Unknown."""
+
+    def __init__(self, files: RunFiles) -> None:
+        self.files = files
+        self._scopes: list[Scope] = []
+        self._libraries: dict[str, _Library] = {}
+
+    def evaluate(self, expression: Expr.Base, scope: Scope) -> PartialValue:
+        """Raises miniwdl's RuntimeError if the expression fails."""
+        # Expr.eval visits every item of its result, so the next cases also keep `items[index]` in a scatter linear.
+        if isinstance(expression, Expr.Ident):
+            return scope.get_value(expression.name)
+        if isinstance(expression, Expr.Get):
+            return self._get_member(self.evaluate(expression.expr, scope), expression.member)
+        self._scopes.append(scope)
+        try:
+            return expression.eval(scope, self._get_library(scope.wdl_version))
+        except Error.RuntimeError as error:
+            if not isinstance(error, PendingError) and not isinstance(error.__cause__, PendingError):
+                raise
+        finally:
+            self._scopes.pop()
+        # The evaluation stopped at the first file. One job should publish all of them.
+        for application in iterate_applications(expression, "read_"):
+            with suppress(Error.RuntimeError):
+                for path in iterate_paths(coerce_to_paths(self._require(application.arguments[0], scope))):
+                    self.files.fetch_file(scope.resolve_path(path.value))
+        return self._describe_unknown(expression, scope)
+
+    def check_paths(self, value: Value.Base, value_type: Type.Base, scope: Scope) -> Value.Base:
+        """Replace each missing path with None, or raise if value_type does not allow that."""
+        missing = [
+            path.value
+            for path in iterate_paths(value)
+            if not self.files.has_path(scope.resolve_path(path.value), isinstance(path, Value.Directory))
+        ]
+        if not missing:
+            return value
+        try:
+            return Value.rewrite_paths(value, lambda path: None if path.value in missing else path.value).coerce(
+                value_type
+            )
+        except FileNotFoundError:
+            raise Error.InputError(
+                f"no such file or directory for a value of type {value_type}: {missing[0]!r}"
+            ) from None
+
+    def _require(self, expression: Expr.Base, scope: Scope) -> Value.Base:
+        return require_value(self.evaluate(expression, scope))
+
+    def _get_library(self, wdl_version: str) -> _Library:
+        if wdl_version not in self._libraries:
+            library = self._libraries[wdl_version] = _Library(wdl_version, self.files, self._scopes)
+            functions = {"_at": self._get_item, "length": self._get_length, "size": self._measure_size}
+            functions |= dict.fromkeys(("glob", "stdout", "stderr"), self._call_output_function)
+            vars(library).update({name: _Function(function) for name, function in functions.items()})
+        return self._libraries[wdl_version]
+
+    def _describe_unknown(self, expression: Expr.Base, scope: Scope) -> PartialValue:
+        """Return what is known about an expression whose evaluation is pending."""
+        if isinstance(expression, Expr.IfThenElse):
+            condition = self.evaluate(expression.condition, scope)
+            if isinstance(condition, Unknown):
+                return Unknown()
+            return self.evaluate(expression.consequent if condition.value else expression.alternative, scope)
+        name = expression.function_name if isinstance(expression, Expr.Apply) else ""
+        if isinstance(expression, Expr.Apply) and name == "_at":
+            return self._get_item(expression, scope)
+        is_literal = isinstance(expression, Expr.Array | Expr.Pair | Expr.Map | Expr.Struct)
+        if not is_literal and name not in ("flatten", "select_all", "select_first", "zip"):
+            return Unknown()
+        parts = [self.evaluate(child, scope) for child in _list_children(expression)]
+        first_items, last_items = list_items(parts[0]), list_items(parts[-1])
+        if isinstance(expression, Expr.Array):
+            return Unknown(items=[coerce_value(part, *expression.type.parameters) for part in parts])
+        if name == "select_first" and first_items is not None:
+            parts = [item for item in first_items if not isinstance(item, Value.Null)][:1]
+        if name == "zip" and first_items is not None and last_items is not None and len(first_items) == len(last_items):
+            return Unknown(items=list(map(_create_pair, first_items, last_items)))
+        return Unknown(chain.from_iterable(map(iterate_outputs, parts)))
+
+    @staticmethod
+    def _get_member(value: PartialValue, member: str | None) -> PartialValue:
+        if member is None:
+            return value
+        if isinstance(value, Unknown):
+            return Unknown()
+        if isinstance(value, Value.Null):
+            raise Error.RuntimeError(f"cannot take the member {member!r} of an undefined value")
+        result: Value.Base = value.value[member == "right"] if isinstance(value, Value.Pair) else value.value[member]
+        return result
+
+    def _get_item(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
+        container, key = (self.evaluate(argument, scope) for argument in expression.arguments)
+        if isinstance(key, Unknown):
+            return Unknown()
+        if not isinstance(container, Unknown):
+            return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
+        if container.items is None:
+            return Unknown()
+        if not 0 <= (index := int(key.value)) < len(container.items):
+            raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")
+        return container.items[index]
+
+    def _get_length(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
+        value = self.evaluate(expression.arguments[0], scope)
+        if isinstance(value, Unknown):
+            return Unknown() if value.items is None else Value.Int(len(value.items))
+        return StdLib._Length(scope.wdl_version)._call_eager(expression, [value])
+
+    def _measure_size(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
+        value, *units = (self._require(argument, scope) for argument in expression.arguments)
+        if (unit := units[0].value if units else "B") not in byte_size_units:
+            raise Error.EvalError(expression, f"size(): invalid unit {unit!r}")
+        paths = (scope.resolve_path(path.value) for path in iterate_paths(coerce_to_paths(value)))
+        return Value.Float(sum(map(self.files.measure_size, paths)) / byte_size_units[unit])
+
+    def _call_output_function(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
+        arguments = [self._require(argument, scope).value for argument in expression.arguments]
+        return scope.call_output_function(expression.function_name, *arguments)
+
+
+def list_items(value: PartialValue) -> list[PartialValue] | None:
+    """Return the items of an array, unless its length is unknown."""
+    if isinstance(value, Unknown):
+        return None if value.items is None else list(value.items)
+    return list(value.value) if isinstance(value, Value.Array) else None
+
+
+def coerce_value(value: PartialValue, value_type: Type.Base) -> PartialValue:
+    if not isinstance(value, Unknown):
+        return value.coerce(value_type)
+    if value.items is not None and isinstance(value_type, Type.Array):
+        return Unknown(items=[coerce_value(item, value_type.item_type) for item in value.items])
+    return Unknown(iterate_outputs(value) if has_paths(value_type) else ())
+
+
+def _create_pair(left: PartialValue, right: PartialValue) -> PartialValue:
+    if isinstance(left, Unknown) or isinstance(right, Unknown):
+        return Unknown(chain(iterate_outputs(left), iterate_outputs(right)))
+    return Value.Pair(left.type, right.type, (left, right))

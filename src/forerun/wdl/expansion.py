@@ -1,0 +1,242 @@
+"""Expands a workflow into the calls whose commands are known, given the results of one job."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import NamedTuple, TypeVar
+
+from WDL import Error, Tree, Type, Value
+
+from forerun.wdl.calls import CallOptions, TaskCall, TaskLine
+from forerun.wdl.document import describe_error
+from forerun.wdl.evaluation import Evaluator, Scope, coerce_value, list_items
+from forerun.wdl.files import RunFiles
+from forerun.wdl.labels import LabelTable, format_segment
+from forerun.wdl.paths import resolve_host_path
+from forerun.wdl.values import (
+    PartialValue,
+    PendingError,
+    Unknown,
+    create_array,
+    has_paths,
+    iterate_paths,
+    require_value,
+)
+
+T = TypeVar("T")
+Values = Mapping[str, PartialValue]
+
+
+class Position(NamedTuple):
+    """Where a scope lies in the expanded workflow."""
+
+    calls: tuple[str, ...] = ()  # Through subworkflows.
+    group: str | None = None
+    indices: tuple[int, ...] = ()  # In the scatters inside the outermost one.
+
+    @property
+    def step(self) -> str:
+        return ".".join(self.calls)
+
+    @property
+    def task_id(self) -> str:
+        name = "-".join([self.step, *map(str, self.indices)])
+        return f"{format_segment(self.group)}/{name}" if self.group else name
+
+
+class Expansion:
+    """The constructor evaluates the whole target. What fails is recorded in errors, and is Unknown to the rest."""
+
+    def __init__(
+        self,
+        target: Tree.Workflow | Tree.Task,
+        inputs: Values,
+        files: RunFiles,
+        options: CallOptions,
+        labels: LabelTable,
+    ) -> None:
+        self.evaluator = Evaluator(files)
+        self.labels = labels
+        self.lines: list[TaskLine] = []
+        self.errors: list[str] = []
+        self.is_complete = True  # Every call has a line.
+        self._options = options
+        self._producers: dict[int, dict[str, Tree.WorkflowNode]] = {}
+        self._input_types: dict[int, dict[str, Type.Base]] = {}
+        position = Position((target.name,) if isinstance(target, Tree.Task) else ())
+        self.outputs = self.expand_call(target, inputs, position)
+
+    def expand_call(self, callee: Tree.Workflow | Tree.Task, inputs: Values, position: Position) -> Values:
+        declarations = {each.name: each for each in callee.inputs or ()}
+        # None for an input that is not optional selects its default.
+        defaulted = [name for name, each in declarations.items() if each.expr and not each.type.optional]
+        inputs = {
+            name: each for name, each in inputs.items() if not (isinstance(each, Value.Null) and name in defaulted)
+        }
+        if isinstance(callee, Tree.Task):
+            outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position))
+            return {each.name: Unknown() for each in callee.outputs} if outputs is None else outputs
+        scope = _WorkflowScope(self, callee, callee, inputs, position)
+        scope.expand_nodes()
+        if callee.outputs is None:
+            return {binding.name: scope.get_value(binding.name) for binding in callee.effective_outputs}
+        return {each.name: scope.get_value(each.name) for each in callee.outputs}
+
+    def catch_errors(self, position: Position, evaluate: Callable[[], T]) -> T | None:
+        try:
+            return evaluate()
+        except PendingError:
+            self.is_complete = False
+        except (Error.RuntimeError, FileNotFoundError) as error:  # miniwdl raises the latter for None as a File.
+            self.errors.append(f"{position.task_id or 'workflow'}: {describe_error(error)}")
+        return None
+
+    def get_producers(self, block: Tree.Workflow | Tree.WorkflowSection) -> dict[str, Tree.WorkflowNode]:
+        """Return the node directly in block that defines each name. That of a call's output is the call's name."""
+        if id(block) not in self._producers:
+            producers = self._producers[id(block)] = {}
+            for node in _list_nodes(block):
+                if isinstance(node, Tree.WorkflowSection):
+                    producers |= dict.fromkeys(self.get_producers(node), node)
+                elif isinstance(node, Tree.Decl | Tree.Call):
+                    producers.setdefault(node.name, node)
+        return self._producers[id(block)]
+
+    def get_input_types(self, callee: Tree.Workflow | Tree.Task) -> dict[str, Type.Base]:
+        """An input with a default also accepts None."""
+        if id(callee) not in self._input_types:
+            self._input_types[id(callee)] = {
+                each.name: each.value.type.copy(optional=True) if each.value.expr else each.value.type
+                for each in callee.available_inputs
+            }
+        return self._input_types[id(callee)]
+
+    def _expand_task(self, task: Tree.Task, inputs: Values, position: Position) -> Values:
+        call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs)
+        self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
+        return call.evaluate_outputs()
+
+
+def _list_nodes(block: Tree.Workflow | Tree.WorkflowSection) -> Iterable[Tree.WorkflowNode]:
+    if isinstance(block, Tree.WorkflowSection):
+        return block.body
+    return [*(block.inputs or ()), *block.body, *(each for each in block.outputs or () if "." not in each.name)]
+
+
+class _WorkflowScope(Scope):
+    """One call of a workflow, or one iteration of a scatter or conditional in it."""
+
+    def __init__(
+        self,
+        expansion: Expansion,
+        workflow: Tree.Workflow,
+        block: Tree.Workflow | Tree.WorkflowSection,
+        inputs: Values,
+        position: Position,
+        parent: "_WorkflowScope | None" = None,
+        variables: Values | None = None,
+    ) -> None:
+        self.wdl_version = workflow.effective_wdl_version
+        self.directory = parent.directory if parent is not None else workflow.source_dir
+        self._expansion, self._workflow, self._block = expansion, workflow, block
+        self._inputs, self._position, self._parent = inputs, position, parent
+        self._producers = expansion.get_producers(block)
+        self._values = dict(variables or {})
+        self._call_outputs: dict[str, Values] = {}
+        self._iterations: dict[int, list[_WorkflowScope] | None] = {}
+
+    def expand_nodes(self) -> None:
+        for node in _list_nodes(self._block):
+            if isinstance(node, Tree.Decl):
+                self.get_value(node.name)
+            elif isinstance(node, Tree.Call):
+                self._get_call_outputs(node)
+            elif isinstance(node, Tree.WorkflowSection):
+                for iteration in self._get_iterations(node) or ():
+                    iteration.expand_nodes()
+
+    def get_value(self, name: str) -> PartialValue:
+        if name not in self._values:
+            self._values[name] = self._evaluate_name(name)
+        return self._values[name]
+
+    def resolve_path(self, path: str) -> str:
+        return resolve_host_path(self.directory, path)
+
+    def _evaluate_name(self, name: str) -> PartialValue:
+        first_name, _, output_name = name.partition(".")
+        node = self._producers.get(first_name)
+        if isinstance(node, Tree.Decl):
+            value = self._expansion.catch_errors(self._position, lambda: self._evaluate_declaration(node))
+            return Unknown() if value is None else value
+        if isinstance(node, Tree.Call):
+            return self._get_call_outputs(node).get(output_name, Unknown())
+        if isinstance(node, Tree.WorkflowSection):
+            if (iterations := self._get_iterations(node)) is None:
+                return Unknown()
+            items = [iteration.get_value(name) for iteration in iterations]
+            return create_array(items) if isinstance(node, Tree.Scatter) else next(iter(items), Value.Null())
+        assert self._parent is not None, name
+        return self._parent.get_value(name)
+
+    def _evaluate_declaration(self, declaration: Tree.Decl) -> PartialValue:
+        if declaration.name in self._inputs:
+            return self._inputs[declaration.name]
+        if declaration.expr is None:
+            return Value.Null()
+        return self._convert_value(self._expansion.evaluator.evaluate(declaration.expr, self), declaration.type)
+
+    def _convert_value(self, value: PartialValue, value_type: Type.Base) -> PartialValue:
+        """Coerce value, and check and resolve its paths."""
+        if isinstance(value, Unknown) and value.items is not None and isinstance(value_type, Type.Array):
+            return Unknown(items=[self._convert_value(item, value_type.item_type) for item in value.items])
+        value = coerce_value(value, value_type)
+        if isinstance(value, Unknown) or not has_paths(value_type):
+            return value
+        value = self._expansion.evaluator.check_paths(value, value_type, self)
+        if all(path.value.startswith("/") for path in iterate_paths(value)):
+            return value
+        return Value.rewrite_paths(value, lambda path: self.resolve_path(path.value))
+
+    def _get_call_outputs(self, call: Tree.Call) -> Values:
+        if call.name not in self._call_outputs:
+            position = self._position._replace(calls=(*self._position.calls, call.name))
+            outputs = self._expansion.catch_errors(position, lambda: self._expand_call(call, position))
+            self._call_outputs[call.name] = outputs or {}
+        return self._call_outputs[call.name]
+
+    def _expand_call(self, call: Tree.Call, position: Position) -> Values:
+        if isinstance(call, Tree.CallTry):
+            raise Error.EvalError(call, "a call that may fail (`try`) is not supported")
+        assert call.callee
+        input_types = self._expansion.get_input_types(call.callee)
+        inputs = {
+            name: self._convert_value(self._expansion.evaluator.evaluate(expression, self), input_types[name])
+            for name, expression in call.inputs.items()
+        }
+        prefix = f"{call.name}."
+        inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
+        return self._expansion.expand_call(call.callee, inputs, position)
+
+    def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
+        if id(section) not in self._iterations:
+            iterations = self._expansion.catch_errors(self._position, lambda: self._create_iterations(section))
+            self._iterations[id(section)] = iterations
+        return self._iterations[id(section)]
+
+    def _create_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope]":
+        def create_scope(position: Position, variables: Values) -> _WorkflowScope:
+            return _WorkflowScope(self._expansion, self._workflow, section, self._inputs, position, self, variables)
+
+        assert isinstance(section, Tree.Scatter | Tree.Conditional)
+        value, position = self._expansion.evaluator.evaluate(section.expr, self), self._position
+        if not isinstance(section, Tree.Scatter):
+            return [create_scope(position, {})] if require_value(value).value else []
+        if (items := list_items(value)) is None:
+            raise PendingError
+        if position.group is not None:
+            positions = [position._replace(indices=(*position.indices, index)) for index in range(len(items))]
+        else:
+            labels = self._expansion.labels.get_labels(
+                f"{position.step} {section.workflow_node_id}", section.variable, items
+            )
+            positions = [position._replace(group=label) for label in labels]
+        return [create_scope(each, {section.variable: item}) for each, item in zip(positions, items, strict=True)]

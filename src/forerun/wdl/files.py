@@ -1,0 +1,139 @@
+"""The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
+
+import os
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from hashlib import sha256
+from pathlib import Path
+
+from WDL import Error
+from WDL._util import pathsize
+
+from forerun.atomic import open_atomically
+from forerun.outputs import FileSet, OutputFile, compute_output_digest
+from forerun.wdl.paths import CallOutput, is_uri, list_ancestors, parse_output_path
+from forerun.wdl.values import PendingError
+
+# Reuse compares the order of the times of a task's files, which must not depend on when an expression was evaluated.
+WRITTEN_FILE_TIME = 1_600_000_000
+
+
+@dataclass(frozen=True)
+class JobResults:
+    file_sets: Mapping[str, FileSet] = field(default_factory=dict)  # By task id.
+    published_paths: Collection[tuple[str, str]] = ()  # With the id of the call's task.
+    read_file: Callable[[OutputFile], bytes] | None = None
+
+
+class RunFiles:
+    """Serves one expansion. A question about an uncommitted output raises PendingError."""
+
+    def __init__(self, directory: Path, host_paths: Collection[str], results: JobResults) -> None:
+        """host_paths are the files and directories of this host that the workflow may use."""
+        self._directory = directory
+        self._host_paths = {*host_paths, str(directory)}
+        self._results = results
+        self._listings: dict[str, dict[str, list[OutputFile]]] = {}
+        self._expected_outputs: set[CallOutput] = set()
+        self._source_ids: dict[str, None] = {}
+        self._hidden_task_id: str | None = None
+        self._missed_reads: dict[CallOutput, None] = {}
+
+    def list_source_digests(self) -> dict[str, str]:
+        """Return the output digest of each task from which a value was taken."""
+        return {task_id: compute_output_digest(self._results.file_sets[task_id]).hex() for task_id in self._source_ids}
+
+    @property
+    def unavailable_outputs(self) -> list[CallOutput]:
+        """The files that an expression could not read."""
+        return list(self._missed_reads)
+
+    def is_published(self, output: CallOutput) -> bool:
+        if output.is_pattern or not self.is_committed(output.task_id):
+            return False
+        entries = self._get_listing(output.task_id).get(output.path, [])
+        return all((output.task_id, entry.path) in self._results.published_paths for entry in entries)
+
+    def is_committed(self, task_id: str) -> bool:
+        return task_id in self._results.file_sets and task_id != self._hidden_task_id
+
+    @contextmanager
+    def hide_result(self, task_id: str) -> Iterator[None]:
+        """Treat a task as uncommitted meanwhile."""
+        self._hidden_task_id = task_id
+        try:
+            yield
+        finally:
+            self._hidden_task_id = None
+
+    def expect_output(self, output: CallOutput) -> None:
+        """Let output exist before its task is committed, because the task fails without it."""
+        self._expected_outputs.add(output)
+
+    def list_entries(self, output: CallOutput) -> list[OutputFile]:
+        """Return the file at a path, or the files and empty directories below it."""
+        if not self.is_committed(output.task_id):
+            raise PendingError
+        self._source_ids[output.task_id] = None
+        return self._get_listing(output.task_id).get(output.path, [])
+
+    def has_path(self, path: str, is_directory: bool) -> bool:
+        if output := parse_output_path(path):
+            if output not in self._expected_outputs:
+                entries = self.list_entries(output)
+            elif self.is_committed(output.task_id):
+                entries = self._get_listing(output.task_id).get(output.path, [])
+            else:
+                return True
+            return bool(entries) and is_directory == (entries[0].path != output.path)
+        if is_uri(path) or (os.path.isdir(path) if is_directory else os.path.isfile(path)):
+            return bool(self._check_host_path(path))
+        return False
+
+    def measure_size(self, path: str) -> int:
+        if not (self.has_path(path, False) or self.has_path(path, True)):
+            raise Error.InputError(f"size(): {path!r} does not exist")
+        output = parse_output_path(path)
+        return sum(file.size for file in self.list_entries(output)) if output else pathsize(path)
+
+    def fetch_file(self, path: str) -> str:
+        """Return a path of this host that has the file's content."""
+        if not (output := parse_output_path(path)):
+            return self._check_host_path(path)
+        self._missed_reads[output] = None
+        files = [file for file in self.list_entries(output) if file.path == output.path]
+        if not files:
+            raise Error.InputError(f"the call {output.task_id!r} has no file {output.path.partition('/')[2]!r}")
+        if files[0].data is None and not self.is_published(output):
+            raise PendingError
+        del self._missed_reads[output]
+        assert self._results.read_file
+        copy = self._directory / files[0].digest.hex()
+        return str(copy) if copy.exists() else self.write_file(self._results.read_file(files[0]))
+
+    def write_file(self, content: bytes) -> str:
+        path = self._directory / sha256(content).hexdigest()
+        if not path.exists():
+            self._directory.mkdir(exist_ok=True)
+            with open_atomically(path) as file:
+                file.write(content)
+                file.flush()
+                os.utime(file.fileno(), (WRITTEN_FILE_TIME, WRITTEN_FILE_TIME))
+        return str(path)
+
+    def _get_listing(self, task_id: str) -> dict[str, list[OutputFile]]:
+        if task_id not in self._listings:
+            listing = self._listings[task_id] = {}
+            for file in self._results.file_sets[task_id].files:
+                for path in list_ancestors(file.path.rstrip("/")):
+                    listing.setdefault(path, []).append(file)
+        return self._listings[task_id]
+
+    def _check_host_path(self, path: str) -> str:
+        if is_uri(path):
+            raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
+        # Otherwise the text that a command prints could name any file of this host.
+        if self._host_paths.isdisjoint(list_ancestors(path)):
+            raise Error.InputError(f"{path!r} is neither among the workflow's inputs nor an output of a call")
+        return path

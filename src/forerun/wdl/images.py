@@ -1,0 +1,55 @@
+"""Pulls the images that a workflow names, with crane. Archives are cached by digest."""
+
+import json
+import platform
+import subprocess
+from pathlib import Path
+
+from platformdirs import user_cache_path
+from WDL import Error
+
+from forerun.atomic import open_atomically
+from forerun.locks import hold_lock_file
+from forerun.programs import find_program
+
+_ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
+
+
+class ImageTable:
+    """Resolves each reference once in a run, also if the run is resumed. pin_file maps references to digests."""
+
+    def __init__(self, pin_file: Path) -> None:
+        self._pin_file = pin_file
+        self._digests: dict[str, str] = json.loads(pin_file.read_bytes()) if pin_file.exists() else {}
+        self._archives: dict[str, Path | str] = {}  # Or the reason why there is none.
+
+    def fetch_image(self, reference: str) -> Path:
+        if reference not in self._archives:
+            try:
+                self._archives[reference] = self._pull_image(reference.removeprefix("docker://"))
+            except subprocess.CalledProcessError as error:
+                self._archives[reference] = error.stderr.strip().rpartition("\n")[2]
+        if isinstance(archive := self._archives[reference], str):
+            raise Error.RuntimeError(f"cannot pull the image {reference!r} (--no-images ignores it): {archive}")
+        return archive
+
+    def _pull_image(self, reference: str) -> Path:
+        if reference not in self._digests:
+            self._digests[reference] = _run_crane("digest", reference)
+            with open_atomically(self._pin_file) as file:
+                file.write(json.dumps(self._digests, indent=2).encode())
+        digest = self._digests[reference]
+        archive = user_cache_path("forerun") / "images" / f"{digest.replace(':', '-')}.tar"
+        archive.parent.mkdir(parents=True, exist_ok=True)
+        with hold_lock_file(archive.with_suffix(".lock"), None):
+            if not archive.exists():
+                partial = archive.with_suffix(".partial")
+                _run_crane("pull", f"{reference.partition('@')[0]}@{digest}", str(partial))
+                partial.rename(archive)
+        return archive
+
+
+def _run_crane(verb: str, *arguments: str) -> str:
+    architecture = _ARCHITECTURES.get(platform.machine(), platform.machine())
+    command = [str(find_program("crane", "crane")), verb, f"--platform=linux/{architecture}", "--", *arguments]
+    return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, check=True).stdout.strip()

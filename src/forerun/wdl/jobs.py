@@ -1,0 +1,99 @@
+"""Submits a workflow's jobs until an expansion asks for the job that has just ended.
+
+An expansion sees the results of the latest job alone. So when the series ends, every value in every command of the last
+job comes from a result that this job committed, whether it was reused or executed again.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from hashlib import sha256
+from itertools import chain
+
+from msgspec import json
+
+from forerun.atomic import open_atomically
+from forerun.client.api import Client, prepare_job
+from forerun.client.status.report import Report
+from forerun.errors import ForerunError, InvalidInputError
+from forerun.wdl.calls import CallOptions, TaskLine
+from forerun.wdl.document import Invocation
+from forerun.wdl.expansion import Expansion
+from forerun.wdl.files import JobResults, RunFiles
+from forerun.wdl.labels import LabelTable
+from forerun.wdl.publications import Publications, list_published_paths
+from forerun.wdl.run_directory import RunDirectory
+from forerun.wdl.values import iterate_outputs
+
+MAX_VERSIONS_OF_A_VALUE = 4
+
+
+class JobSeries:
+    """The constructor expands the workflow without any result. expansion is always the latest one."""
+
+    def __init__(self, invocation: Invocation, options: CallOptions, directory: RunDirectory) -> None:
+        self._invocation, self._options, self._directory = invocation, options, directory
+        self._publications, self._labels = Publications(), LabelTable()
+        self._source_digests: set[tuple[str, str]] = set()
+        self.job_ids: list[str] = []
+        self._expand_workflow(JobResults())
+
+    def run_jobs(
+        self, client: Client, reuse: Sequence[str], priority: int, on_progress: Callable[[Report], object] | None
+    ) -> Report | None:
+        """Return the report of the last job, or None if the workflow has no call."""
+        report, submitted = None, list[TaskLine]()
+        while (lines := list(self._publications.iterate_lines(self.expansion.lines))) != submitted:
+            job_id, submitted = self._submit_job(client, lines, reuse, priority), lines
+            report = client.wait(job_id, on_progress=on_progress)
+            if report.state == "cancelled":
+                break
+            file_sets = client.list_outputs(job_id)
+            self._expand_workflow(JobResults(file_sets, list_published_paths(lines, file_sets), client.read_file))
+            self._check_convergence()
+        return report
+
+    def _expand_workflow(self, results: JobResults) -> None:
+        invocation = self._invocation
+        files = RunFiles(self._directory.path / "files", invocation.host_paths, results)
+        self.expansion = Expansion(invocation.target, invocation.inputs, files, self._options, self._labels)
+        outputs = chain(files.unavailable_outputs, *map(iterate_outputs, self.expansion.outputs.values()))
+        self._publications.add_outputs(output for output in outputs if not files.is_published(output))
+
+    def _submit_job(self, client: Client, lines: list[TaskLine], reuse: Sequence[str], priority: int) -> str:
+        """The id follows from the content, so a repeated run finds the jobs that it has submitted."""
+        header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
+        with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
+            file.write(json.Encoder().encode_lines([header, *lines]))
+        job = prepare_job(job_file, client.scheduler_count)
+        content = sha256(job.compiled.manifest.content_digest).hexdigest()[:8]
+        if any(each.endswith(content) for each in self.job_ids):
+            raise ForerunError(
+                f"the results of the jobs {self.job_ids} alternate; make the calls' outputs reproducible"
+            )
+        job_id = f"{self._directory.run_id}-{len(self.job_ids) + 1}-{content}"
+        if not _has_job(client, job_id):
+            earlier_ids = [
+                each for each in self.job_ids[-1:] + self._directory.earlier_job_ids if _has_job(client, each)
+            ]
+            client.submit(job, job_id=job_id, priority=priority, reuse=list(dict.fromkeys([*earlier_ids, *reuse])))
+            self._directory.record_job(job_id)
+        elif client.get_report(job_id).state in ("failed", "cancelled"):
+            client.retry(job_id)
+        self.job_ids.append(job_id)
+        return job_id
+
+    def _check_convergence(self) -> None:
+        self._source_digests.update(self.expansion.evaluator.files.list_source_digests().items())
+        for task_id, count in Counter(task_id for task_id, _ in self._source_digests).most_common(1):
+            if count > MAX_VERSIONS_OF_A_VALUE:
+                raise ForerunError(
+                    f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
+                    "commands that depend on its values keep changing; make its output reproducible"
+                )
+
+
+def _has_job(client: Client, job_id: str) -> bool:
+    try:
+        return client.get_task_count(job_id) > 0
+    except InvalidInputError:
+        return False

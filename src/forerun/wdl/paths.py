@@ -1,0 +1,52 @@
+"""The paths that File and Directory values hold.
+
+A call's output is known everywhere by the path at which its consumers see it, so passing it on rewrites nothing. Any
+other path is one of the client's host.
+"""
+
+import os
+import re
+from typing import NamedTuple
+
+SANDBOX_DIRECTORY = "/forerun/work"
+INPUT_PREFIX = f"{SANDBOX_DIRECTORY}/inputs/"
+# Relative to SANDBOX_DIRECTORY. No segment of a task id starts with "@".
+WORK_DIRECTORY = "@work"
+STDOUT_PATH = "@streams/stdout.txt"
+STDERR_PATH = "@streams/stderr.txt"
+STATUS_PATH = "@streams/status.txt"
+
+_URI = re.compile(r"[a-z][a-z0-9+]*://")
+
+
+class CallOutput(NamedTuple):
+    """A path or a pattern among the outputs of a task."""
+
+    task_id: str
+    path: str
+    is_pattern: bool = False
+
+    def format_path(self) -> str:
+        return f"{INPUT_PREFIX}{self.task_id}/{self.path}"
+
+
+def parse_output_path(path: str) -> CallOutput | None:
+    if not path.startswith(INPUT_PREFIX):
+        return None
+    task_id, separator, rest = path.removeprefix(INPUT_PREFIX).partition("/@")
+    return CallOutput(task_id, f"@{rest}") if separator else None
+
+
+def is_uri(path: str) -> bool:
+    return _URI.match(path) is not None
+
+
+def resolve_host_path(directory: str, path: str) -> str:
+    path = path.removeprefix("file://")
+    return path if is_uri(path) else os.path.normpath(os.path.join(directory, path))
+
+
+def list_ancestors(path: str) -> list[str]:
+    """Return path and each directory above it."""
+    segments = path.split("/")
+    return ["/".join(segments[:count]) for count in range(len(segments), 0, -1)]

@@ -1,0 +1,130 @@
+"""The entry point: runs a workflow on a cluster and writes its outputs."""
+
+import json
+import os
+import re
+import shutil
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from WDL import Value
+
+from forerun.atomic import open_atomically
+from forerun.client.api import Client, StrPath, start_local_cluster
+from forerun.client.status.report import Report
+from forerun.cluster.options import ClusterOptions
+from forerun.errors import ForerunError, InvalidInputError
+from forerun.wdl.calls import CallOptions
+from forerun.wdl.document import Invocation
+from forerun.wdl.expansion import Expansion
+from forerun.wdl.images import ImageTable
+from forerun.wdl.jobs import JobSeries
+from forerun.wdl.paths import parse_output_path
+from forerun.wdl.run_directory import open_run_directory
+from forerun.wdl.values import PathValue, require_value
+
+LOCAL_WORKER_COUNT = 2  # The fewest that can audit, so that each is as large as possible.
+MAX_REPORTED_ERRORS = 10
+
+_NETWORK_ERROR = re.compile(
+    "network is unreachable|resolve host|name resolution|name or service not known|bad address '", re.IGNORECASE
+)
+
+
+@dataclass(frozen=True)
+class WdlResult:
+    outputs: dict[str, Any]  # As JSON, by qualified name. A file is an absolute path.
+    directory: Path
+    job_ids: list[str]  # The last one has every call.
+
+
+def run_wdl(
+    path: StrPath,
+    inputs: Mapping[str, Any] | None = None,
+    directory: StrPath = ".",
+    *,
+    client: Client | None = None,
+    task: str | None = None,
+    images: bool = True,
+    in_place: bool = False,
+    postprocess: Mapping[str, str] | None = None,
+    reuse: str | Sequence[str] = (),
+    priority: int = 0,
+    on_progress: Callable[[Report], object] | None = None,
+) -> WdlResult:
+    """Run the workflow or the lone task in the WDL file at path, in a new directory under directory.
+
+    Without client, it starts a local cluster. Raises InvalidInputError if nothing was run, and ForerunError if a call
+    or an expression failed. Repeating a failed or interrupted call continues its run.
+    """
+    invocation = Invocation(Path(path), inputs or {}, task)
+    reuse = [reuse] if isinstance(reuse, str) else reuse
+    if reuse and not client:
+        raise InvalidInputError(f"reuse={list(reuse)} needs the cluster that holds those jobs")
+    if unknown_names := sorted(set(postprocess or ()) - invocation.task_names):
+        raise InvalidInputError(f"postprocess names {unknown_names}, but the tasks are {sorted(invocation.task_names)}")
+    name = invocation.target.name
+    key = [os.path.abspath(path), name, {name: value.json for name, value in invocation.inputs.items()}]
+    local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
+    with open_run_directory(Path(directory).absolute(), name, key) as run, ExitStack() as stack:
+        options = CallOptions(
+            fetch_image=ImageTable(run.path / "images.json").fetch_image if images else None,
+            postprocess=postprocess or {},
+            max_size=None if client else (local_size.slots, local_size.memory_mb),
+            in_place_paths=lambda file: in_place and not file.startswith(f"{run.path}/"),
+        )
+        series = JobSeries(invocation, options, run)
+        if series.expansion.errors:
+            raise InvalidInputError(_format_errors(series.expansion.errors))
+        report = None
+        if series.expansion.lines:
+            client = client or stack.enter_context(
+                start_local_cluster(run.path / "cluster", workers=LOCAL_WORKER_COUNT)
+            )
+            report = series.run_jobs(client, reuse, priority, on_progress)
+            shutil.rmtree(run.path / "calls", ignore_errors=True)  # The export of an earlier invocation's job.
+            client.export_results(
+                series.job_ids[-1], ledger=run.path / "ledger.jsonl", output_directory=run.path / "calls"
+            )
+        if errors := _list_failures(report) + series.expansion.errors:
+            raise ForerunError(
+                f"{_format_errors(errors)}\nThe finished outputs are in {str(run.path)!r}. Repeat to continue."
+            )
+        outputs = _export_outputs(series.expansion, name, run.path)
+        for file_name, data in ("outputs", outputs), ("values", series.expansion.evaluator.files.list_source_digests()):
+            with open_atomically(run.path / f"{file_name}.json") as file:
+                file.write(json.dumps(data, indent=2).encode())
+        stack.close()
+        run.end_run()
+        shutil.rmtree(run.path / "cluster", ignore_errors=True)
+    return WdlResult(outputs, run.path, series.job_ids)
+
+
+def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> dict[str, Any]:
+    def locate_file(path: PathValue) -> str:
+        output = parse_output_path(path.value)
+        return str(directory / "calls" / output.task_id / output.path if output else path.value)
+
+    assert expansion.is_complete
+    return {
+        f"{namespace}.{name}": Value.rewrite_paths(require_value(value), locate_file).json
+        for name, value in expansion.outputs.items()
+    }
+
+
+def _list_failures(report: Report | None) -> list[str]:
+    if report is None or report.state == "succeeded":
+        return []
+    hint = "\nCommands have no network. Download the file beforehand and make it an input."
+    return [f"the job {report.job_id!r} has the state {report.state!r}, with {report.failed_count:,} failed calls"] + [
+        f"{failure.id}: {failure.message}{hint if _NETWORK_ERROR.search(failure.message) else ''}"
+        for failure in report.failures
+    ]
+
+
+def _format_errors(errors: list[str]) -> str:
+    remainder = [f"and {len(errors) - MAX_REPORTED_ERRORS:,} more"] if len(errors) > MAX_REPORTED_ERRORS else []
+    return "\n".join(errors[:MAX_REPORTED_ERRORS] + remainder)

@@ -1,0 +1,147 @@
+"""The names and files of one call of a task."""
+
+import os
+import posixpath
+import re
+from collections.abc import Mapping
+
+from WDL import Error, Tree, Type, Value
+
+from forerun.job.format.patterns import PathPattern
+from forerun.wdl.evaluation import Evaluator, Scope, coerce_value
+from forerun.wdl.paths import (
+    SANDBOX_DIRECTORY,
+    STDERR_PATH,
+    STDOUT_PATH,
+    WORK_DIRECTORY,
+    CallOutput,
+    parse_output_path,
+)
+from forerun.wdl.values import (
+    PartialValue,
+    PathValue,
+    PendingError,
+    Unknown,
+    has_optional_paths,
+    has_paths,
+    iterate_paths,
+    rewrite_paths,
+)
+
+_FILE_PREFIX = f"{SANDBOX_DIRECTORY}/files/"
+
+
+def has_source_relative_paths(wdl_version: str) -> bool:
+    return wdl_version not in ("draft-2", "1.0", "1.1")
+
+
+class TaskScope(Scope):
+    """Paths are those that the command sees. get_value raises miniwdl's RuntimeError if a declaration fails."""
+
+    directory = f"{SANDBOX_DIRECTORY}/{WORK_DIRECTORY}"
+
+    def __init__(self, evaluator: Evaluator, task: Tree.Task, task_id: str, inputs: Mapping[str, PartialValue]) -> None:
+        self.wdl_version = task.effective_wdl_version
+        self.task_id = task_id
+        self.input_paths: dict[str, None] = {}  # Every file and directory that the command is given.
+        self.external_files: dict[str, str] = {}  # The job file's `files`.
+        self._evaluator, self._task, self._inputs = evaluator, task, inputs
+        self._declarations = {each.name: each for each in (task.inputs or []) + task.postinputs}
+        self._outputs = {each.name: each for each in task.outputs}
+        self._values: dict[str, PartialValue] = {}
+        self._host_directories: dict[str, int] = {}
+        self._is_after_command = False
+
+    def set_task_value(self, value: PartialValue) -> None:
+        """Define the name `task` of WDL 1.2."""
+        self._values["task"] = value
+
+    def start_outputs(self) -> None:
+        self._is_after_command = True
+
+    def get_value(self, name: str) -> PartialValue:
+        if name not in self._values:
+            if name in self._declarations:
+                self._values[name] = self._evaluate_input(self._declarations[name])
+            else:
+                self._values[name] = self._evaluate_output(self._outputs[name])
+        return self._values[name]
+
+    def localize_path(self, path: str) -> str:
+        """Files of one directory stay together, as WDL requires."""
+        if output := parse_output_path(path):
+            if output.task_id == self.task_id:
+                return f"{SANDBOX_DIRECTORY}/{output.path}"
+        else:
+            directory, name = os.path.split(path)
+            index = self._host_directories.setdefault(directory, len(self._host_directories))
+            self.external_files[f"files/{index}/{name}"] = path
+            path = f"{_FILE_PREFIX}{index}/{name}"
+        self.input_paths[path] = None
+        return path
+
+    def resolve_path(self, path: str) -> str:
+        if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
+            return os.path.normpath(os.path.join(self._task.source_dir, path))
+        path = posixpath.normpath(posixpath.join(self.directory, path))
+        if parse_output_path(path):
+            return path
+        if path.startswith(f"{SANDBOX_DIRECTORY}/@"):
+            return CallOutput(self.task_id, path.removeprefix(f"{SANDBOX_DIRECTORY}/")).format_path()
+        index, _, name = path.removeprefix(_FILE_PREFIX).partition("/")
+        first_segment, separator, rest = name.partition("/")
+        if host_path := self.external_files.get(f"files/{index}/{first_segment}"):
+            return host_path + separator + rest
+        raise Error.InputError(f"{path!r} is neither an input of the task nor in its working directory")
+
+    def find_own_output(self, path: str, is_pattern: bool = False) -> CallOutput | None:
+        output = parse_output_path(self.resolve_path(path))
+        if not output or output.task_id != self.task_id:
+            return None
+        return CallOutput(self.task_id, re.sub(r"\*+", "*", output.path), True) if is_pattern else output
+
+    def call_output_function(self, name: str, argument: str = "") -> Value.Base:
+        if name != "glob":
+            return Value.File(f"{SANDBOX_DIRECTORY}/{STDOUT_PATH if name == 'stdout' else STDERR_PATH}")
+        if not (output := self.find_own_output(argument, is_pattern=True)):
+            raise Error.InputError(f"the pattern {argument!r} leaves the working directory")
+        pattern = PathPattern(output.path)
+        entries = self._evaluator.files.list_entries(CallOutput(self.task_id, WORK_DIRECTORY))
+        paths = sorted(entry.path for entry in entries if not entry.is_directory and pattern.matches(entry.path))
+        return Value.Array(Type.File(), [Value.File(f"{SANDBOX_DIRECTORY}/{path}") for path in paths])
+
+    def _evaluate_input(self, declaration: Tree.Decl) -> PartialValue:
+        is_given = declaration.name in self._inputs
+        value = self._inputs[declaration.name] if is_given else self._evaluate_expression(declaration)
+        if isinstance(value, Unknown) or not has_paths(declaration.type):
+            return value
+        if is_given:
+            return rewrite_paths(value, lambda path: self.localize_path(path.value))
+        if not has_source_relative_paths(self.wdl_version):
+            return value
+
+        def localize_source_file(path: PathValue) -> str:
+            return str(path.value if path.value.startswith("/") else self.localize_path(self.resolve_path(path.value)))
+
+        return rewrite_paths(self._evaluator.check_paths(value, declaration.type, self), localize_source_file)
+
+    def _evaluate_output(self, declaration: Tree.Decl) -> PartialValue:
+        value = self._evaluate_expression(declaration)
+        if isinstance(value, Unknown) or not has_paths(declaration.type):
+            return value
+        if not has_optional_paths(declaration.type):
+            for output in filter(None, (self.find_own_output(path.value) for path in iterate_paths(value))):
+                self._evaluator.files.expect_output(output)
+        try:
+            return self._evaluator.check_paths(value, declaration.type, self)
+        except PendingError:
+            return Unknown()
+
+    def _evaluate_expression(self, declaration: Tree.Decl) -> PartialValue:
+        if declaration.expr is None:
+            return Value.Null()
+        return coerce_value(self._evaluator.evaluate(declaration.expr, self), declaration.type)
+
+    def forget_outputs(self) -> None:
+        for name in self._outputs:
+            self._values.pop(name, None)

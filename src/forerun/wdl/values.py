@@ -1,0 +1,81 @@
+"""Values that may depend on results which are not committed yet."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+from WDL import Error, Type, Value
+
+from forerun.wdl.paths import CallOutput, parse_output_path
+
+PathValue = Value.File | Value.Directory
+
+
+class Unknown:
+    """A value that a later expansion may know. It is no miniwdl value, so no function can mistake it for one."""
+
+    def __init__(self, outputs: Iterable[CallOutput] = (), items: "Sequence[PartialValue] | None" = None) -> None:
+        self.outputs = list(outputs)  # What it may contain. An omission only costs a further job.
+        self.items = items  # Of an array whose length is known.
+
+
+PartialValue = Value.Base | Unknown
+
+
+class PendingError(Error.RuntimeError):
+    """An expression needs an Unknown."""
+
+    def __init__(self) -> None:
+        super().__init__("the value depends on an uncommitted call")
+
+
+def require_value(value: PartialValue) -> Value.Base:
+    if isinstance(value, Unknown):
+        raise PendingError
+    return value
+
+
+def create_array(items: Sequence[PartialValue]) -> PartialValue:
+    known = [item for item in items if not isinstance(item, Unknown)]
+    if len(known) < len(items):
+        return Unknown(items=items)
+    return Value.Array(known[0].type if known else Type.Any(), known)
+
+
+def has_type(value_type: Type.Base, classes: tuple[type[Type.Base], ...]) -> bool:
+    return isinstance(value_type, classes) or any(has_type(each, classes) for each in value_type.parameters)
+
+
+def has_paths(value_type: Type.Base) -> bool:
+    return has_type(value_type, (Type.File, Type.Directory))
+
+
+def has_optional_paths(value_type: Type.Base) -> bool:
+    if isinstance(value_type, Type.File | Type.Directory):
+        return value_type.optional
+    return any(map(has_optional_paths, value_type.parameters))
+
+
+def iterate_paths(value: Value.Base) -> Iterator[PathValue]:
+    if isinstance(value, PathValue):
+        yield value
+    for child in value.children:
+        yield from iterate_paths(child)
+
+
+def rewrite_paths(value: Value.Base, rewrite: Callable[[PathValue], str]) -> Value.Base:
+    """Like miniwdl's function, without its copy.copy of each value in the usual cases."""
+    if isinstance(value, PathValue):
+        path = rewrite(value)
+        return value if path == value.value else type(value)(path)
+    if isinstance(value, Value.Array):
+        return Value.Array(value.type.item_type, [rewrite_paths(item, rewrite) for item in value.value])
+    return Value.rewrite_paths(value, rewrite)
+
+
+def iterate_outputs(value: PartialValue) -> Iterator[CallOutput]:
+    """Yield the outputs of calls that value contains or may contain."""
+    if isinstance(value, Unknown):
+        yield from value.outputs
+        for item in value.items or ():
+            yield from iterate_outputs(item)
+    else:
+        yield from filter(None, (parse_output_path(each.value) for each in iterate_paths(value)))

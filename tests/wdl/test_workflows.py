@@ -1,0 +1,165 @@
+"""Outputs equal those of miniwdl's runner, in as few jobs as the workflow's values allow."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from forerun import ForerunError, InvalidInputError, verify_ledger
+from forerun.wdl import run_wdl
+from tests.wdl.reference import read_paths, run_reference
+
+WORKFLOWS = Path(__file__).parent / "workflows"
+
+
+@pytest.fixture
+def samples(tmp_path):
+    for name, text in ("first", "a\n"), ("second dir", "b\nc\n"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "reads.txt").write_text(text)
+    return [
+        {"name": "NA1", "reads": str(tmp_path / "first/reads.txt")},
+        {"name": "NA2", "reads": str(tmp_path / "second dir/reads.txt"), "depth": 30},
+    ]
+
+
+def write_wdl(directory, text):
+    (path := directory / "main.wdl").write_text(f"version 1.1\n{text}")
+    return path
+
+
+def read_ledger(directory):
+    return {line["id"]: line for line in map(json.loads, (directory / "ledger.jsonl").read_text().splitlines())}
+
+
+@pytest.mark.parametrize(("name", "job_count"), [("static", 1), ("outputs", 1), ("dynamic", 4), ("recent", 1)])
+def test_outputs_equal_those_of_miniwdl(client, tmp_path, samples, name, job_count):
+    inputs = {"static.samples": samples} if name == "static" else {}
+    expected = run_reference(WORKFLOWS / f"{name}.wdl", inputs, tmp_path / "reference")
+
+    result = run_wdl(WORKFLOWS / f"{name}.wdl", inputs, tmp_path / "runs", client=client)
+
+    assert read_paths(result.outputs) == read_paths(expected)
+    assert len(result.job_ids) == job_count
+    assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
+    ledger, sources = read_ledger(result.directory), json.loads((result.directory / "values.json").read_text())
+    assert sources == {task_id: ledger[task_id]["digest"] for task_id in sources}
+    assert ("split" in sources) == (name == "dynamic")
+
+
+def test_calls_are_steps_and_outer_iterations_are_groups(client, tmp_path, samples):
+    result = run_wdl(WORKFLOWS / "static.wdl", {"samples": samples}, tmp_path, client=client)
+
+    ledger = read_ledger(result.directory)
+    line = ledger["NA2/count_twice.count_lines-1"]
+    assert (line["group"], line["step"]) == ("NA2", "count_twice.count_lines")
+    assert {task_id for task_id, line in ledger.items() if line.get("published")} == {"everything", "NA2/deep"}
+
+
+def test_glob_and_size_publish_nothing(client, tmp_path):
+    result = run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client)
+
+    assert {path.name for path in (result.directory / "calls").rglob("*") if path.is_file()} == {
+        "numbers",
+        "stdout.txt",
+    }
+
+
+def test_failed_sample_does_not_stop_the_expansion_of_the_others(client, tmp_path):
+    text = """
+        task invert { input { Int number } command <<< expr 60 / ~{number} >>> output { Int out = read_int(stdout()) } }
+        workflow main {
+          scatter (number in [2, 0, 3]) { call invert { input: number } }
+          scatter (index in range(length(invert.out))) { call invert as again { input: number = invert.out[index] } }
+          output { Array[Int] numbers = again.out }
+        }"""
+
+    with pytest.raises(ForerunError, match=r"(?s)number-1/invert: .*division by zero"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path / "runs", client=client)
+
+    (directory,) = (tmp_path / "runs").glob("*-main")
+    assert set(read_ledger(directory)) == {"number-0/invert", "number-2/invert", "index-0/again", "index-2/again"}
+    result = run_wdl(write_wdl(tmp_path, text.replace("2, 0, 3", "2, 5, 3")), {}, tmp_path / "runs", client=client)
+    assert (result.directory, result.outputs) == (directory, {"main.numbers": [2, 5, 3]})
+    assert read_ledger(directory)["index-0/again"]["reused_from"] not in result.job_ids
+
+
+def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path):
+    (source := tmp_path / "source").write_text("old")
+    text = """
+        task read { input { File file } command <<< cat ~{file} >>> output { String text = read_string(stdout()) } }
+        task echo { input { String text } command <<< echo ~{text} >>> output { String out = read_string(stdout()) } }
+        workflow main {
+          input { File file }
+          call read { input: file }
+          call echo { input: text = read.text }
+          output { Array[String] texts = [read.text, echo.out] }
+        }"""
+
+    def edit_source(report):
+        if source.read_text() == "old":
+            source.write_text("new")
+
+    result = run_wdl(write_wdl(tmp_path, text), {"file": str(source)}, tmp_path, client=client, on_progress=edit_source)
+
+    assert (result.outputs, len(result.job_ids)) == ({"main.texts": ["new", "new"]}, 3)
+
+
+def test_interrupted_run_continues_with_the_jobs_that_it_submitted(client, tmp_path):
+    job_ids = {}
+
+    def interrupt_second_job(report):
+        job_ids[report.job_id] = None
+        if len(job_ids) == 2:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client, on_progress=interrupt_second_job)
+
+    result = run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client)
+    assert result.job_ids[:2] == list(job_ids)
+    assert result.outputs["dynamic.values"] == [[303000, 1000], [303000, 2000], [303000, 3000]]
+    repeated = run_wdl(WORKFLOWS / "dynamic.wdl", {}, tmp_path, client=client, reuse=result.job_ids[-1])
+    assert repeated.directory != result.directory
+    assert all(line.get("reused_from") in result.job_ids for line in read_ledger(repeated.directory).values())
+
+
+def test_postprocess_runs_within_the_audit(client, tmp_path):
+    path = write_wdl(tmp_path, 'task stamp { command <<< date +%N > a; echo b >> a >>> output { File a = "a" } }')
+
+    result = run_wdl(path, {}, tmp_path, client=client, postprocess={"stamp": "sed -i 1d a"})
+
+    assert Path(result.outputs["stamp.a"]).read_text() == "b\n"
+
+
+def test_text_of_a_command_cannot_name_a_file_of_the_client(client, tmp_path):
+    (secret := tmp_path / "secret").write_text("secret")
+    text = f"""
+        task name {{ command <<< echo {secret} >>> output {{ String path = read_string(stdout()) }} }}
+        workflow main {{ call name output {{ String text = read_string(name.path) }} }}"""
+
+    with pytest.raises(ForerunError, match="neither among the workflow's inputs"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+
+@pytest.mark.parametrize(
+    ("text", "arguments", "message"),
+    [
+        ("task a { command {} runtime { gpu: true } } workflow w { call a as train }", {}, "train: .*'gpu'"),
+        ("task a { input { File f } command {} }", {"inputs": {"f": "s3://b/k"}}, "is a URI"),
+        ("task a { input { File f } command {} }", {"inputs": {"f": "/absent"}}, "not an existing file"),
+        ("task a { input { Int n } command {} }", {}, "missing required inputs.*n"),
+        ("task a { command {} }", {"inputs": {"a.typo": 1}}, "a.typo"),
+        ("task a { command {} }", {"postprocess": {"b": ""}}, r"postprocess names \['b'\]"),
+        ("task a { command {} }", {"reuse": "monday"}, "needs the cluster"),
+        ("task a { command {} } task b { command {} }", {}, "--task"),
+        ("workflow w { Int n = [1][2] }", {}, "line 2: .*out of bounds"),
+        ("workflow w { call absent }", {}, "line 2: .*absent"),
+        ('import "absent.wdl"', {}, "absent.wdl"),
+    ],
+)
+def test_invalid_invocation_is_refused_before_a_cluster_starts(tmp_path, text, arguments, message):
+    with pytest.raises(InvalidInputError, match=message):
+        run_wdl(write_wdl(tmp_path, text), directory=tmp_path, **arguments)
+
+    assert not list(tmp_path.glob("*/cluster"))
