@@ -73,6 +73,15 @@ def test_small_tasks_use_the_slots_that_a_memory_bound_step_leaves(scheduler_cou
     )  # One after the other, they take 8.75 s.
 
 
+def test_wide_task_reserves_the_workers_that_will_be_free_soonest():
+    cluster = start_cluster(make_workers(6, slots=4))
+    cluster.submit_job([make_synthetic("long", sleep_ms=100_000)])
+    cluster.submit_job([make_synthetic(f"bulk-{n}", sleep_ms=500 + n % 7 * 100) for n in range(400)])
+    cluster.run_for(10)
+
+    assert time_job(cluster, [make_synthetic("wide", cpus=4)], priority=1) < 2
+
+
 def test_short_tasks_backfill_the_workers_that_a_wide_task_has_reserved():
     cluster = start_cluster(make_workers(2, slots=4))
     cluster.submit_job([make_synthetic("long", sleep_ms=20_000)])

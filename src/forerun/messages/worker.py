@@ -136,6 +136,7 @@ class Grant(Message):
     memory_credit: float
     memory_mb_per_slot: float
     max_duration_s: float = inf  # Finite if the capacity is reserved from then on.
+    drain_s: float = 0  # An estimate of the time until the long running executions have ended.
     is_fillable: bool = True  # Otherwise it admits only short executions whose inputs the worker holds.
     demand: DemandKey | None = None  # Whom it serves. None if no demand fits: every scheduler then gets it.
     dispatch_count: int = 0  # The connection's Dispatch and StartEarly messages that are already deducted.

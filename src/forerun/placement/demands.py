@@ -11,11 +11,12 @@ from itertools import chain, islice
 from math import inf, log2
 from operator import attrgetter
 
-from forerun.messages.worker import Demand, DemandKey, Demands, Grant, PartitionKey
+from forerun.messages.worker import MIN_HORIZON_S, Demand, DemandKey, Demands, Grant, PartitionKey
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.progress import JobProgress
 from forerun.placement.selection import Pool, WorkerSelector
+from forerun.placement.waiting import CONTINUING
 
 MAX_DEMAND_COUNT = 32  # The rest wait until one of these has been served.
 LEAD_STEPS_PER_DOUBLING = 8
@@ -98,7 +99,7 @@ class DemandTable:
                 is_unserved = key.urgent or key not in self._served
                 count = max(backlog.count, 2 * backlog.asked_count * is_unserved)
                 backlog.asked_count = min(2 * count, len(pool.loads))
-                self._ask_workers(key, pool, backlog)
+                self._ask_workers(key, pool, backlog, now)
         if is_tick:
             self._served.clear()
             changed = [
@@ -123,7 +124,7 @@ class DemandTable:
                 del asked[key]
                 self._outdated[load] = None
 
-    def _ask_workers(self, key: DemandKey, pool: Pool, backlog: Backlog) -> None:
+    def _ask_workers(self, key: DemandKey, pool: Pool, backlog: Backlog, now: float) -> None:
         size_key, blocked = _get_size_key(key), backlog.blocked_domains
         preferred = dict.fromkeys([load for load in self._preferred.get(size_key, ()) if load in pool.loads])
         ordered: Iterator[WorkerLoad] = chain(preferred, (load for load in pool.loads if load not in preferred))
@@ -136,9 +137,12 @@ class DemandTable:
                     continue
                 asked[key], self._outdated[load] = pool.loads[load], None
         if key.cpus > 1 or key.memory_mb:
+            # A reservation moves only while the first answers arrive, because moving it loses what it has gathered.
+            if key.cpus > 1 and key.rank.stage != CONTINUING and now < backlog.since + MIN_HORIZON_S:
+                loads.sort(key=lambda load: int(log2(1 + load.grant.drain_s)))
             reserving = dict.fromkeys([load for load in loads[: backlog.count] if load.worker.size.slots > 1])
             self._reservations |= {(load, key): None for load in reserving}
-            self._preferred[size_key] = list(preferred | reserving)[: len(reserving) + 2]
+            self._preferred[size_key] = list(reserving | preferred)[: len(reserving) + 2]
 
     def _answer_grant(self, load: WorkerLoad, indices: dict[DemandKey, int]) -> None:
         """A grant lapses if it still admits its demand."""

@@ -37,6 +37,7 @@ class LoadTable:
         self.spare: dict[WorkerLoad, None] = {}  # The workers whose grant is fillable, least recently used first.
         self.idle: dict[WorkerLoad, None] = {}  # Those of them with an idle slot.
         self.has_transfers = False
+        self.even_batch_size = 1  # Spreads the backlog over the workers in `spare`.
         self.backlog_s = 0.0  # Until the last waiting execution starts.
         self.horizon_s = MIN_HORIZON_S
         self.mean_duration_s = 0.0  # Of the recent executions.
@@ -108,6 +109,7 @@ class LoadTable:
         limit_s, self._max_depth = MAX_HORIZON_S, MAX_TOTAL_PREFETCH_COUNT / max(slot_count, 1)
         if self.has_transfers:
             limit_s = min(TRANSFER_HORIZON_COUNT * self.mean_duration_s, MAX_TRANSFER_HORIZON_S)
+        self.even_batch_size = execution_count // (len(self.spare) or 1) + 1
         self.backlog_s = execution_count * self.mean_duration_s / max(slot_count, 1)
         self.horizon_s = max(min(self.backlog_s, limit_s), MIN_HORIZON_S)
 

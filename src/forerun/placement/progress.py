@@ -15,6 +15,7 @@ class JobProgress:
         self.by_scheduler: dict[str, dict[PartitionKey, int]] = {}  # Progress.remaining_counts
         self.shares: dict[PartitionKey, float] = {}  # Each own partition's part of its job's remaining tasks.
         self.urgent_jobs: set[int] = set()
+        self.version = 0
 
     def set_counts(self, scheduler: str, remaining_counts: dict[PartitionKey, int]) -> None:
         self.by_scheduler[scheduler] = remaining_counts
@@ -24,6 +25,7 @@ class JobProgress:
 
     def update_shares(self, own_counts: dict[PartitionKey, int], jobs: list[JobRecord]) -> None:
         """A partition without a count is assumed to resemble the others of its job."""
+        self.version += 1
         counts = {key: count for each in (*self.by_scheduler.values(), own_counts) for key, count in each.items()}
         sums, known_counts = Counter[int](), Counter([key.job_key for key in counts])
         for key, count in counts.items():

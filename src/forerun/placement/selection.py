@@ -1,7 +1,7 @@
 """Chooses the worker for an execution: the one with the least waiting plus transfer time (journal/locality.md)."""
 
 from collections import Counter
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import accumulate, chain, islice, pairwise
 from math import inf
@@ -109,7 +109,7 @@ class WorkerSelector:
         self._pools: dict[tuple[PartitionKey, Size | None], list[Pool]] = {}
         self._orders: dict[tuple[tuple[WorkerLoad, ...], float], Pool] = {}
         self._version = -1
-        self._backlogged: Container[PartitionKey] = ()
+        self._backlogged: Counter[PartitionKey] = Counter()  # The groups that still have work in this step.
         self._is_saturated = False
 
     def set_positions(self, positions: dict[PartitionKey, float]) -> None:
@@ -120,7 +120,7 @@ class WorkerSelector:
         }
         self._positions = positions
 
-    def set_backlog(self, backlogged: Container[PartitionKey], is_saturated: bool) -> None:
+    def set_backlog(self, backlogged: Counter[PartitionKey], is_saturated: bool) -> None:
         self._backlogged, self._is_saturated = backlogged, is_saturated
 
     def refresh_pools(self) -> None:
@@ -170,7 +170,7 @@ class WorkerSelector:
             return False  # An urgent job would wait behind a running execution at each of its levels.
         if granted is None or demand.rank.negated_priority < granted.rank.negated_priority:
             return load.grant.is_fillable
-        is_vacant = granted.partition_key == demand.partition_key or granted.partition_key not in self._backlogged
+        is_vacant = granted.partition_key == demand.partition_key or not self._backlogged[granted.partition_key]
         return is_vacant and demand.rank <= granted.rank and demand.urgent >= granted.urgent
 
     def _is_too_slow(self, load: WorkerLoad, candidates: Candidates, request: Request) -> bool:
@@ -208,7 +208,7 @@ class WorkerSelector:
             return None
         sample = [best]
         if avoided or best.is_disk_full or 0 < best.grant.idle_slots < cpus:
-            sample += islice(usable, SAMPLE_SIZE)
+            sample += islice(usable, None if best.is_disk_full else SAMPLE_SIZE)
         for _, workers in inputs:
             holders = map(self._loads.by_name.get, islice(workers, 2 * SAMPLE_SIZE // len(inputs) + 1))
             sample += [each for each in holders if each and each not in sample and is_usable(each, is_short)]

@@ -36,6 +36,7 @@ class WaitingQueue:
 
     def __init__(self) -> None:
         self.execution_count = 0
+        self.version = 0  # Grows when get_largest changes.
         self.size_classes = SizeClasses.from_workers([])
         self._groups: list[dict[GroupKey, deque[Attempt]]] = [{} for _ in STAGES]
         self._largest: dict[PartitionKey, dict[Size, tuple[int, int]]] = {}
@@ -63,6 +64,7 @@ class WaitingQueue:
         size, largest = self.size_classes.find_class(requirements), self._largest.setdefault(partition_key, {})
         cpus, memory_mb = largest.get(size, (0, 0))
         largest[size] = max(cpus, requirements.cpus), max(memory_mb, self.size_classes.grant_memory(requirements))
+        self.version += largest[size] != (cpus, memory_mb)
         stage = URGENT if requirements.urgent else CONTINUING if domain or role != PRIMARY else NEW
         return GroupKey(stage, partition_key, role, domain, size, requirements.avoided, requirements.is_wide)
 

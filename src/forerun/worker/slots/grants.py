@@ -51,6 +51,7 @@ class _Account:
     grant: Grant  # As the scheduler knows it.
     demands: list[Demand] = field(default_factory=list)
     answer_due_at: float = inf
+    awaits_drain_time: bool = False  # It has a new demand for several slots, and chooses where to reserve them.
 
 
 @dataclass(slots=True)
@@ -102,6 +103,8 @@ class GrantTable:
 
     def set_demands(self, scheduler: str, demands: list[Demand]) -> None:
         account = self.accounts[scheduler]
+        wide_keys = {each.key for each in demands if each.key.cpus > 1}
+        account.awaits_drain_time |= bool(wide_keys and wide_keys - {each.key for each in account.demands})
         account.demands, account.answer_due_at, self._has_changed = demands, inf, True
         self._update_urgent_claims()
         if self._reserved_since:
@@ -165,6 +168,8 @@ class GrantTable:
             horizon_s = min(dispatch.horizon_s, max_horizon_s)
             weight = min(dispatch.duration_s / horizon_s, 1.0) if now - execution.started_at < horizon_s else 1.0
             grant.deduct_executions(dispatch.cpus, dispatch.memory_mb, weight)
+            if weight == 1:
+                grant.drain_s = max(grant.drain_s, execution.estimate_remaining_s(now))
         for execution, since in self._queue.list_transfer_waits(grant.idle_slots).items() if grant.idle_slots else ():
             if now - since >= execution.dispatch.horizon_s > execution.dispatch.duration_s:
                 grant.slots -= execution.dispatch.cpus
@@ -237,6 +242,7 @@ class GrantTable:
         for scheduler, grant in self._list_updates(self.measure_space(now), frames, now):
             account = self.accounts[scheduler]
             account.grant = replace(grant, dispatch_count=account.grant.dispatch_count)
+            account.awaits_drain_time = False
             if grant.demand:
                 account.answer_due_at = min(account.answer_due_at, now + GRANT_TIMEOUT_S)
             frames.setdefault(scheduler, []).append(replace(account.grant))
@@ -274,7 +280,11 @@ class GrantTable:
                 is_known = known.demand == grant.demand and known.can_admit(grant.demand.cpus, grant.demand.memory_mb)
                 if scheduler in receivers or not is_known:
                     updates.append((scheduler, grant))
-            elif scheduler in receivers or (self.check_at <= now and _is_outdated(known, common)):
+            elif (
+                scheduler in receivers
+                or account.awaits_drain_time
+                or (self.check_at <= now and _is_outdated(known, common))
+            ):
                 updates.append((scheduler, common))
         return updates
 

@@ -1,0 +1,166 @@
+"""Turns a group's waiting executions into Dispatch messages that the workers' grants admit."""
+
+from bisect import bisect_left
+from dataclasses import dataclass
+from itertools import accumulate, takewhile
+from math import ceil, inf
+
+import numpy as np
+from msgspec.structs import replace
+
+from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
+from forerun.partition.state.attempts import Attempt
+from forerun.placement.loads import WorkerLoad
+from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request
+from forerun.placement.tables import Partition, PlacementTables
+from forerun.placement.waiting import GroupKey
+
+MIN_BULK_COUNT = 12  # From this many attempts on, numpy estimates their durations sooner.
+MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
+# The workers of a job's other partitions are used only after this many times the duration of the transfer that they
+# would need. Otherwise the first of several references would go to every worker.
+SPREAD_DELAY_FACTOR = 3
+MAX_DECLINE_S = 60.0  # An attempt of this age takes a slow worker too, because the others may never be free.
+
+Batch = dict[Attempt, float]  # Attempts with equal requirements, all short or all long, and their estimated durations.
+
+
+@dataclass(slots=True)
+class Group:
+    """Waiting executions or ready tasks, and where they may run."""
+
+    key: GroupKey
+    partition: Partition
+    demand: DemandKey
+    candidates: Candidates
+    duration_s: float  # This and the next are the latest estimates, which stand in for those of the ready tasks.
+    max_duration_s: float = inf
+
+
+class Batcher:
+    def __init__(self, tables: PlacementTables) -> None:
+        self._tables = tables
+        self._loads = tables.loads
+        self._waiting = tables.executions.waiting
+
+    def get_batch_size(self, group: Group, load: WorkerLoad) -> int:
+        """Idle slots are filled before any queue, unless there is enough work for all of both."""
+        grant, count, (*_, cpus, memory_mb) = load.grant, self._loads.even_batch_size, group.demand
+        weight = self._get_weight(group, load, group.duration_s)
+        capacity = ceil(grant.compute_credit(cpus, memory_mb) / weight)
+        if weight == 1:
+            capacity = min(capacity, grant.count_space(cpus, memory_mb))
+        if count < capacity and grant.idle_slots > 0:
+            count = grant.idle_slots // cpus
+        return max(min(capacity, max(count, int(MIN_FRAME_WORK_S / (group.duration_s or 1e-6)))), 1)
+
+    def take_batches(self, group: Group, candidates: Candidates, now: float) -> dict[WorkerLoad, Batch]:
+        """Remove the leading attempts for which a worker is chosen. Short ones with inputs are placed one by one."""
+        batches: dict[WorkerLoad, Batch] = {}
+        grants: dict[WorkerLoad, Grant] = {}
+        attempts = self._waiting.get_group(group.key)
+        requirements = next(iter(attempts)).requirements
+        for attempt in takewhile(lambda each: each.requirements is requirements, attempts):
+            request = self._build_request(group, attempt, now)
+            is_local = request.inputs and request.is_short
+            load = self._tables.selector.choose_worker(group.demand, candidates, request)
+            if load is None or (batches and not is_local):
+                break
+            if not is_local:
+                batches[load] = self._fill_grant(group, load, request)
+                break
+            batches.setdefault(load, {})[attempt] = request.duration_s
+            if load not in grants:
+                grants[load] = replace(load.grant)
+            weight = self._get_weight(group, load, request.duration_s)
+            self._loads.deduct_executions(load, request.cpus, request.memory_mb, weight)
+        for load, grant in grants.items():  # Each Dispatch is deducted when it is sent.
+            self._loads.restore_grant(load, grant)
+        if batches:
+            self._waiting.take_attempts(group.key, sum(map(len, batches.values())))
+        return batches
+
+    def send_batch(self, group: Group, load: WorkerLoad, batch: Batch, now: float) -> list[Attempt]:
+        """Returns the attempts that were sent. The others are obsolete, or wait for an input."""
+        tables, key, reactor, name = self._tables, group.key, group.partition.reactor, load.worker.name
+        attempts = tables.executions.select_current(key, list(batch))
+        built = reactor.build_entries(attempts, key.role, name)
+        entries = list(filter(None, built))
+        if len(entries) < len(built):
+            attempts = [attempt for attempt, entry in zip(attempts, built, strict=True) if entry]
+        if attempts:
+            requirements, horizon_s = attempts[0].requirements, self._get_horizon_s(group)
+            group.duration_s = sum(batch.values()) / len(batch)
+            duration_s = group.duration_s * tables.speeds.get_slowdown(name)
+            dispatch = Dispatch(
+                reactor.key,
+                key.role,
+                tables.executions.next_id,
+                [tables.revise_sources(reactor, each) for each in entries] if reactor.has_blobs else entries,
+                group.demand.urgent,
+                requirements.cpus,
+                self._waiting.size_classes.grant_memory(requirements),
+                priority=reactor.claim.job.priority,
+                duration_s=max(duration_s, self._loads.get_min_duration_s(load, horizon_s)),
+                horizon_s=horizon_s,
+            )
+            tables.send_dispatch(reactor, load, attempts, dispatch, now)
+            tables.demands.record_service(group.demand, load)
+        return attempts
+
+    def _get_horizon_s(self, group: Group) -> float:
+        return URGENT_HORIZON_S if group.demand.urgent else self._loads.horizon_s
+
+    def _get_weight(self, group: Group, load: WorkerLoad, duration_s: float) -> float:
+        horizon_s = self._get_horizon_s(group)
+        return min(max(duration_s, self._loads.get_min_duration_s(load, horizon_s)) / horizon_s, 1)
+
+    def _estimate_durations_s(self, group: Group, attempts: list[Attempt]) -> list[float]:
+        """At most one execution is queued behind one of an unknown step."""
+        unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
+        costs, vertices = group.partition.reactor.parts.costs, [each.vertex for each in attempts]
+        if len(vertices) >= MIN_BULK_COUNT:
+            estimates_s = costs.estimate_durations_s(np.array(vertices))
+            return list(np.where(np.isnan(estimates_s), unknown_s, estimates_s).tolist())
+        return [unknown_s if each is None else each for each in map(costs.estimate_duration_s, vertices)]
+
+    def _build_request(self, group: Group, attempt: Attempt, now: float) -> Request:
+        tables, costs, requirements = self._tables, group.partition.reactor.parts.costs, attempt.requirements
+        (group.duration_s,) = self._estimate_durations_s(group, [attempt])
+        group.max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
+        inputs, pool, max_preceding_slots = tables.locate_inputs(group.partition, attempt), group.candidates.pool, inf
+        if inputs and not requirements.urgent:
+            delay_s = SPREAD_DELAY_FACTOR * max([each.size for each in inputs]) / TRANSFER_BYTES_PER_S
+            delay_s -= self._loads.horizon_s
+            if delay_s > 0 and delay_s > tables.demands.get_waited_s(group.demand, pool, now):
+                max_preceding_slots = pool.slot_count * tables.progress.shares[attempt.partition_key]
+        output_bytes, max_delay_s = None, inf
+        if tables.speeds.slow and (waited_s := now - attempt.launched_at) < MAX_DECLINE_S:
+            output_bytes = costs.estimate_output_bytes(attempt.vertex)
+            max_delay_s = waited_s if group.demand.urgent else waited_s + self._loads.backlog_s
+        return Request(
+            requirements.cpus,
+            self._waiting.size_classes.grant_memory(requirements),
+            group.max_duration_s,
+            group.duration_s < self._get_horizon_s(group),
+            inputs,
+            max_preceding_slots,
+            group.duration_s,
+            inf if output_bytes is None else output_bytes,
+            max_delay_s,
+        )
+
+    def _fill_grant(self, group: Group, load: WorkerLoad, request: Request) -> Batch:
+        """Return the leading attempts that the worker's grant admits, given the request of the first."""
+        grant, horizon_s = load.grant, self._get_horizon_s(group)
+        is_single = request.inputs or grant.max_duration_s < inf or load.worker.name in self._tables.speeds.slow
+        attempts = self._waiting.list_leading(group.key, 1 if is_single else self.get_batch_size(group, load))
+        min_duration_s = self._loads.get_min_duration_s(load, horizon_s)
+        estimates_s = [request.duration_s, *self._estimate_durations_s(group, attempts[1:])]
+        durations_s = [each if each > min_duration_s else min_duration_s for each in estimates_s]
+        if not request.is_short or max(durations_s) >= horizon_s:
+            durations_s = list(takewhile(lambda each: (each < horizon_s) == request.is_short, durations_s))
+        if request.is_short:
+            credit_s = horizon_s * grant.compute_credit(request.cpus, request.memory_mb)
+            del durations_s[bisect_left(list(accumulate(durations_s)), credit_s) + 1 :]
+        return dict(zip(attempts, durations_s, strict=False))
