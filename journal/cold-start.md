@@ -1,5 +1,8 @@
 # Cold starts with generations
 
+[forked-histories.md](forked-histories.md) supersedes two rules below: that the greatest generation wins, and that every store must take part.
+The state counts are those of 903259a.
+
 ## The problem
 
 The procedure in [etcd-start-up.md](etcd-start-up.md) ranked disks by the last term in etcd's WAL, and a recovery raised the term on one
