@@ -10,6 +10,7 @@ import pytest
 
 from forerun import Client
 from forerun.sink.backup_directory import BackupDirectory
+from forerun.tools.sets import unpack_pins
 from tests.cluster.fixtures.write_903259a_stores import (
     STORED_JOBS,
     WIDE_TASK_CPUS,
@@ -108,10 +109,13 @@ def test_jobs_open_whole_and_finish_with_the_same_results(tmp_path, source):
 
 
 def test_salvage_of_damaged_data_directories_equals_the_backup(tmp_path):
+    def list_pins(image):
+        return unpack_pins(b"".join(each.pins for each in image.pin_sets.values()))
+
     def load_jobs(name):
         backup = BackupDirectory(tmp_path / name)
         jobs = (backup.load_job(digest) for _, digest in backup.read_index(backup.list_numbers()[-1]))
-        return [(job.image.assignment.job, job.image.pin_sets, job.segments, set(blobs)) for job, blobs in jobs]
+        return [(job.image.assignment.job, list_pins(job.image), job.segments, set(blobs)) for job, blobs in jobs]
 
     extract_archive(tmp_path)
     copy, *others = sorted((tmp_path / "data").iterdir())

@@ -8,6 +8,7 @@ from tests.simulation.executor import BROKEN_VERSION, PROGRAM_TOOL
 from tests.simulation.jobs import Program, make_command
 from tests.simulation.scenarios import (
     finish_job,
+    make_tasks,
     make_workers,
     start_cluster,
     sum_counter,
@@ -27,7 +28,7 @@ def install_versions(cluster, versions):
 
 
 def make_chains(count, duration_s=0.2):
-    program = Program(duration_s=duration_s)
+    program = Program(duration_s=duration_s, context="; /usr/bin/tool")  # A command word, for the scheduler.
     lines = [make_command(f"s{index}/a", [], program) for index in range(count)]
     return lines + [make_command(f"s{index}/b", [f"s{index}/a"], program) for index in range(count)]
 
@@ -46,6 +47,20 @@ def test_job_uses_the_working_version_of_most_domains(scheduler_count, others):
     finish_job(cluster, job)
     assert job.pins == {PROGRAM_TOOL: b"v1"}
     assert_nobody_is_blamed(cluster, job)
+
+
+def test_differing_workers_get_only_the_other_tasks():
+    cluster = start_hosts([b"v2", ABSENT, b"v1", b"v1"])
+    job = cluster.submit_job([*make_chains(40, 1), *make_tasks("other", 200, sleep_ms=500)])
+    cluster.run_for(10)
+    cluster.run_until(lambda: job.pins)
+    cluster.run_for(5)
+    earlier_executions = set(cluster.executions)
+    finish_job(cluster, job)
+    executions = [each for key, each in cluster.executions.items() if key not in earlier_executions]
+    placements = {(each.worker.name, each.attempt.task.program.is_command) for each in executions}
+    assert {name for name, is_command in placements if is_command} == {"worker-2", "worker-3"}
+    assert {("worker-0", False), ("worker-1", False)} <= placements
 
 
 def test_outage_of_the_sink_before_the_first_pin_fails_no_task():
