@@ -18,6 +18,8 @@ def check_aborted_execution(cluster, execution_id, job_key, run, age_s):
         return
     if any(each.is_superseded for each in (attempt, *attempt.ancestors.values())):
         return  # LineageChecker has checked the cause.
+    if any(progress.has_mismatch for each in attempt.ancestors.values() for progress in each.progress.values()):
+        return  # A new owner has seen the failed audit in its inventories, and has adopted no descendant.
     duplicates = [each for each in cluster.executions.values() if each.attempt is attempt and each.role == role]
     cluster.counts["discarded long executions"] += duplicates[0] is execution
     is_adoptable = _is_logged(job, attempt) and not any(map(job.is_logged_superseded, attempt.ancestors.values()))
