@@ -221,6 +221,21 @@ def test_metacharacters_stay_text_from_submission_to_export(client, job, tmp_pat
     assert (tmp_path / "results" / f"-{name}" / name).read_text() == f"content\n{name}\n{name}\ninputs\n"
 
 
+def test_inputs_are_newer_than_external_files_and_than_their_ancestors(client, job, tmp_path):
+    (tmp_path / "m").write_text("external")
+    chain = []
+    for name in "zay":
+        chain.append(job.add_command(name, "echo {name} > {name}", name=name, inputs=chain[-1:], outputs=name))
+    job.add_command(
+        "list",
+        "touch b; ls -rt b inputs/*/? {file} | sed 's|.*/||' > out",
+        file=tmp_path / "m",
+        inputs=chain,
+        outputs="out",
+    )
+    assert wait_for_results(client, client.submit(job))["list"].split() == [*"mzayb"]
+
+
 def test_cancel_kills_the_process_trees(client, job):
     sleep_command = create_sleep_command()
     job.add_command("task", f"(setsid {sleep_command} &); {sleep_command}")

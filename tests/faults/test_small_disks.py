@@ -33,3 +33,25 @@ def test_stored_files_that_fit_one_at_a_time(cluster, task_count, size):
     assert report.committed_count == task_count + 1
     assert report.attempt_count < 2 * report.committed_count
     assert job.read_outputs() == {"last": f"{size}\n"}
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+def test_file_that_no_worker_can_stage_fails_its_task_and_names_the_remedy(cluster, in_place):
+    (path := cluster.directory / "reads").write_bytes(bytes(60_000_000))
+    files = {"reads": {"path": str(path), "in_place": in_place}}
+    (failure,) = (
+        SubmittedJob(cluster, [create_command("count", "wc -c < reads > output", files=files)])
+        .run_to_end("failed")
+        .failures
+    )
+    assert "`mounts`" in failure.message
+
+
+def test_private_copies_that_fit_one_at_a_time(request, monkeypatch):
+    monkeypatch.setenv("FORERUN_STAGING", "copy")
+    cluster = request.getfixturevalue("cluster")
+    (path := cluster.directory / "reads").write_bytes(bytes(15_000_000))
+    statements, files = ["sleep 0.5", "wc -c < reads > output"], {"reads": str(path)}
+    job = SubmittedJob(cluster, [create_command(str(index), *statements, files=files) for index in range(16)])
+    assert job.run_to_end().attempt_count == 16
+    assert not any("No space left" in cluster.read_log(name) for name in WORKERS)

@@ -111,6 +111,8 @@ class Executor:
         files += chain.from_iterable(map(method.list_sources, layouts))
         plan = await self._pin_inputs(request.partition_key, request.input_tasks, request.inputs, files)
         plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
+        if not method.has_overlay:
+            plan.copied_bytes = sum(file.size for file in plan.files.values())
         return await self._execute_task(request, plan, self._command_runner.run_task(request, layouts, method))
 
     async def check_confinement(self) -> str:

@@ -126,3 +126,9 @@ def test_invalid_field_is_refused(tmp_path, header, fields, message):
     (tmp_path / "text").write_text("text")
     with pytest.raises(InvalidInputError, match=message):
         compile_tasks([{"id": "a", "command": "true", **fields}], header=header, base_directory=tmp_path)
+
+
+def test_partition_knows_the_levels_of_its_remote_inputs():
+    tasks = [{"id": name, "command": "true", "inputs": [*"abc"[:index]]} for index, name in enumerate("abcd")]
+    job = compile_tasks(tasks, partitions=[2, 0, 2, 1])
+    assert decode_graph(job.blobs[job.manifest.graph_digests[1]]).remote_levels.tolist() == [1, 0, 2]

@@ -22,23 +22,25 @@ class SpaceAdmission:
 
     @asynccontextmanager
     async def admit_execution(
-        self, files: Mapping[bytes, OutputFile | ExternalFile]
+        self, files: Mapping[bytes, OutputFile | ExternalFile], copied_bytes: int
     ) -> AsyncIterator[Callable[[], None]]:
-        """Yields a function to call once the execution holds all of files."""
+        """Yields a function to call once the execution holds all of files. Its copies count until it ends."""
         key = object()
 
         def set_unfetched_bytes(byte_count: int = 0) -> None:
-            self._unfetched_bytes[key] = byte_count
+            self._unfetched_bytes[key] = byte_count + copied_bytes
             self._changed.set()
 
         def count_required_bytes() -> int:
             return sum(files[digest].size for digest in self._cache.select_missing_or_evictable(files))
 
-        if not (any(isinstance(file, ExternalFile) for file in files.values()) or count_required_bytes()):
+        if not (
+            any(isinstance(file, ExternalFile) for file in files.values()) or copied_bytes or count_required_bytes()
+        ):
             yield lambda: None
             return
         async with self._lock:
-            while not self._can_admit(byte_count := count_required_bytes()):
+            while not self._can_admit(copied_bytes + (byte_count := count_required_bytes())):
                 self._changed.clear()
                 await self._changed.wait()
             set_unfetched_bytes(byte_count)

@@ -56,7 +56,7 @@ class Disk:
             return 0
 
     async def wait_for_space(self, size: int) -> None:
-        """An evicted blob keeps its space until the kernel has destroyed the last sandbox that mounted it."""
+        """A finished command's files, and the blobs that it read, keep their space until its sandbox is gone."""
         deadline = time.monotonic() + _SPACE_TIMEOUT_S
         while size > self.get_free_bytes() and time.monotonic() < deadline:
             await asyncio.sleep(_SPACE_POLL_INTERVAL_S)

@@ -14,6 +14,7 @@ from forerun.worker.cache.blob_files import BlobCopy, BlobFiles
 from forerun.worker.command.directory import remove_tree
 
 IDLE_TIMEOUT_S = 30.0
+MAX_AGE_S = 12 * 3600.0  # Reads through an overlay update no access time, by which sites purge scratch space.
 
 
 @dataclass(eq=False)
@@ -83,7 +84,9 @@ class SharedTrees:
 
     def _is_valid(self, tree: SharedTree) -> bool:
         """The cache hashes its own files, but no copy of one, so suspecting a blob must replace its copies."""
-        return self._blobs.get_copies(tree.sources) == tree.sources and all(
+        if time.monotonic() - tree.created_at > MAX_AGE_S or self._blobs.get_copies(tree.sources) != tree.sources:
+            return False
+        return all(
             copy.suspected_at < tree.created_at or digest in tree.lent_paths for digest, copy in tree.sources.items()
         )
 

@@ -117,6 +117,7 @@ class Stager:
     async def _make_room(self, copied_files: list[StagedFile]) -> None:
         if (size := sum(file.size for file in copied_files)) >= MIN_SHARED_BYTES:
             async with self._cache.reserve_space(size):  # Once they are copied, the budget follows the free space.
+                await self._cache.disk.wait_for_space(size)
                 self._cache.disk.check_space(f"copies of the task's files ({MOUNT_REMEDY})", size)
 
     async def _hold_layer(self, request: ExecutionRequest, layer: _Layer, holds: AsyncExitStack) -> str:

@@ -32,6 +32,7 @@ def list_candidate_methods(scratch_root: Path) -> list[StagingMethod]:
         if name not in list(StagingMethod):
             raise build_unavailable_error(f"{METHOD_VARIABLE} is {name!r}; expected one of {', '.join(StagingMethod)}")
         return [StagingMethod(name)]
+    scratch_root.mkdir(exist_ok=True)  # The disk may have been full at start-up.
     with TemporaryFile(dir=scratch_root) as source, TemporaryFile(dir=scratch_root) as destination:
         os.write(source.fileno(), b"x")
         has_reflinks = clone_file(source.fileno(), destination.fileno())

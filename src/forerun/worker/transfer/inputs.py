@@ -52,6 +52,7 @@ class InputPlan:
     inline_failures: _Failures = field(default_factory=dict)
     packable_digests: set[bytes] = field(default_factory=set)  # Each other blob needs a file of its own.
     in_place_files: dict[bytes, ExternalFile] = field(default_factory=dict)  # By digest; the stores lack these.
+    copied_bytes: int = 0  # Of the private copies that staging will make.
 
     def allow_packs(self, max_bytes: float, max_total_bytes: float = math.inf) -> None:
         """External files stay unpacked, because the trees that are built from them expire with their files."""
@@ -110,7 +111,7 @@ class InputFetcher:
         After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
         """
         cache = self._cache
-        admission = self._admission.admit_execution(plan.files if waits_for_space else {})
+        admission = self._admission.admit_execution(plan.files if waits_for_space else {}, plan.copied_bytes)
         async with admission as end_fetch, cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
@@ -172,12 +173,14 @@ class InputFetcher:
             ) from error
         except DiskFullError as error:  # Not predicted from the sizes, which a single worker may have reported.
             written_bytes = sum(copy.size for copy in self._cache.directory.get_copies(missing).values())
-            raise self._cache.disk.build_size_error("the inputs", missing_bytes, written_bytes) from error
+            subject = f"the inputs ({MOUNT_REMEDY})" if plan.external_digests else "the inputs"
+            raise self._cache.disk.build_size_error(subject, missing_bytes, written_bytes) from error
 
     async def _copy_in_place_files(self, plan: InputPlan, digests: list[bytes]) -> None:
         files = [plan.in_place_files[digest] for digest in digests]
         path = max(files, key=lambda file: file.size).shared_path
         async with self._cache.reserve_space(size := sum(file.size for file in files)):
+            await self._cache.disk.wait_for_space(size)
             self._cache.disk.check_space(f"{path!r} and the task's other in-place files ({MOUNT_REMEDY})", size)
             await run_disk_io(copy_in_place_files, files, self._cache.directory, self._private_paths)
 
