@@ -28,8 +28,12 @@ def render_script(
     lines = [
         *_link_companions(input_paths),
         f"printf %s {quote(command)} >command",
-        f"mkdir {' '.join([WORK_DIRECTORY, *map(posixpath.dirname, streams[:1])])}; cd {WORK_DIRECTORY}; status=0",
-        f'"$BASH" ../command{redirections} || status=$?',
+        f"mkdir {' '.join([WORK_DIRECTORY, *map(posixpath.dirname, streams[:1])])}; cd {WORK_DIRECTORY}",
+    ]
+    if return_codes == [0] and not (postprocess or show_stderr or STATUS_PATH in streams):
+        return "\n".join([*lines, f'exec "$BASH" ../command{redirections}'])
+    lines += [
+        f'status=0; "$BASH" ../command{redirections} || status=$?',
         f"case $status in {accepted}) ;; *) {show_stderr}exit $((status ? status : 1));; esac",
     ]
     if STATUS_PATH in streams:
