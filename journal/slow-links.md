@@ -34,3 +34,15 @@ The same files through the command line, with `tc tbf` in both directions betwee
 
 A source that trickles is now waited for, even if another one would be faster. Before, it was declared unreachable, which could never
 finish if every source was that slow. Requests to the stores are still duplicated on suspicion.
+
+`benchmarks.store` on a dedicated 32-core machine, alternating 35704b3 and 864c30b, which also has the checks of disk space and unrelated changes.
+The figures are the medians of three runs.
+
+| | Before | After |
+| --- | --- | --- |
+| Small job | 38.8, 45.0, 42.8 ms | 44.7, 48.4, 49.8 ms |
+| Appends per second | 498, 441, 490 | 475, 423, 426 |
+| Submit 40,000 files | 4.3, 4.1, 4.3 s | 4.4, 5.0, 4.5 s |
+| Publish 4,000 blobs | 1.02, 1.24, 1.07 s | 1.14, 1.03, 1.01 s |
+
+A job whose blobs travel in the request has no uploads, so it no longer sends `HoldUploads`. That change was not measured.

@@ -83,6 +83,9 @@ class StubMonitor(ClusterMonitor):
         self.status_count += 1
         return [SchedulerStatus("scheduler-0", self.partitions, [each.name for each in self.workers], self.workers, 0)]
 
+    async def _query_expiry_times(self):
+        return {}
+
     async def get_store_statuses(self):
         return [StoreStatus("store-0", "unused:1", "ready")]
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
+from typing import TypeGuard
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
@@ -167,9 +168,8 @@ class SinkBlobs:
 
     async def _stage_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> BlobSet:
         """Return blobs inline if they are small, and otherwise upload them to a majority."""
-        inline = {digest: content for digest, content in blobs.items() if isinstance(content, bytes)}
-        if len(inline) == len(blobs) and sum(map(len, inline.values())) <= MAX_INLINE_BLOB_BYTES:
-            return BlobSet(inline=inline)
+        if can_send_inline(blobs):
+            return BlobSet(inline=dict(blobs))
         lists = {}
         if len(blobs) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(blobs, MAX_LISTED_UPLOADS))
@@ -214,6 +214,11 @@ class SinkBlobs:
                 raise
 
         await self._pool.run_on_majority(upload_to_store)
+
+
+def can_send_inline(blobs: Mapping[bytes, bytes | Path]) -> TypeGuard[Mapping[bytes, bytes]]:
+    contents = blobs.values()
+    return all(isinstance(content, bytes) for content in contents) and _sum_sizes(contents) <= MAX_INLINE_BLOB_BYTES
 
 
 def _sum_sizes(contents: Iterable[bytes | Path]) -> int:

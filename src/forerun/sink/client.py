@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import AbstractAsyncContextManager, ExitStack, suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
@@ -18,7 +18,7 @@ from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_group
-from forerun.sink.blobs import SinkBlobs
+from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
@@ -316,8 +316,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         staged: BlobSet | None = None
         job: JobRecord | None = None
         preparation = protocol.PrepareSubmission(job_id, replaced_key)
-        hold = asyncio.create_task(hold_uploads(self._pool, get_submission_group(job_id, group_key)))
-        try:
+        with ExitStack() as stack:
+            if reused_digests or not can_send_inline(blobs):
+                hold = asyncio.create_task(hold_uploads(self._pool, get_submission_group(job_id, group_key)))
+                stack.callback(hold.cancel)
             while job is None:
                 reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):
@@ -328,8 +330,6 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                 except MissingUploadError:
                     staged = None
             return job
-        finally:
-            hold.cancel()
 
     async def _change_job(self, build_request: Callable[[JobRecord], Struct], job_id: str) -> JobRecord | None:
         # The request names the job's present run, so a delayed copy cannot affect a later one.
