@@ -61,14 +61,15 @@ def measure_transfer(cluster: LocalCluster, client: Client, scratch: Path, size:
 
     job = Job("transfer", mounts=[scratch])
     data = job.add_command("producer", generator, outputs="data")
-    gate = job.add_command("gate", "until [[ -e {flag} ]]; do sleep 0.01; done", flag=str(scratch / "flag"))
+    flag = scratch / "lost+found"  # No fingerprint covers this name, so creating it does not change the mount.
+    gate = job.add_command("gate", "until [[ -e {flag} ]]; do sleep 0.01; done", flag=str(flag))
     job.add_command("consumer", "wc -c < {data} > size", data=data, inputs=[gate], outputs="size")
     job_id = client.submit(job)
     producer = next(client.iterate_results(job_id, published_only=False)).record
     check_result(producer.files, {"data": digest})
     cluster.kill_node(producer.worker)
     released_at = time.time()
-    (scratch / "flag").touch()
+    flag.touch()
     consumer = wait_for_results(client, job_id)[1]["consumer"]
     check_result(consumer.read_text(), f"{size}\n")
     transfer_s = consumer.record.committed_at - released_at

@@ -63,6 +63,15 @@ def test_differing_workers_get_only_the_other_tasks():
     assert {("worker-0", False), ("worker-1", False)} <= placements
 
 
+def test_idle_worker_that_differs_launches_a_bounded_number_of_tasks(monkeypatch):
+    monkeypatch.setattr("forerun.placement.dispatcher.MAX_UNFIT_COUNT", 8)
+    cluster = start_hosts([b"v2", b"v1", b"v1"])
+    job = cluster.submit_job(make_chains(100, 1))
+    cluster.run_for(5)
+    assert len(job.attempts) < 50
+    finish_job(cluster, job)
+
+
 def test_outage_of_the_sink_before_the_first_pin_fails_no_task():
     cluster = start_hosts([b"v2", b"v2", b"v1", b"v1", b"v1"], tick_interval_s=0.1)
     job = cluster.submit_job(make_chains(10, 1))

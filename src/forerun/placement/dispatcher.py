@@ -135,7 +135,7 @@ class Dispatcher:
     def _launch_group(self, group: Group, ready_count: int, now: float) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         request = Request(group.demand.cpus, group.demand.memory_mb, max_duration_s=0.0, max_delay_s=inf)
-        while ready_count and not self._waiting.get_group(group.key):
+        while ready_count and not (self._waiting.get_group(group.key) or self._has_restricted_backlog(group.key)):
             load = self._selector.choose_worker(group.demand, self._exclude_congested(group), request)
             if not load or (load.is_disk_full and (self._waiting.execution_count or not self._disks.is_quiescent())):
                 break
@@ -144,6 +144,16 @@ class Dispatcher:
                 self._serve_group(launched, now)
             ready_count = self._waiting.count_ready(group.partition.reactor).get(group.key, 0)
         return ready_count
+
+    def _has_restricted_backlog(self, key: GroupKey) -> bool:
+        """A task's programs are known only at its launch, so a worker that differs in them could launch every task."""
+        table = self._tables.registry.tools.get_table(key.partition_key.job_key)
+        if not (table and table.disputed_tools):
+            return False
+        keys = [each for each, group in self._groups.items() if group and each._replace(size=key.size) == key]
+        return (
+            sum(len(self._waiting.get_group(each)) for each in keys if each.size[:2] == key.size[:2]) >= MAX_UNFIT_COUNT
+        )
 
     def _launch_attempts(self, key: GroupKey, count: int, now: float) -> dict[GroupKey, None]:
         attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key)
