@@ -2,13 +2,14 @@
 
 python -m experiments.turnover.compare mixed --variants checkpoints none --modes quiet kill-all
 
-A variant joins any of checkpoints, third-copy and window with "+", or is "none". Each store takes 100 MB/s. Transfers
-between workers take no time, so third-copy shows its cost only in copied_mb.
+A variant joins any of checkpoints, third-copy and window with "+", or is "none". A store receives 100 MB/s and a
+worker 60 MB/s. Sending costs nothing.
 """
 
 import argparse
 import logging
 import random
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from itertools import product
@@ -20,6 +21,7 @@ from forerun.messages.worker import Replicate
 from forerun.partition.checkpoints.policy import STORE_BYTES_PER_S
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.workloads.generate import DEFAULT_TIME_SCALE, TaskFactory, Workload, generate_lab
+from forerun.workloads.lab import REFERENCE_BYTES
 from forerun.workloads.mixed import FLEET
 from tests.simulation import jobs, scheduler, sink
 from tests.simulation.executor import Executor
@@ -30,6 +32,7 @@ from tests.simulation.worker import WorkerOptions
 VARIANTS = ["none", "window", "third-copy", "third-copy+window"]
 VARIANTS += ["checkpoints", *(f"checkpoints+{name}" for name in VARIANTS[1:])]
 STEP_S = 0.25
+WORKER_BYTES_PER_S = 60e6
 
 
 def skip_call(*_arguments):
@@ -63,6 +66,29 @@ def release_pins(executor, keys):
         executor.pins.pop(key, None)
 
 
+class Links:
+    """Each worker receives one blob at a time."""
+
+    def __init__(self):
+        self.byte_counts = Counter()  # By whether the blob is a reference.
+        self._arrival_times = defaultdict(dict)  # By executor and digest.
+
+    def delay_routine(self, routine, get_outputs):
+        def run_delayed(executor, request):
+            now, times = executor._cluster.loop.now, self._arrival_times[executor]
+            files = [file for each in get_outputs(request) for file in getattr(each, "files", ()) if not file.data]
+            missing = [file for file in files if file.digest not in executor.blobs]
+            for file in [file for file in missing if file.digest not in times]:
+                times[file.digest] = max(next(reversed(times.values()), 0), now) + file.size / WORKER_BYTES_PER_S
+                self.byte_counts[file.size >= REFERENCE_BYTES] += file.size
+            steps = routine(executor, request)
+            if (delay_s := next(steps, None)) is not None:
+                yield delay_s + max([now, *(times[file.digest] for file in missing)]) - now
+            return (yield from steps)
+
+        return run_delayed
+
+
 def add_third_copies(cluster, committed):
     """Have one more worker fetch each newly committed output that is needed and has fewer than three holders."""
     byte_count = 0
@@ -92,7 +118,7 @@ def create_night(name, seed):
 
 def run_night(arguments, variant, mode, seed):
     logging.disable()
-    committed, copied_bytes = {}, 0
+    committed, copied_bytes, links = {}, 0, Links()
     record_commits = RedoCosts.record_commits
 
     def observe_commits(costs, vertices):
@@ -108,6 +134,8 @@ def run_night(arguments, variant, mode, seed):
             (sink, "check_outcome", skip_call),
             (jobs, "Task", TaskWithoutAncestors),
             (Executor, "release_pins", release_pins),
+            (Executor, "hold_inputs", links.delay_routine(Executor.hold_inputs, lambda each: each.inputs)),
+            (Executor, "replicate_outputs", links.delay_routine(Executor.replicate_outputs, lambda each: each.outputs)),
             (RedoCosts, "record_commits", observe_commits),
         ]:
             stack.enter_context(patch.object(target, name, value))
@@ -135,7 +163,8 @@ def run_night(arguments, variant, mode, seed):
     return (
         f"{variant} {mode} seed={seed}: {outcome}, recomputed_count={sum_counter(job, 'recomputed_count')}, "
         f"extra_attempts={sum_counter(job, 'attempt_count') - len(lines)}, "
-        f"checkpointed_mb={sum_counter(job, 'checkpointed_bytes') / 1e6:.0f}, copied_mb={copied_bytes / 1e6:.0f}"
+        f"checkpointed_mb={sum_counter(job, 'checkpointed_bytes') / 1e6:.0f}, copied_mb={copied_bytes / 1e6:.0f}, "
+        f"fetched_gb={links.byte_counts.total() / 1e9:.1f}, reference_gb={links.byte_counts[True] / 1e9:.1f}"
     )
 
 

@@ -40,6 +40,8 @@ class SchedulerChecker:
         return next(job for job in self._jobs.values() if job.record.id == job_id)
 
     def may_have_lost_blobs(self, name):
+        if name in self._cluster.workers_with_full_disks:  # Its second copies may have been released.
+            return True
         return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
 
     def has_seen_drain(self):

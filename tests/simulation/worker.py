@@ -23,6 +23,7 @@ from forerun.messages.worker import (
     ToolVersions,
     ToWorker,
 )
+from forerun.placement.disk import SURPLUS_USAGE
 from forerun.worker.drain import Handover
 from forerun.worker.request import ExecutionError
 from forerun.worker.slots.machine import WorkerSlots
@@ -65,6 +66,7 @@ class WorkerProcess(Process):
         self._cluster = cluster
         self._network = cluster.network
         self._counts = cluster.counts
+        self._workers_with_full_disks = cluster.workers_with_full_disks
         self._endpoints = {}
         self._handover = Handover()
         self._routines = {}  # By execution.
@@ -205,7 +207,9 @@ class WorkerProcess(Process):
         return self.transfer_speeds
 
     def get_disk_usage(self):
-        return len(self.executor.blobs) / self.options.max_blob_count
+        if (usage := len(self.executor.blobs) / self.options.max_blob_count) > SURPLUS_USAGE:
+            self._workers_with_full_disks.add(self.name)
+        return usage
 
     def take_transferred_bytes(self, key):
         return 0

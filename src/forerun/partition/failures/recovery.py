@@ -177,17 +177,16 @@ class Recovery:
             self._instructions.request_executions([self._attempts.open_auxiliary(vertex, RECOMPUTE)], RECOMPUTE)
 
     def _supersede_lost_attempt(self, attempt: Attempt) -> None:
-        sites, blob = (
-            [site for site in (attempt.worker, attempt.auditor) if site],
-            self._outputs.find_blob(attempt.vertex),
-        )
-        history = self._attempts.get_history(attempt.vertex)
-        if history.notes and blob and self._replicas.take_failed_holders(blob.task):
-            history.record_stall(
-                f"its output could not be fetched from {' or '.join(site.worker for site in sites)}. "
-                "Check that the stores and the other workers reach their blob ports"
-            )
-        history.add_note(attempt.id, sites, "lost its output")
+        """A history would make the next attempt urgent, so only failed fetches leave one, and departures do not."""
+        if self._replicas.take_failed_holders(self._tasks.get_task(attempt.vertex)):
+            sites = [site for site in (attempt.worker, attempt.auditor) if site]
+            history = self._attempts.get_history(attempt.vertex)
+            if history.notes:
+                history.record_stall(
+                    f"its output could not be fetched from {' or '.join(site.worker for site in sites)}. "
+                    "Check that the stores and the other workers reach their blob ports"
+                )
+            history.add_note(attempt.id, sites, "lost its output")
         self._rollbacks.supersede_attempt(attempt)
 
     def abandon_output(self, vertex: int, reason: str) -> list[Attempt]:
