@@ -43,6 +43,7 @@ class Cluster:
         self.nodes = self.network.processes
         self.scheduler_names = [f"scheduler-{index}" for index in range(options.scheduler_count)]
         self.worker_options = {f"worker-{index}": each for index, each in enumerate(options.workers)}
+        self.longest_execution_s = 0  # Set if one execution can take a large part of COMPLETION_TIMEOUT_S.
         self.executions = {}  # Every ObservedExecution, by id.
         self.early_jobs = {}  # By job id: those whose sources were started early, submitted or not.
         self.workers_with_lost_blobs = set()
@@ -142,7 +143,7 @@ class Cluster:
         progress, deadline = None, 0
         while running := [job for job in self.sink.jobs.values() if job.is_running]:
             if progress != (current := (self.counts["commits"], self.counts["used retries"])):
-                progress, deadline = current, self.loop.now + COMPLETION_TIMEOUT_S
+                progress, deadline = current, self.loop.now + COMPLETION_TIMEOUT_S + self.longest_execution_s
             if self.loop.now > deadline:
                 raise ViolationError("P5", self._describe_stall(running))
             self.run_for(POLL_INTERVAL_S)

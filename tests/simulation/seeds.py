@@ -52,6 +52,8 @@ def _run_long_night(cluster, rng, had_faults):
     for name in list(cluster.nodes):
         cluster.start_node(name)
     job = draw_layout(rng, make_night(rng.randint(1, 4), rng.choice([5, 15]), rng.getrandbits(32)))
+    slowdown = max(options.slowdown for options in cluster.worker_options.values())
+    cluster.longest_execution_s = slowdown * max(line["synthetic"]["sleep_ms"] for line in job.lines) / 1000
     cluster.sink.submit_job(job)
     faults, fault_count = RandomFaults(cluster), rng.choice([0, 2, 4, 8, 16])
     faults.schedule_faults(fault_count, LONG_NIGHT_INTERVAL_S)
