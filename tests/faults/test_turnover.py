@@ -34,3 +34,19 @@ def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluste
         assert job.run_to_end().recomputed_count == (len(SIZES) if fault == "corruption" else 0)
         assert job.read_outputs() == {"join": f"{sum(SIZES)}\n"}
         wait_until(lambda: not list_checkpoint_files())
+
+
+def test_job_expects_the_turnover_of_the_previous_one(open_cluster):
+    tasks = [
+        create_command("slow", "sleep 0.5", f"head -c {SIZES[0]} /dev/zero > output"),
+        create_command("wide", ": > output", inputs=["slow"], cpus=2 * SLOT_COUNT),
+    ]
+    with open_cluster(worker_count=2) as cluster:
+        job = SubmittedJob(cluster, tasks, name="night")
+        job.wait_for_commits(1)
+        job.stop_nodes(SIGTERM, *cluster.workers)
+        cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+        assert job.run_to_end().departure_count == 2
+        tasks[1]["cpus"] *= 2
+        job = SubmittedJob(cluster, tasks, "next", name="night")
+        job.wait_while_running(lambda report: (report.checkpointed_bytes, report.departure_count) == (SIZES[0], 0))

@@ -275,3 +275,13 @@ def test_job_with_more_outputs_than_the_disks_hold_finishes_under_turnover(capac
     cluster.run_until(lambda: not job.is_running, timeout_s=100)
     turnover.stop()
     finish_job(cluster, job)
+
+
+def test_store_that_never_replies_only_delays_a_recomputation():
+    cluster = start_cluster()
+    job = submit_waiting_join(cluster)
+    cluster.checkpoint_stores[0].reserve_time = lambda _: 1e9
+    cluster.restart_node("scheduler-0")
+    replace_workers(cluster, cluster.list_workers())
+    add_wide_workers(cluster)
+    assert finish_job(cluster, job) < 20

@@ -306,7 +306,7 @@ class SchedulerServer:
 
     async def _sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         reply = None
-        with suppress(ForerunError):
+        with suppress(ForerunError, TimeoutError):
             reply = await self._sink.blobs.sync_checkpoints(self._config.stores[store_index].name, request)
         self._deliver_event(self._core.end_checkpoint_request, claim, store_index, reply)
 

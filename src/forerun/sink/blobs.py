@@ -12,7 +12,7 @@ from typing import TypeGuard
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
-from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer
+from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, MIN_DISK_BYTES_PER_S, ProbeServer
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
@@ -128,7 +128,10 @@ class SinkBlobs:
         return unavailable
 
     async def sync_checkpoints(self, store: str, request: SyncCheckpoints) -> HeldCheckpoints:
-        reply: HeldCheckpoints = await self._pool.links[store].call(request, HeldCheckpoints)
+        """Raises TimeoutError if the store answers probes while its disk hangs."""
+        byte_count = sum(sum(checkpoint.sizes.values()) for checkpoint in request.added)
+        async with asyncio.timeout(MAX_READ_S + byte_count / MIN_DISK_BYTES_PER_S):
+            reply: HeldCheckpoints = await self._pool.links[store].call(request, HeldCheckpoints)
         return reply
 
     async def _read_batch(self, digests: list[bytes], first_link: StoreLink) -> dict[bytes, bytes]:

@@ -16,6 +16,7 @@ from forerun.partition.takeover.replay import ReplayedLog
 
 MAX_CHECKPOINT_BLOBS = 1024  # A request ends with the output that takes it above this or the next limit.
 MAX_CHECKPOINT_BYTES = 64 << 20
+SLOW_REPLY_S = 5.0  # A store whose reply takes longer counts as absent meanwhile.
 POLL_INTERVAL_S = 1.0  # Of every store that has had a request.
 
 
@@ -29,6 +30,12 @@ class _Store:
     in_flight: dict[int, int] | None = None  # The size of each vertex that the present request adds.
     dropped: list[int] = field(default_factory=list)  # This and the next have vertices.
     unconfirmed: set[int] = field(default_factory=set)  # Not offered to workers until the store lists them again.
+    sent_at: float = 0
+
+    def get_silent_since(self, now: float) -> float:
+        if self.absent_since is not None:
+            return self.absent_since
+        return now if self.in_flight is None else min(now, self.sent_at + SLOW_REPLY_S)
 
 
 class CheckpointTable:
@@ -88,7 +95,7 @@ class CheckpointTable:
         """Return since when a store that may hold the unreadable output has not answered, or -inf if none may."""
         number = self.store_numbers.item(vertex)
         stores = [each for each in self._stores if each.number == number or not each.is_listed]
-        return max([now if each.absent_since is None else each.absent_since for each in stores], default=-inf)
+        return max([each.get_silent_since(now) for each in stores], default=-inf)
 
     def send_requests(self, now: float) -> None:
         idle = [store for store in self._stores if store.in_flight is None]
@@ -98,7 +105,7 @@ class CheckpointTable:
             if added or now >= store.due_at:
                 dropped = list(map(self._tasks.get_task, store.dropped))
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
-                store.dropped, store.due_at = [], now + POLL_INTERVAL_S
+                store.dropped, store.sent_at, store.due_at = [], now, now + POLL_INTERVAL_S
                 request = SyncCheckpoints(self._job_key, list(added.values()), dropped)
                 self._instructions.sync_checkpoints(store.number - 1, request)
 
@@ -114,8 +121,8 @@ class CheckpointTable:
         else:
             vertices = np.frombuffer(reply.tasks, np.int32) - np.int32(self._tasks.first_task)
             self._apply_listing(store, vertices[(vertices >= 0) & (vertices < self._tasks.task_count)])
-            self._count_outcomes(added)
             store.absent_since, store.free_bytes, store.is_listed = None, reply.free_bytes, True
+        self._count_outcomes(added)
         if all(each.is_listed or each.absent_since is not None for each in self._stores):
             self._logged_files = {}
 
