@@ -38,8 +38,8 @@ def create_tar(entries):
 
 
 @cache
-def create_base_layer():
-    programs = [shutil.which(name) for name in ("bash", "cat", "ls", "mkdir")]
+def create_base_layer(*other_programs):
+    programs = [shutil.which(name) for name in ("bash", "cat", "ls", *other_programs)]
     libraries = set(re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", *programs], text=True)))
     entries = {f"usr/bin/{Path(path).name}": Path(path).read_bytes() for path in programs}
     return create_tar(entries | {"bin": "/usr/bin"} | {path[1:]: Path(path).read_bytes() for path in sorted(libraries)})

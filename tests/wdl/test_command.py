@@ -35,7 +35,7 @@ def push_image(tmp_path, monkeypatch):
     (port,) = reserve_ports(tmp_path, 1)
 
     def push(release):
-        image = create_image([create_base_layer(), create_tar({"release": release})], Entrypoint=["/absent"])
+        image = create_image([create_base_layer("mkdir"), create_tar({"release": release})], Entrypoint=["/absent"])
         (archive := tmp_path / "image.tar").write_bytes(image)
         subprocess.check_call([crane, "push", archive, reference := f"127.0.0.1:{port}/lab/tool:1"])
         return reference
