@@ -423,7 +423,8 @@ class TransferSpeeds(Struct, array_like=True):
     """Of a worker's recent downloads of large blobs, in bytes per second."""
 
     by_source: dict[str, float]  # Of one request, by blob address.
-    disk_speed: float
+    disk_speed: float  # 0 if it is unknown.
+    retransmitted_share: float = 0  # Of the host's TCP segments.
 
 
 class Pong(Message):

@@ -75,6 +75,7 @@ class DownloadTable:
                 if not await download.download_blob(sources):
                     return download.list_corrupt_senders()
                 if not directory.contains_blobs([digest]):
+                    self.meter.sample_disk(blob.path, blob.size)
                     await directory.install_file(digest, blob.path)
                 return []
         finally:

@@ -1,21 +1,32 @@
 """Measures how fast large blobs arrive from each peer and reach the local disk."""
 
+import os
+import threading
 import time
 from collections import deque
+from contextlib import suppress
+from math import inf
+from pathlib import Path
 from statistics import median
 
 from forerun.messages.worker import TransferSpeeds
 
 MAX_PEER_COUNT = 8
 PIECE_SAMPLE_COUNT = 5
-DISK_SAMPLE_COUNT = 256
+MIN_FLUSHED_BYTES = 16 << 20  # The flush of a smaller file measures the disk's latency.
+FLUSH_INTERVAL_S = 30.0
+MIN_SEGMENT_COUNT = 2000
+TCP_COUNTERS_PATH = Path("/proc/net/snmp")
 EXPIRY_S = 600.0  # A worker that is avoided transfers nothing, so it gets another chance after this long.
 
 
 class SpeedMeter:
     def __init__(self) -> None:
         self._piece_speeds: dict[str, deque[float]] = {}  # By peer address, least recently used first.
-        self._writes: deque[tuple[int, float]] = deque(maxlen=DISK_SAMPLE_COUNT)
+        self._disk_speed = 0.0
+        self._next_flush_at = 0.0
+        self._segment_counts: tuple[int, int] | None = None  # Sent and retransmitted.
+        self._retransmitted_share = 0.0
         self._measured_at = 0.0
 
     def record_piece(self, address: str, byte_count: int, duration_s: float) -> None:
@@ -25,15 +36,31 @@ class SpeedMeter:
         if len(self._piece_speeds) > MAX_PEER_COUNT:
             del self._piece_speeds[next(iter(self._piece_speeds))]
 
-    def record_write(self, byte_count: int, duration_s: float) -> None:
-        self._writes.append((byte_count, duration_s))
+    def sample_disk(self, path: Path, byte_count: int) -> None:
+        """Time the flush of a file that was just written, because the page cache hides the speed of a write."""
+        if byte_count >= MIN_FLUSHED_BYTES and time.monotonic() >= self._next_flush_at:
+            descriptor, self._next_flush_at = os.open(path, os.O_RDONLY), inf
+            threading.Thread(target=self._time_flush, args=(descriptor, byte_count), daemon=True).start()
+
+    def _time_flush(self, descriptor: int, byte_count: int) -> None:
+        started_at = time.monotonic()
+        with suppress(OSError):  # A reader of the blob checks its digest.
+            os.fdatasync(descriptor)
+            self._disk_speed = byte_count / (time.monotonic() - started_at)
+        os.close(descriptor)
+        self._next_flush_at = time.monotonic() + FLUSH_INTERVAL_S
 
     def get_speeds(self) -> TransferSpeeds:
         if time.monotonic() > self._measured_at + EXPIRY_S:
-            self._piece_speeds.clear()
-            self._writes.clear()
-        duration_s = sum([each for _, each in self._writes])
-        return TransferSpeeds(
-            {address: median(speeds) for address, speeds in self._piece_speeds.items()},
-            sum([each for each, _ in self._writes]) / duration_s if duration_s else 0.0,
-        )
+            self._piece_speeds, self._disk_speed, self._segment_counts = {}, 0.0, None
+        elif self._piece_speeds:
+            self._count_retransmissions()
+        by_source = {address: median(speeds) for address, speeds in self._piece_speeds.items()}
+        return TransferSpeeds(by_source, self._disk_speed, self._retransmitted_share)
+
+    def _count_retransmissions(self) -> None:
+        names, values = (line.split() for line in TCP_COUNTERS_PATH.read_text().splitlines() if line.startswith("Tcp:"))
+        counts = int(values[names.index("OutSegs")]), int(values[names.index("RetransSegs")])
+        previous = self._segment_counts = self._segment_counts or counts
+        if (sent_count := counts[0] - previous[0]) >= MIN_SEGMENT_COUNT:
+            self._segment_counts, self._retransmitted_share = counts, (counts[1] - previous[1]) / sent_count

@@ -247,9 +247,7 @@ class SwarmDownload:
             self._received_bits |= 1 << piece.index
             self._senders[piece.index] = holder
             async with self._write_lock:  # Concurrent writers would spin on the lock of the inode.
-                started_at = time.monotonic()
                 await run_disk_io(self._write_piece, offset, piece.data)
-                self._meter.record_write(len(piece.data), time.monotonic() - started_at)
             self._blob.set_bits(self._blob.bits | 1 << piece.index)
 
     def _remove_claim(self, key: object) -> None:
