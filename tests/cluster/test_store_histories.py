@@ -186,3 +186,30 @@ async def test_common_ancestor_votes_for_neither_branch(tmp_path):
         restore_job(cluster, (await list_set_aside_copies(cluster))["store-2"], "abandoned")
         await check_jobs(cluster, jobs)
         assert "already serve" in run_command(cluster, "recover", "--from=store-2", expected_status=2)
+
+
+@run_async
+async def test_store_is_ready_only_with_the_results_of_a_job_that_both_branches_finished(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await cluster.submit_job("job")
+        await cluster.restart_stores(*cluster.stores)
+        ancestors = take_snapshots(cluster)
+        await finish_job(cluster, "job")
+        await cluster.restart_stores("store-2")
+        abandoned = await restart_with_disks(cluster, ancestors)
+        await cluster.wait_until_ready()
+        _, digests, _ = (await finish_job(cluster, "job"))["job"]
+        await restart_with_disks(cluster, {"store-2": abandoned["store-2"]})
+        await cluster.wait_until_ready("store-2")
+        assert cluster.list_blobs("store-2").issuperset(digests)
+
+
+@run_async
+async def test_recover_warns_before_empty_stores_create_a_sink_without_the_only_copy(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await cluster.kill_stores(*cluster.stores)
+        for name in ("store-0", "store-1"):
+            cluster.replace_disk(name)
+            cluster.start_nodes(name, bootstrap=True)
+            await cluster.wait_for_status(name, lambda status: "waiting for" in status.detail)
+        assert "may be lost" in run_command(cluster, "recover", "--without=store-2", "--dry-run")

@@ -93,6 +93,8 @@ class Maintenance:
                 await self.collector.collect_groups()  # The repair may need the space.
             with self._record_errors():
                 self._fingerprints = await self._storage.read_fingerprints()
+                for group in await self._storage.list_set_aside_groups():  # Its job may have ended differently there.
+                    self._fingerprints.pop(group, None)
                 self._incomplete_keys.update(self._jobs)
                 # In this order: every commit that an earlier incarnation acknowledged is then visible to the repair.
                 incarnation = await self._catalog.register_incarnation(self._replica.name)

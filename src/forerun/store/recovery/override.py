@@ -84,16 +84,14 @@ def _describe_effects(
     summaries: _Summaries, excluded: Collection[str], head: Head | None, majority: int
 ) -> Iterator[str]:
     if head is None:
+        yield "The stores create an empty sink, because of --bootstrap. Every job of the old one may be lost."
         return
     heads = {name: summary.report.head for name, summary in summaries.items() if summary.report.head}
     yield f"The history of {next(name for name in heads if heads[name] == head)} continues."
-    diverging = [name for name in heads if not head.contains_changes(heads[name])]
-    for name in diverging:
+    for name in (name for name in heads if not head.contains_changes(heads[name])):
         yield f"{name} will set its copy aside. Writes that only it holds are absent until you use `forerun salvage`."
     unknown = [*excluded, *(name for name, each in summaries.items() if name not in heads or each.report.is_damaged)]
     if len(unknown) >= majority:
         yield f"Acknowledged jobs and results that only {', '.join(sorted(unknown))} held may be lost."
     elif unknown:
         yield f"If a remaining disk is old, writes that only it and {', '.join(sorted(unknown))} held may be lost."
-    if diverging or len(unknown) >= majority:
-        yield "Restart the schedulers and workers once the stores serve."
