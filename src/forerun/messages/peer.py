@@ -116,9 +116,12 @@ class Envelope(Message):
     receiver: int
     receiver_epoch: int
     body: EdgeMessage | StepMessage
+    generation: int = 0  # Claim.generation of both epochs.
 
     def build_reply(self, body: EdgeMessage) -> "Envelope":
-        return Envelope(self.job_key, self.receiver, self.receiver_epoch, self.sender, self.sender_epoch, body)
+        return Envelope(
+            self.job_key, self.receiver, self.receiver_epoch, self.sender, self.sender_epoch, body, self.generation
+        )
 
 
 class PeerHello(Message):

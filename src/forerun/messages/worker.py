@@ -62,6 +62,7 @@ class DefinePartition(Message):
     settings: bytes  # Encoded JobSettings.
     shared_inputs: dict[int, bytes]
     submitted_at: float = 0  # JobRecord.submitted_at.
+    generation: int = 0  # Claim.generation. Its epochs fence those of every earlier one.
 
 
 class ForgetPartition(Message):
@@ -206,6 +207,7 @@ class Revoke(Message):
     partition_key: PartitionKey
     epoch: int
     cause: Cause
+    generation: int = 0
 
 
 class Cancel(Message):

@@ -117,7 +117,13 @@ class Components:
             claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics
         )
         definition = DefinePartition(
-            claim.key, claim.ownership.epoch, claim.job.run, manifest.settings, {}, claim.job.submitted_at
+            claim.key,
+            claim.ownership.epoch,
+            claim.job.run,
+            manifest.settings,
+            {},
+            claim.job.submitted_at,
+            claim.generation,
         )
         self.builder = DispatchBuilder(
             graph, claim.job.task_count, definition, specs, tasks, outputs, self.recovery, failures, replicas

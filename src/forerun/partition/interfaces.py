@@ -22,6 +22,7 @@ class Claim(Struct, frozen=True):
     job: JobRecord
     partition: int
     ownership: Ownership
+    generation: int = 0  # Assignments.generation. Another one may have lost this epoch, and may use its number again.
 
     @property
     def key(self) -> PartitionKey:

@@ -269,7 +269,8 @@ class Scheduler:
             cause = replace(body.cause, verdict_at=min(verdict_at, self.effects.get_time()))
             envelope = replace(envelope, body=replace(body, cause=cause))
         partition = self._active.get(PartitionKey(envelope.job_key, envelope.receiver))
-        if partition is not None and partition.reactor.claim.ownership.epoch == envelope.receiver_epoch:
+        is_same_generation = envelope.generation == self.partitions.assignments.generation
+        if partition and is_same_generation and partition.reactor.claim.ownership.epoch == envelope.receiver_epoch:
             self.stale_result_count += not partition.reactor.apply_envelope(scheduler, envelope)
         elif isinstance(envelope.body, Subscribe):
             self._peers.queue_message(scheduler, envelope.build_reply(NotLoaded()))

@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from forerun.partition.interfaces import Claim
 from forerun.sink.records import Assignments, Heartbeat, Ownership
 
@@ -126,7 +128,7 @@ class OwnershipTracker:
         trusted = [name for name, peer in self._peers.items() if not peer.is_suspected()]
         claims = self._find_claimable(assignments, trusted) if len(trusted) < len(self._peers) else ()
         return [
-            Claim(each.job, each.partition, Ownership(self._name, self.incarnation, each.ownership.epoch + 1))
+            replace(each, ownership=Ownership(self._name, self.incarnation, each.ownership.epoch + 1))
             for each in claims
             if each.ownership.scheduler not in (None, self._name)
         ]
@@ -147,4 +149,4 @@ class OwnershipTracker:
                 elif claimant in unreachable and any(map(self.is_own, assignment.owners)):
                     claimant = self._name
                 if claimant == self._name and not self.is_own(ownership):
-                    yield Claim(assignment.job, index, ownership)
+                    yield Claim(assignment.job, index, ownership, assignments.generation)

@@ -53,7 +53,7 @@ class OwnedPartitions:
     def apply_assignments(self, assignments: Assignments) -> None:
         self.assignments = assignments
         claims = {
-            PartitionKey(assignment.job.key, index): Claim(assignment.job, index, ownership)
+            PartitionKey(assignment.job.key, index): Claim(assignment.job, index, ownership, assignments.generation)
             for assignment in assignments.jobs
             for index, ownership in enumerate(assignment.owners)
             if self._is_own(ownership)

@@ -84,9 +84,11 @@ class PartitionRouter:
         return messages
 
     def revoke_hub(self, cause: Cause) -> list[int]:
-        epoch, outbox = self._claim.ownership.epoch, self._tables.outbox
+        epoch, generation, outbox = self._claim.ownership.epoch, self._claim.generation, self._tables.outbox
         return [
-            outbox.send_at_once(worker.name, Revoke(self._key, epoch, _convert_to_worker_clock(cause, worker)))
+            outbox.send_at_once(
+                worker.name, Revoke(self._key, epoch, _convert_to_worker_clock(cause, worker), generation)
+            )
             for worker in self._tables.registry.list_connected()
         ]
 
@@ -118,7 +120,9 @@ class PartitionRouter:
             self._tables.outbox.queue_message(site.worker, Recheck(self._key, tasks))
 
     def send_to_partition(self, receiver: int, owner: Ownership, body: EdgeMessage | StepMessage) -> Message:
-        envelope = Envelope(*self._key, self._claim.ownership.epoch, receiver, owner.epoch, body)
+        envelope = Envelope(
+            *self._key, self._claim.ownership.epoch, receiver, owner.epoch, body, self._claim.generation
+        )
         self._peers.queue_message(owner.scheduler, envelope)
         return envelope
 

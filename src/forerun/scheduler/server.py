@@ -58,6 +58,10 @@ FINAL_STATUS_COUNT = 5
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
 
 
+class _GenerationEndedError(Exception):
+    """The stores have had a cold start, perhaps from old disks, so they may lack commits that this incarnation saw."""
+
+
 class SchedulerServer:
     """Implements SchedulerEffects for one incarnation of a scheduler."""
 
@@ -158,14 +162,17 @@ class SchedulerServer:
 
     async def _watch_assignments(self) -> None:
         while not self._stopped.done():
+            known = self._core.partitions.assignments
             try:
-                assignments = await self._sink.watch_assignments(self._core.partitions.assignments.revision)
+                assignments = await self._sink.watch_assignments(known.revision, known.generation)
             except ForerunError as error:
                 logger.warning("cannot read the assignments: %s", error)
                 await asyncio.sleep(RETRY_INTERVAL_S)
                 continue
-            if not self._core.partitions.assignments.revision:
+            if not known.revision:
                 self._tasks.create_task(self._sink.blobs.open_connection())
+            elif assignments.generation != known.generation:
+                raise _GenerationEndedError
             self._deliver_event(self._core.apply_assignments, assignments)
             if assignments.jobs:
                 self._has_jobs.set()
@@ -285,6 +292,7 @@ class SchedulerServer:
                 append.batch,
                 append.summary,
                 {digest: sources for digest, (_, sources) in append.published.items()},
+                claim.generation,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)
@@ -319,7 +327,7 @@ async def _log_failure(write: Coroutine[None, None, None], action: str) -> None:
 
 
 async def run_scheduler(config: ClusterConfig, node: NodeConfig) -> None:
-    """Run until cancelled. After an internal error, start again as a new incarnation, exactly as after a crash."""
+    """Run until cancelled. An internal error or a new generation starts a new incarnation, exactly as a crash does."""
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)  # The hot path creates no reference cycles.
     fix_mmap_threshold()
@@ -331,7 +339,10 @@ async def run_scheduler(config: ClusterConfig, node: NodeConfig) -> None:
         except ExceptionGroup as group:
             if isinstance(group.exceptions[0], ForerunError):
                 raise group.exceptions[0] from None
-            logger.critical("internal error; restarting", exc_info=group)
+            if errors := group.split(_GenerationEndedError)[1]:
+                logger.critical("internal error; restarting", exc_info=errors)
+            else:
+                logger.info("the stores have started another generation; restarting")
             await asyncio.sleep(RETRY_INTERVAL_S)
         finally:
             await sink.close()

@@ -213,12 +213,14 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     async def read_blob(self, digest: bytes) -> bytes:
         return (await self.blobs.read_blobs([digest]))[digest]
 
-    async def watch_assignments(self, known_revision: int) -> Assignments:
+    async def watch_assignments(self, known_revision: int, generation: int = 0) -> Assignments:
         """Return the first Assignments newer than known_revision. With 0, return the current ones at once."""
-        first, is_last = await self._read_assignment_page(known_revision, 0)
+        first, is_last = await self._read_assignment_page(known_revision, 0, generation)
         jobs = first.jobs
         while not is_last:
-            page, is_last = await self._read_assignment_page(first.revision - 1, jobs[-1].job.key)
+            page, is_last = await self._read_assignment_page(first.revision - 1, jobs[-1].job.key, first.generation)
+            if page.generation != first.generation:
+                return await self.watch_assignments(0)
             jobs += page.jobs
         return replace(first, jobs=[each for each in jobs if each.job.key <= first.revision])
 
@@ -269,6 +271,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         batch: CommitBatch,
         summary: PartitionSummary,
         published: Mapping[bytes, Sequence[str]],
+        generation: int = 0,
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
@@ -286,15 +289,17 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
         async def append_once() -> None:
             staged = await self.blobs.stage_commit(job, blobs, published)
-            request = protocol.AppendBatch(job, partition, ownership, log_index, entry, summary, staged)
+            request = protocol.AppendBatch(job, partition, ownership, log_index, entry, summary, staged, generation)
             await self._pool.call_any(request, None)
 
         await retry_write(math.inf, append_once)
 
-    async def _read_assignment_page(self, known_revision: int, after_key: int) -> protocol.AssignmentPage:
+    async def _read_assignment_page(
+        self, known_revision: int, after_key: int, generation: int
+    ) -> protocol.AssignmentPage:
         # A later page may be newer than the first. No page is older than an earlier one, so owners never go back.
         request = protocol.WatchAssignments(
-            known_revision and max(known_revision, self._assignment_revision - 1), after_key
+            known_revision and max(known_revision, self._assignment_revision - 1), after_key, generation
         )
         page: protocol.AssignmentPage | None = None
         while page is None:

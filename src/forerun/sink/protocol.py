@@ -131,10 +131,14 @@ class DeleteJob(Struct, tag=True):
 
 
 class WatchAssignments(Struct, tag=True):
-    """Answered by an AssignmentPage newer than known_revision, or by None after MAX_POLL_S."""
+    """Answered by an AssignmentPage newer than known_revision, or by None after MAX_POLL_S.
+
+    A page of another generation counts as newer, whatever its revision.
+    """
 
     known_revision: int
     after_key: int = 0
+    generation: int = 0  # Assignments.generation. 0 matches any.
 
 
 class FindPreviousJob(Struct, tag=True):
@@ -199,3 +203,4 @@ class AppendBatch(Struct, tag=True):
     entry: LogEntry
     summary: PartitionSummary
     blobs: BlobSet
+    generation: int = 0  # As in WatchAssignments. Another generation refuses the batch.

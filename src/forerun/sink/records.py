@@ -207,6 +207,7 @@ class Assignments(Struct, frozen=True):
     jobs: list[Assignment]
     worker_records: dict[str, bytes] = {}  # Worker name -> what the schedulers stored with put_worker_record.
     resumable_keys: list[int] = []  # Keys of the newest failed or cancelled jobs, which retry can resume.
+    generation: int = 0  # The revision of the stores' last cold start, which is a time in microseconds.
 
 
 class Heartbeat(Struct, frozen=True):

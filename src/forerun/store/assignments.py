@@ -16,8 +16,8 @@ _MAX_RESUMABLE_KEYS = 1000
 
 
 async def wait_for_assignments(records: ReplicatedRecords, request: WatchAssignments) -> AssignmentPage | None:
-    if request.known_revision == 0:  # The first reply includes every job that was acknowledged before the request.
-        await records.read_records()
+    if request.known_revision == 0 or request.generation not in (0, records.get_start_revision()):
+        await records.read_records()  # This store may be behind, or in a generation that the others have left.
     elif not await records.wait_for_records(partial(_is_newer, request.known_revision), MAX_POLL_S):
         return None
     reader = records.get_records()
@@ -26,7 +26,8 @@ async def wait_for_assignments(records: ReplicatedRecords, request: WatchAssignm
     jobs, is_last = take_page(reader.require_record(tables.JOBS, key) for key in keys)
     worker_records = {name: value for name, (_, value) in reader.read_table(tables.WORKER_RECORDS).items()}
     resumable_keys = tables.list_job_keys(reader, tables.RESUMABLE_JOBS)[-_MAX_RESUMABLE_KEYS:]
-    return Assignments(_get_revision(reader), jobs, worker_records, resumable_keys), is_last
+    generation = records.get_start_revision()
+    return Assignments(_get_revision(reader), jobs, worker_records, resumable_keys, generation), is_last
 
 
 async def wait_for_job_end(records: ReplicatedRecords, job: JobRecord, timeout_s: float) -> None:

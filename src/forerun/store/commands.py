@@ -167,9 +167,12 @@ class AppendEntry(Struct, tag=True):
     entry: LogEntry
     summary: PartitionSummary
     acknowledgements: dict[str, int]
+    generation: int = 0
 
     def execute(self, transaction: Transaction) -> bool:
         """Return False if log_index is taken or an acknowledgement is outdated. Raises FencedError."""
+        if self.generation not in (0, transaction.start_revision):
+            raise self.create_error("the stores have started another generation")
         current, log = self.check_fences(transaction)
         if self.log_index < log.length or not _are_incarnations_current(transaction, self.acknowledgements):
             return False

@@ -208,6 +208,7 @@ def _build_append_command(request: AppendBatch, acknowledgements: Acknowledgemen
         request.entry,
         request.summary,
         dict(acknowledgements),
+        request.generation,
     )
 
 

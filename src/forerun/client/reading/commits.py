@@ -13,6 +13,7 @@ from forerun.client.export.ledger import LedgerEntry
 from forerun.client.reading.catalog import JobCatalog, JobNames, PartitionInputs
 from forerun.client.retry import add_outage_retries, retry_during_outage
 from forerun.concurrency import split_batches
+from forerun.errors import InvalidInputError
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
@@ -20,6 +21,10 @@ from forerun.sink.records import CommitBatch, JobRecord
 
 BATCHES_PER_READ = 32
 FOLLOW_INTERVAL_S = 0.2
+
+
+class ReplacedLogError(InvalidInputError):
+    """The stores have continued from old disks, or from another branch of their history."""
 
 
 @dataclass(frozen=True)
@@ -59,8 +64,8 @@ async def iterate_commits(
 ) -> AsyncIterator[Commits]:
     """Yield the job's commits at one revision of the sink; with follow, also later ones until the job ends."""
     catalog = await JobCatalog.load(sink, job)
-    log_lengths = dict.fromkeys(range(job.partition_count), 0)
-    names, logs = await asyncio.gather(catalog.load_all_names(), sink.read_logs(job, log_lengths))
+    known_logs: dict[int, list[bytes]] = {partition: [] for partition in range(job.partition_count)}
+    names, logs = await asyncio.gather(catalog.load_all_names(), read_new_digests(sink, job, known_logs))
     merger = _LogMerger(sink, catalog, names, follow, track_groups)
     while True:
         async for commits in merger.merge_logs(logs, published_only):
@@ -69,15 +74,20 @@ async def iterate_commits(
         if not follow or job.state != "running":
             return
         for partition, digests in logs.items():
-            log_lengths[partition] += len(digests)
-        job, logs = await retry_during_outage(_read_new_batches, sink, catalog, log_lengths)
+            known_logs[partition] += digests
+        job, _ = await retry_during_outage(catalog.read_progress, FOLLOW_INTERVAL_S)
+        logs = await retry_during_outage(read_new_digests, sink, job, known_logs)
 
 
-async def _read_new_batches(
-    sink: SinkClient, catalog: JobCatalog, log_lengths: dict[int, int]
-) -> tuple[JobRecord, dict[int, list[bytes]]]:
-    current, _ = await catalog.read_progress(FOLLOW_INTERVAL_S)
-    return current, await sink.read_logs(current, log_lengths)
+async def read_new_digests(sink: SinkClient, job: JobRecord, known: dict[int, list[bytes]]) -> dict[int, list[bytes]]:
+    """Return the batch digests that follow the known ones of each partition. Raises ReplacedLogError."""
+    logs = await sink.read_logs(job, {partition: max(len(log) - 1, 0) for partition, log in known.items()})
+    if any(log and logs[partition][:1] != log[-1:] for partition, log in known.items()):
+        raise ReplacedLogError(
+            f"the stores have continued from disks that lack results of job {job.id!r} which were already read; "
+            "read its results again, with a new ledger"
+        )
+    return {partition: digests[1:] if known[partition] else digests for partition, digests in logs.items()}
 
 
 class _LogMerger:

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from forerun.client.export.entries import create_entries, select_rows
 from forerun.client.export.ledger import LedgerEntry
 from forerun.client.reading.catalog import JobCatalog
-from forerun.client.reading.commits import iterate_batches
+from forerun.client.reading.commits import ReplacedLogError, iterate_batches, read_new_digests
 from forerun.client.status.failures import FailureLog
 from forerun.client.status.report import Failure
 from forerun.outputs import DIGEST_BYTES, OutputFile
@@ -29,23 +29,28 @@ class JobIndex:
 
     def __init__(self, sink: SinkClient, catalog: JobCatalog) -> None:
         self.catalog = catalog
-        self.omitted_inputs: dict[int, list[int]] = {}  # Of the tasks that find_committed has returned, at least.
         self._sink = sink
         self._lock = asyncio.Lock()
+        self._reset_tables()
+
+    def _reset_tables(self) -> None:
+        catalog = self.catalog
+        self.omitted_inputs: dict[int, list[int]] = {}  # Of the tasks that find_committed has returned, at least.
         self._logs: list[list[bytes]] = [[] for _ in range(catalog.job.partition_count)]  # Digests of scanned batches.
         self._positions = np.zeros(catalog.job.task_count, np.int32)  # 1 plus the log index; 0 if not found so far.
         self._digests = np.zeros((catalog.job.task_count, DIGEST_BYTES), np.uint8)
         self._failures: defaultdict[int, dict[int, TaskFailure]] = defaultdict(dict)  # By run and task.
-        self._failure_log = FailureLog(sink, catalog, catalog.job.run)
+        self._failure_log = FailureLog(self._sink, catalog, catalog.job.run)
 
     async def find_committed(self, tasks: Collection[int]) -> set[int]:
         """Return those of tasks that are committed, at one revision of the sink."""
         indices = np.fromiter(tasks, np.int64, len(tasks))
         async with self._lock:
-            if missing := self.catalog.split_by_partition(indices[self._positions[indices] == 0]):
-                start_indices = {partition: len(self._logs[partition]) for partition in missing}
-                for partition, digests in (await self._sink.read_logs(self.catalog.job, start_indices)).items():
-                    await self._scan_log(partition, digests, missing[partition])
+            try:
+                await self._scan_logs(indices)
+            except ReplacedLogError:
+                self._reset_tables()
+                await self._scan_logs(indices)
             return set(indices[self._positions[indices] > 0].tolist())
 
     def get_digest(self, task: int) -> bytes:
@@ -82,6 +87,12 @@ class JobIndex:
             for task, entry in zip(batch.tasks, entries, strict=True):
                 found[task] = CommittedTask(entry, published_files.get(entry.id, []))
         return found
+
+    async def _scan_logs(self, tasks: NDArray[np.int64]) -> None:
+        if missing := self.catalog.split_by_partition(tasks[self._positions[tasks] == 0]):
+            known = {partition: self._logs[partition] for partition in missing}
+            for partition, digests in (await read_new_digests(self._sink, self.catalog.job, known)).items():
+                await self._scan_log(partition, digests, missing[partition])
 
     async def _scan_log(self, partition: int, digests: list[bytes], tasks: NDArray[np.int64]) -> None:
         log, unread = self._logs[partition], iter(digests)

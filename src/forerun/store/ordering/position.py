@@ -46,6 +46,11 @@ class Head(Struct, frozen=True):
         """Whether the copy has records. The first is written only after a majority has flushed sink_id."""
         return any(self.records_hash)
 
+    @property
+    def start_revision(self) -> int:
+        """The revision at which the generation started."""
+        return self.position.revision - self.etcd_revision + 1
+
     def advance(self, entry_checksum: bytes, result: bytes, records_hash: bytes) -> "Head":
         """Return the head after one more command."""
         digest = sha256(self.position.digest + entry_checksum + records_hash + result).digest()

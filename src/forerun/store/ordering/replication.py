@@ -122,6 +122,9 @@ class ReplicatedRecords:
         """Return durable records, which may be outdated."""
         return self._get_copy().durable_records
 
+    def get_start_revision(self) -> int:
+        return self._get_copy().durable_head.start_revision
+
     async def wait_for_records(self, condition: Callable[[RecordReader], bool], timeout_s: float | None) -> bool:
         return await self._copy_notifier.wait_until(lambda: condition(self.get_records()), timeout_s)
 

@@ -97,6 +97,7 @@ class Transaction(RecordReader):
 
     def __init__(self, head: Head, tables: Tables, earlier_changes: Changes) -> None:
         self.revision = head.position.revision + 1
+        self.start_revision = head.start_revision
         self.changes: Changes = {}
         self._records_hash = int.from_bytes(head.records_hash)
         super().__init__(tables, ChainMap(self.changes, earlier_changes))

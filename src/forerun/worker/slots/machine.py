@@ -143,7 +143,7 @@ class WorkerSlots:
                     self._early.renew_leases(job_id)
                 case Discard(executions):
                     self._results.discard_results(executions)
-                case DefinePartition() | Revoke() if self._partitions.is_fenced(message.partition_key, message.epoch):
+                case DefinePartition() | Revoke() if self._partitions.is_fenced(message):
                     pass
                 case DefinePartition():
                     self._define_partition(scheduler, message)
@@ -177,7 +177,7 @@ class WorkerSlots:
 
     def _define_partition(self, scheduler: str, definition: DefinePartition) -> None:
         key, partitions = definition.partition_key, self._partitions
-        if key in partitions.by_key and partitions.by_key[key].definition.run != definition.run:
+        if partitions.is_discontinued(definition):
             self._remove_partitions([key])
         self._results.flush_reports()  # An ended execution must be in the inventory, or else be reported after it.
         revoked = partitions.list_revoked(key.job_key)

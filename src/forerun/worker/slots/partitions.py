@@ -30,6 +30,10 @@ class _Revocation(NamedTuple):
     dropped: list[tuple[WorkerPartition, int]]  # With the execution id. Their owners have not been told.
 
 
+def _is_earlier(first: DefinePartition | Revoke, second: DefinePartition) -> bool:
+    return (first.generation, first.epoch) < (second.generation, second.epoch)
+
+
 class PartitionTable:
     def __init__(self, corrupt_rate: float, rng: Random) -> None:
         self.by_key: dict[PartitionKey, WorkerPartition] = {}
@@ -43,8 +47,16 @@ class PartitionTable:
         partition = self.by_key.get(key)
         return partition if partition is not None and partition.owner == scheduler else None
 
-    def is_fenced(self, key: PartitionKey, epoch: int) -> bool:
-        return key in self.by_key and epoch < self.by_key[key].definition.epoch
+    def is_fenced(self, message: DefinePartition | Revoke) -> bool:
+        partition = self.by_key.get(message.partition_key)
+        return partition is not None and _is_earlier(message, partition.definition)
+
+    def is_discontinued(self, definition: DefinePartition) -> bool:
+        """Return whether definition belongs to another run than the partition, or to a history without its epoch."""
+        if (partition := self.by_key.get(definition.partition_key)) is None:
+            return False
+        known = partition.definition
+        return known.run != definition.run or (_is_earlier(known, definition) and definition.epoch <= known.epoch)
 
     def create_partition(self, definition: DefinePartition) -> WorkerPartition:
         """Return a partition that has no owner and is not in this table."""
@@ -60,7 +72,7 @@ class PartitionTable:
         is_first = partition.owner != scheduler or partition.definition.epoch != definition.epoch
         partition.owner, partition.definition = scheduler, definition
         for hub_key, (revoke, _, _) in list(self._revocations.items()) if is_first else ():
-            if revoke.partition_key == key and revoke.epoch < definition.epoch:
+            if revoke.partition_key == key and _is_earlier(revoke, definition):
                 self._returned += self._revocations.pop(hub_key).dropped
         return is_first
 
