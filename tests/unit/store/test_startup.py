@@ -262,6 +262,14 @@ def test_restarted_store_joins_a_minority_only_if_no_majority_can_have_left_it()
     assert isinstance(decide_step(restarted, restarted), Join)
 
 
+def test_member_stops_at_once_if_a_majority_has_left_its_generation():
+    proposer = MemberReport("running", generation=2, sink_id=1, has_quorum=True)
+    stopped = MemberReport("stopped", create_head(1, b""), promised_generation=3)
+    joining = MemberReport("joining", promised_generation=3, generation=2)
+    for third, expected in [(stopped, True), (MemberReport("running", generation=3), True), (joining, False)]:
+        assert should_stop("a", {"a": proposer, "b": stopped, "c": third}, (), ["a"], stalled_s=0) == expected
+
+
 def test_store_withdraws_its_support_before_it_returns_to_an_earlier_generation():
     serving = dict.fromkeys("abc", MemberReport("running", generation=1, sink_id=1, has_quorum=True))
     supporter = MemberReport("stopped", create_head(1, b""), promised_generation=2, proposal_id=7, knows_promises=True)

@@ -293,6 +293,9 @@ def should_stop(
         return False
     if any(report and report.has_quorum and report.generation > own.generation for report in reports.values()):
         return True
+    promises = [apply_stop(report).promised_generation for report in _filter_present(reports).values()]
+    if sum(promise > own.generation for promise in promises) >= compute_majority(len(reports)):
+        return True
     stalled_s /= max(own.failure_count, 1)  # Each start gets longer, in case the records take that long to copy.
     if own.has_quorum:
         return stalled_s >= MAJORITY_STALL_TIMEOUT_S
