@@ -154,7 +154,7 @@ MUTATIONS = {
     "reuse-ignores-resources": edit_source(
         "client/reuse/identity", "add_reason(has_other_resources, Reason.RESOURCES)", "pass"
     ),
-    "reuse-ignores-host-programs": edit_source("client/reuse/identity", "if has_same_programs or", "if True or"),
+    "reuse-ignores-host-programs": edit_source("client/reuse/tools", "(has_same_programs or", "(True or"),
     "reuse-ignores-pinned-mounts": edit_source(
         "partition/reuse/handler", "not expected.items() <= pinned.items()", "False"
     ),
