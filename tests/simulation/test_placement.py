@@ -51,6 +51,16 @@ def test_task_that_needs_a_whole_worker_is_not_starved(scheduler_count, resource
     assert finish_job(cluster, job) < 2  # The small tasks run for 9 s.
 
 
+def test_successive_attempts_on_an_idle_cluster_use_different_workers():
+    cluster = start_cluster(make_workers(12))
+    finish_job(cluster, cluster.submit_job([make_synthetic("a", corrupt_attempts=2)]))
+    assert len({each.worker.name for each in cluster.executions.values()}) == 6
+
+    cluster.executions.clear()
+    finish_job(cluster, cluster.submit_job([make_synthetic(str(n), [str(n - 1)] * bool(n)) for n in range(4)]))
+    assert len({each.worker.name for each in cluster.executions.values()}) == 8
+
+
 def test_executions_queued_behind_a_long_one_are_recalled():
     cluster = start_cluster(make_workers(4, slots=1))
     lines = make_tasks("short", 400, sleep_ms=5)

@@ -426,7 +426,6 @@ class TransferSpeeds(Struct, array_like=True):
 
     by_source: dict[str, float]  # Of one request, by blob address.
     disk_speed: float  # 0 if it is unknown.
-    retransmitted_share: float = 0  # Of the host's TCP segments.
 
 
 class Pong(Message):

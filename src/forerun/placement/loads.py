@@ -1,6 +1,7 @@
 """What each worker has granted this scheduler, and how much work should be queued behind a slot."""
 
 from collections import deque
+from itertools import count
 
 from forerun.messages.worker import MIN_HORIZON_S, Grant
 from forerun.placement.registry import Worker
@@ -25,6 +26,7 @@ class WorkerLoad:
         self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s, in order of start.
         self.disk_usage = 0.0
         self.execution_count = 0
+        self.use_number = 0  # Higher for a worker that was used later.
 
     @property
     def is_disk_full(self) -> bool:
@@ -36,6 +38,7 @@ class LoadTable:
         self.by_name: dict[str, WorkerLoad] = {}
         self.spare: dict[WorkerLoad, None] = {}  # The workers whose grant is fillable, least recently used first.
         self.idle: dict[WorkerLoad, None] = {}  # Those of them with an idle slot.
+        self._use_numbers = count(1)
         self.has_transfers = False
         self.even_batch_size = 1  # Spreads the backlog over the workers in `spare`.
         self.backlog_s = 0.0  # Until the last waiting execution starts.
@@ -72,9 +75,11 @@ class LoadTable:
         self._update_availability(load)
 
     def deduct_executions(self, load: WorkerLoad, cpus: int, memory_mb: int, weight: float) -> None:
-        """The worker goes last in `spare`, so that pairs keep changing."""
+        """The worker goes last in `spare` and `idle`, so that pairs keep changing."""
         load.grant.deduct_executions(cpus, memory_mb, weight)
         self.spare.pop(load, None)
+        self.idle.pop(load, None)
+        load.use_number = next(self._use_numbers)
         self._update_availability(load)
 
     def restore_grant(self, load: WorkerLoad, grant: Grant) -> None:

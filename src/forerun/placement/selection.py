@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from itertools import accumulate, chain, islice, pairwise
 from math import inf
+from operator import attrgetter
 from typing import NamedTuple
 
 from forerun.messages.worker import DemandKey, PartitionKey
@@ -173,6 +174,14 @@ class WorkerSelector:
         is_vacant = granted.partition_key == demand.partition_key or not self._backlogged[granted.partition_key]
         return is_vacant and demand.rank <= granted.rank and demand.urgent >= granted.urgent
 
+    def _iterate_idle(self, demand: DemandKey, pool: Pool) -> Iterator[WorkerLoad]:
+        """Rotate among the nearest idle workers, and for a retry among all, so that no faulty one gets every try."""
+        idle = self._loads.idle
+        if demand.rank.stage == URGENT:
+            return iter(idle)
+        ordered = filter(idle.__contains__, pool.loads)
+        return chain(sorted(islice(ordered, SAMPLE_SIZE), key=attrgetter("use_number")), ordered)
+
     def _is_too_slow(self, load: WorkerLoad, candidates: Candidates, request: Request) -> bool:
         """A slow transfer delays its other end too, so it may not take longer than the execution."""
         slow, name = self._speeds.slow, load.worker.name
@@ -200,7 +209,7 @@ class WorkerSelector:
                 return grant.slot_credit > -MAX_OVERDRAFT_HORIZONS * grant.slots
             return grant.compute_credit(cpus, memory_mb) > 0 and self.can_fill(load, demand)
 
-        available: Iterator[WorkerLoad] = chain(filter(idle.__contains__, members) if idle else (), self._loads.spare)
+        available: Iterator[WorkerLoad] = chain(self._iterate_idle(demand, pool) if idle else (), self._loads.spare)
         if limit < inf:
             available = (load for load in available if members.get(load, inf) <= limit)
         usable = filter(is_usable, available)

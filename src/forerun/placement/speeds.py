@@ -9,7 +9,6 @@ from forerun.placement.registry import WorkerRegistry
 
 SLOW_FACTOR = 4
 MIN_PEER_COUNT = 4  # A slow transfer implicates both of its ends.
-MAX_RETRANSMITTED_SHARE = 0.02
 SLOWDOWN_SAMPLE_COUNT = 7
 MIN_SAMPLED_DURATION_S = 0.05
 
@@ -59,11 +58,7 @@ class WorkerSpeeds:
             "sends": {name: max(each) for name, each in uploads.items() if len(each) >= MIN_PEER_COUNT},
             "writes": {name: each.disk_speed for name, each in self._transfers.items() if each.disk_speed > 0},
         }
-        shares = {name: each.retransmitted_share for name, each in self._transfers.items()}
-        limit = max(MAX_RETRANSMITTED_SHARE, SLOW_FACTOR * median(shares.values() or [0]))
-        slow = {
-            name: Slowness(f"loses {each:.0%} of its packets", 0, 1) for name, each in shares.items() if each > limit
-        }
+        slow = {}
         for name, samples in self._slowdowns.items():
             if (slowdown := median(samples)) > SLOW_FACTOR:
                 slow[name] = Slowness(f"takes {slowdown:.0f} times as long", 0.0, slowdown)

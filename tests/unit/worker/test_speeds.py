@@ -15,17 +15,6 @@ def test_meter_reports_the_median_speed_of_its_latest_peers_until_they_expire(mo
     assert meter.get_speeds().by_source == {}
 
 
-def test_meter_reports_the_share_of_recent_segments_that_were_retransmitted(monkeypatch, tmp_path):
-    meter, path = SpeedMeter(), tmp_path / "snmp"
-    monkeypatch.setattr(speeds, "TCP_COUNTERS_PATH", path)
-    meter.record_piece("peer", 1000, 1)
-    shares = []
-    for sent_count, retransmitted_count in (9000, 9000), (9010, 9005), (19_000, 9500):
-        path.write_text(f"Ip: OutRequests\nIp: 1\nTcp: OutSegs RetransSegs\nTcp: {sent_count} {retransmitted_count}\n")
-        shares.append(meter.get_speeds().retransmitted_share)
-    assert shares == [0, 0, 0.05]
-
-
 def test_disk_speed_is_that_of_a_flush(monkeypatch, tmp_path):
     monkeypatch.setattr(speeds.os, "fdatasync", lambda _: time.sleep(0.1))
     meter = SpeedMeter()

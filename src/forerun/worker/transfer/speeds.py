@@ -15,8 +15,6 @@ MAX_PEER_COUNT = 8
 PIECE_SAMPLE_COUNT = 5
 MIN_FLUSHED_BYTES = 16 << 20  # The flush of a smaller file measures the disk's latency.
 FLUSH_INTERVAL_S = 30.0
-MIN_SEGMENT_COUNT = 2000
-TCP_COUNTERS_PATH = Path("/proc/net/snmp")
 EXPIRY_S = 600.0  # A worker that is avoided transfers nothing, so it gets another chance after this long.
 
 
@@ -25,8 +23,6 @@ class SpeedMeter:
         self._piece_speeds: dict[str, deque[float]] = {}  # By peer address, least recently used first.
         self._disk_speed = 0.0
         self._next_flush_at = 0.0
-        self._segment_counts: tuple[int, int] | None = None  # Sent and retransmitted.
-        self._retransmitted_share = 0.0
         self._measured_at = 0.0
 
     def record_piece(self, address: str, byte_count: int, duration_s: float) -> None:
@@ -52,15 +48,5 @@ class SpeedMeter:
 
     def get_speeds(self) -> TransferSpeeds:
         if time.monotonic() > self._measured_at + EXPIRY_S:
-            self._piece_speeds, self._disk_speed, self._segment_counts = {}, 0.0, None
-        elif self._piece_speeds:
-            self._count_retransmissions()
-        by_source = {address: median(speeds) for address, speeds in self._piece_speeds.items()}
-        return TransferSpeeds(by_source, self._disk_speed, self._retransmitted_share)
-
-    def _count_retransmissions(self) -> None:
-        names, values = (line.split() for line in TCP_COUNTERS_PATH.read_text().splitlines() if line.startswith("Tcp:"))
-        counts = int(values[names.index("OutSegs")]), int(values[names.index("RetransSegs")])
-        previous = self._segment_counts = self._segment_counts or counts
-        if (sent_count := counts[0] - previous[0]) >= MIN_SEGMENT_COUNT:
-            self._segment_counts, self._retransmitted_share = counts, (counts[1] - previous[1]) / sent_count
+            self._piece_speeds, self._disk_speed = {}, 0.0
+        return TransferSpeeds({address: median(each) for address, each in self._piece_speeds.items()}, self._disk_speed)
