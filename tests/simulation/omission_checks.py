@@ -1,5 +1,6 @@
 """Checks failures and omissions in the logs against the whole job's graph."""
 
+from tests.simulation.jobs import Behavior
 from tests.simulation.violations import require
 
 
@@ -28,10 +29,24 @@ def _find_qualified_hosts(job, task):
 
 
 def lacks_evidence_to_omit(job, failure):
-    """Return whether a task failed without running, because an ancestor failed on fewer than two qualified hosts."""
+    """Return whether a task failed without running, because an ancestor's failure cannot be shown to be its own."""
     causes = {each.task for each in job.list_failures() if each.attempt and not each.is_omissible}
     ancestors = [job.tasks[index] for index in causes & job.tasks[failure.task].ancestors]
-    return not failure.attempt and any(len(_find_qualified_hosts(job, each)) < 2 for each in ancestors)
+    return not failure.attempt and any(
+        len(_find_qualified_hosts(job, each)) < 2 or _may_pass_by_chance(job, each) for each in ancestors
+    )
+
+
+def _may_pass_by_chance(job, task):
+    attempts = (attempt for each in job.list_step_tasks(task) if each.committed_attempt for attempt in each.attempts)
+    return task.program.behavior is Behavior.NEVER_AGREES and any(map(has_two_wrong_results, attempts))
+
+
+def has_two_wrong_results(attempt):
+    return attempt.task.program.is_command and any(
+        len(each.digests) == 2 and attempt.expected_digest not in each.digests.values()
+        for each in attempt.progress.values()
+    )
 
 
 def check_omissions(job, batch, log_index):

@@ -12,7 +12,7 @@ from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import BLOB_BYTES, Behavior
 from tests.simulation.nights import make_night
-from tests.simulation.omission_checks import lacks_evidence_to_omit
+from tests.simulation.omission_checks import has_two_wrong_results, lacks_evidence_to_omit
 from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
 from tests.simulation.waste_checks import check_execution_count
@@ -161,15 +161,10 @@ def _run_to_completion(cluster, has_faults):
             del redone["checkpoints"]
             redone["recomputations"] *= max(cluster.options.checkpoint_capacities) > 2 * BLOB_BYTES  # Else evicted.
         if any(
-            map(_has_two_wrong_results, (each for job in cluster.sink.jobs.values() for each in job.attempts.values()))
+            map(has_two_wrong_results, (each for job in cluster.sink.jobs.values() for each in job.attempts.values()))
         ):
             redone.pop("checkpoints", None)  # Its step counts as unreproducible.
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
-
-
-def _has_two_wrong_results(attempt):
-    digests = attempt.latest_progress.digests
-    return attempt.task.program.is_command and len(digests) == 2 and attempt.expected_digest not in digests.values()
 
 
 def _list_avoidable_failures(job):
