@@ -244,6 +244,10 @@ class PartitionReactor:
         history.add_note(attempt.id, [site], f"was duplicated after {elapsed_s:.1f} s")
         self.parts.attempts.update_requirements(attempt)
 
+    def record_unreported_execution(self, attempt: Attempt, site: Site) -> None:
+        self.parts.attempts.get_history(attempt.vertex).add_note(attempt.id, [site], "was never reported")
+        self.parts.attempts.update_requirements(attempt)
+
     def preempt_attempt(self, attempt: Attempt, site: Site) -> None:
         self.parts.failures.stop_speculation(attempt, site, "was preempted by an audit")
 

@@ -213,11 +213,11 @@ class ExecutionTable:
             if entry.execution in assigned:
                 self._trust_execution(assigned[entry.execution], entry.age_s, now)
 
-    def reissue_unreported(self, worker: str, idle_at: float) -> None:
-        """Reissue what the worker had before it was idle. A damaged report of it has named another execution."""
+    def list_unreported(self, worker: str, idle_at: float) -> list[Execution]:
+        """Return what the worker had before it was idle. A damaged report of it has named another execution."""
         unconfirmed = self._unconfirmed.get(worker, ())
-        earlier = [each.id for each in self.by_worker.get(worker, {}).values() if each.changed_at < idle_at]
-        self.reissue_executions(worker, [each for each in earlier if each not in unconfirmed])
+        earlier = [each for each in self.by_worker.get(worker, {}).values() if each.changed_at < idle_at]
+        return [each for each in earlier if each.id not in unconfirmed]
 
     def trust_all(self, worker: str, absent_since: float, now: float) -> None:
         """The worker responds again on the same connection. It may have been paused, or only cut off."""

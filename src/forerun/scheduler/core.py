@@ -149,7 +149,7 @@ class Scheduler:
                     self.tables.loads.record_disk_usage(name, message.disk_usage)
                     self.tables.speeds.record_transfers(name, message.speeds)
                     if message.is_idle:
-                        self.tables.executions.reissue_unreported(name, message.sent_at)
+                        self._reissue_unreported(name, message.sent_at)
                 case Occupancy():
                     self._accept_occupancy(worker, message)
                 case Inventory():
@@ -194,6 +194,12 @@ class Scheduler:
             self.stale_result_count += apply_inventory(self.tables, self._active[key], worker, inventory, now)
         elif key in self.partitions.takeovers:
             self.partitions.takeovers[key].add_message(worker.name, inventory)
+
+    def _reissue_unreported(self, name: str, idle_at: float) -> None:
+        for execution in self.tables.executions.list_unreported(name, idle_at):
+            if partition := self._active.get(execution.attempt.partition_key):
+                partition.reactor.record_unreported_execution(execution.attempt, execution.site)
+            self.tables.executions.reissue_executions(name, [execution.id])
 
     def _accept_occupancy(self, worker: Worker, occupancy: Occupancy) -> None:
         load = self.tables.loads.by_name[worker.name]

@@ -122,9 +122,11 @@ class TaskHistory:
         self.stall_reason = reason
 
     def list_avoided(self) -> tuple[Site, ...]:
-        """Return the sites of failures, unless another domain has reproduced their output, and those of avoid_sites."""
-        domain_counts = Counter(signature for _, signature in {(site.domain, s) for site, _, s in self.observations})
-        confirmed = {each.site: domain_counts[each.signature] > 1 for each in self.observations}
+        """Return the sites of failures, unless another domain has reproduced their result, and those of avoid_sites."""
+        # Two executions that report different inputs confirm nothing, even if their outputs are equal.
+        results = {(site.domain, signature) for site, input_digest, signature in self.observations if input_digest}
+        domain_counts = Counter(signature for _, signature in results)
+        confirmed = {each.site: each.input_digest and domain_counts[each.signature] > 1 for each in self.observations}
         failed = [site for site in self._failed_sites if not confirmed.get(site)][-MAX_HISTORY_LENGTH:]
         return (*(site for site in self._avoided_sites if site not in self._failed_sites), *failed)
 
