@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import stat
 import struct
 import subprocess
 from contextlib import suppress
@@ -32,6 +33,15 @@ def _spread_subdirectories(path: Path) -> None:
         fcntl.ioctl(fd, _FS_IOC_SETFLAGS, _FLAGS.pack(flags | _FS_TOPDIR_FL))
     finally:
         os.close(fd)
+
+
+def truncate_files(directory: Path) -> None:
+    """Free the space of a confined command's files. Its overlay would keep deleted ones until it is unmounted."""
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with suppress(OSError):
+                if stat.S_ISREG(os.lstat(path := f"{parent}/{name}").st_mode):
+                    os.truncate(path, 0)
 
 
 def remove_tree(*paths: Path) -> None:

@@ -19,7 +19,7 @@ from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
-from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.directory import remove_tree, truncate_files
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import build_io_error, classify_failure, format_failure
 from forerun.worker.command.images import hold_image, plan_image_root
@@ -92,8 +92,11 @@ class CommandRunner:
             blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
             yield ProducedOutput(FileSet(files, request.spec.id), blob_paths, record)
         except BaseException as error:
+            is_full = isinstance(error, ExecutionError) and error.kind is ErrorKind.OUT_OF_SPACE
+            if is_full and method.has_overlay:
+                await run_blocking(truncate_files, directory)
             await run_blocking(remove_tree, directory)  # Frees a full disk before the next execution starts.
-            if isinstance(error, ExecutionError) and error.kind is ErrorKind.OUT_OF_SPACE:
+            if is_full:
                 await self._trees.remove_unused_trees(is_forced=True)
                 if not isinstance(error, DiskSpaceError):
                     raise self._cache.disk.build_full_error(str(error)) from error
