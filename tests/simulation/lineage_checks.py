@@ -155,6 +155,7 @@ class LineageChecker:
         self._left_by_drain = set()
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
+        self._retried_attempts = set()
         self._error_counts = Counter()
         self._mismatch_counts = Counter()
 
@@ -258,10 +259,13 @@ class LineageChecker:
                 require(not self.is_live(attempt), "rollback missed", "{} survives its failed audit", attempt)
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
+            elif attempt.has_error and not self.is_live(attempt):  # A takeover may adopt and supersede it at once.
+                self._count_retry(attempt, self._error_counts)
         self._reported.clear()
 
     def _count_retry(self, attempt, counts):
-        if self.has_released_inputs(attempt):
+        if self.has_released_inputs(attempt) and attempt not in self._retried_attempts:
+            self._retried_attempts.add(attempt)
             counts[attempt.task.index] += 1
             self._counts["used retries"] += 1
             require(counts[attempt.task.index] <= MAX_RETRY_COUNT, "P5", "{} is retried without end", attempt.task)
