@@ -1,0 +1,59 @@
+# WDL as a series of jobs
+
+## The problem
+
+A lab's validated pipelines are in WDL, and most public germline pipelines decide part of their graph at run time. A job file
+is static, and the scheduler was not to change. So the client expands a workflow as far as the known values allow, runs that as
+one job, and expands again from its commits.
+
+## When is the last job's ledger a proof?
+
+Reuse is best effort. Job 2 can hold a command with a value from job 1 while it executes the source of that value again, with
+another result.
+
+| Option | Verdict |
+| --- | --- |
+| Keep each value with its digest, and compare with the last job before writing outputs | Right only if every kind of use is recorded: reads, `size`, `glob`, and the existence of a `File?`. A missed kind is a wrong result. |
+| Keep nothing. Each expansion sees only the latest job's commits, and the series ends when it asks for the job that has just run. | Chosen. A stale value makes the next expansion differ, so there is no list of uses to get wrong. |
+
+`values.json` still names the sources, as a record and not as a check. The test edits an input between two jobs, and gets a third.
+The same rule gives resumption: a job's id follows from its content, so a repeated run walks through the jobs that exist.
+It costs one full expansion for each job, and one more at the end.
+
+## Unknown values
+
+| Option | Verdict |
+| --- | --- |
+| miniwdl's own state machine | It waits for a call's outputs before it evaluates the consumers, so nothing would speculate. Not built. |
+| A subclass of miniwdl's `Value` whose `.value` raises | `defined`, `select_first` and placeholders test `isinstance(value, Null)`, and would take an unknown `File?` for a present one. Rejected on reading. |
+| A separate class; looking it up through the environment raises | Chosen. No function of miniwdl ever receives one. |
+
+With only that, one failed sample makes a gathered array unknown, and a second scatter over it never expands. So indexing, `length`,
+`zip` and scatters accept arrays with unknown items. Those overrides had a second use: `Expr.eval` visits every item of its result, which
+would make `items[index]` in a scatter quadratic.
+
+Names are evaluated on first use, so nothing is sorted, and an unknown that nothing uses delays nothing. That matters for the usual
+`disks: size(bam) * 2`, which would otherwise cost one job for each level of a pipeline.
+
+## Files
+
+- An output has one path everywhere: the one at which its consumers see it. A required `File` is therefore known before its task runs.
+- miniwdl puts all inputs of a task in one directory, and pipelines rely on that to find `a.bam.bai`. Moving them there copies every large
+  file on an overlay. Symbolic links for all of them make `tar` and `gzip -d` behave differently. We pass the real paths, and link only
+  files with one name prefix beside each other.
+- Keeping the whole working directory would fail the audit on any log with a date. The output expressions are analysed instead, with the
+  call's own result hidden, so that its line is the same in every job.
+- A task is published whole. A call with a BAM and a count gets a second task that selects the count. These tasks are never
+  rewritten: a changed one would run again, and the stores would copy its reused input, the BAM.
+- `glob` and `size` use the commit record's listing.
+
+## Wrong guesses
+
+- The test workflow `dynamic.wdl` was expected to take three jobs, and takes four. It reads a file inside a scatter of unknown length, so
+  the first expansion never sees that read. Files within the inline limit do not have this cost.
+- The garbage collector was suspected in the expansion. Disabling it gave 15.2 s against 15.9 s for 30,000 calls on a loaded machine, so
+  it stays on. Over half of the time is in miniwdl's evaluation.
+
+## Checks
+
+`tests/wdl` runs each workflow with miniwdl's own runner on the host's bash, and compares names, contents and values.
