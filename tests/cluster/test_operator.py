@@ -59,7 +59,9 @@ def test_status_shows_samples_and_failures_during_and_after_a_job(shared_cluster
     assert run_status("--failures").count(" failed (attempt") == 13
     selection = json.loads(run_status("--failures", "--find", "CONTAMINATED", "--json"))
     assert [failure["group"] for failure in selection["failures"]] == [MARKUP]
-    task = json.loads(run_status("--find", "late/rep", "--json"))["task"]
+    partial_match = json.loads(run_status("--find", "late/rep", "--json"))
+    assert (partial_match["task"], partial_match["matching_tasks"]) == (None, ["late/report"])
+    task = json.loads(run_status("--find", "late/report", "--json"))["task"]
     assert (task["task"]["state"], [each["id"] for each in task["waiting_for"]]) == ("waiting", ["late/align"])
     assert "matching groups:\n  bad0\n  bad1\n" in run_status("--find", "BAD")
     run_status("--find", "absent", expected_status=2)
@@ -93,6 +95,9 @@ def test_page_shows_samples_and_failures_as_they_happen(shared_cluster, client, 
         page.get_by_label("Search failures").fill("BAD1")
         expect(page.locator("#failures-note")).to_have_text("3 of 13 tasks · 1 cause")
 
+        look_up_name(page, "lat")
+        expect(page.locator("#lookup .matches").first).to_have_text("late")
+        expect(page.locator("#lookup .badge")).to_have_count(0)
         look_up_name(page, "late")
         expect(page.locator("#lookup tbody tr")).to_contain_text(["late/alignrunning"])
         client.wait(later_id := client.submit(write_small_job(tmp_path)))

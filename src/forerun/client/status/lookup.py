@@ -1,4 +1,4 @@
-"""Finds a group or a task by its name or by a part of it, and says what it waits for."""
+"""Says what the group or task with a given name waits for, or lists the names that contain it."""
 
 from msgspec import Struct
 
@@ -23,7 +23,7 @@ class TaskLookup(Struct):
 
 
 class Lookup(Struct):
-    """group and task are set for a name that equals the query, or that is the only one to contain it."""
+    """group and task are set only for a name that equals the query: the state of S100 is no answer about S10."""
 
     query: str
     group: GroupStatus | None = None
@@ -38,10 +38,6 @@ async def look_up_name(monitor: ClusterMonitor, index: JobIndex, query: str) -> 
     task = await catalog.find_task_index(query)
     if group is None and task is None:
         lookup.matching_groups, lookup.matching_tasks = await catalog.search_names(query, MAX_MATCHES)
-        if len(lookup.matching_groups) == 1:
-            group = lookup.matching_groups[0]
-        elif len(lookup.matching_tasks) == 1:
-            task = await catalog.find_task(lookup.matching_tasks[0])
     if group is not None:
         lookup.group = await get_group_status(monitor, index, group)
     if task is not None:
