@@ -1,7 +1,11 @@
 """The table of step costs is learned, shared, kept across failovers and seeded."""
 
-import pytest
+from math import nan
 
+import pytest
+from msgspec.structs import replace
+
+from forerun.worker.slots.results import ResultTable
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster, wait_for_commit
 
@@ -72,3 +76,17 @@ def test_job_is_seeded_by_the_previous_one_with_its_name():
     _, job = start_samples([1, 1, 1, 1], cluster)
     assert estimate(cluster, job, "s3/align") == pytest.approx(10, rel=0.01)
     assert estimate(cluster, job, "gate") == pytest.approx(100, rel=0.01)
+
+
+@pytest.mark.parametrize(("reported_s", "expected_s"), [(1e6, pytest.approx(10, rel=0.05)), (nan, None), (-1, None)])
+def test_damaged_duration_is_bounded_by_the_age_of_its_attempt(monkeypatch, reported_s, expected_s):
+    add_result = ResultTable._add_result
+
+    def add_damaged_result(table, report, execution, result):
+        add_result(table, report, execution, replace(result, duration_s=reported_s))
+
+    monkeypatch.setattr(ResultTable, "_add_result", add_damaged_result)
+    cluster, job = start_samples([1, 1, 1])
+    cluster.run_for(30)
+    assert estimate(cluster, job, "s2/align") == expected_s
+    finish_job(cluster, job)

@@ -35,6 +35,7 @@ class CostEstimates:
         self._logged_samples = logged_samples
         self._partition = graph.index
         self._seed = seed
+        self._job_step_names = step_names
         self._step_names = [step_names[step] for step in steps.tolist()]
         self._rows = samples.select_rows(
             samples.decode_samples(logged_samples), self._step_names, samples.create_rows(len(steps) + 1)
@@ -89,10 +90,11 @@ class CostEstimates:
         return b"" if previous is self.encoded_samples else self.encoded_samples
 
     def encode_job_samples(self) -> bytes:
-        """Return the whole table, as the seed of the next job."""
+        """Return the table of all the job's steps, as the seed of the next job."""
         self._add_recorded()
         self._encode_rows()
-        return samples.encode_samples(self._table.totals)
+        totals = self._table.totals
+        return samples.encode_samples({name: totals[name] for name in self._job_step_names if name in totals})
 
     def _add_recorded(self) -> None:
         rows = self._rows

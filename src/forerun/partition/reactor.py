@@ -153,7 +153,10 @@ class PartitionReactor:
             if execution:
                 self._instructions.request_executions([execution.attempt], execution.role)
         if produced:
-            parts.costs.record_outputs(vertices, [attempt.duration_s for attempt in produced], outputs)
+            # A report may be damaged. No execution is older than its attempt, or an early one than its submission.
+            limit = now + self.claim.job.submit_s
+            durations_s = [each.duration_s and min(each.duration_s, limit - each.launched_at) for each in produced]
+            parts.costs.record_outputs(vertices, durations_s, outputs)
             self._announce_produced(produced, vertices)
         if compared := parts.tools.select_decidable(compared):
             self._apply_verdicts(compared, now)
