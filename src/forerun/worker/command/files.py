@@ -3,23 +3,14 @@
 import os
 import time
 from contextlib import suppress
-from typing import NamedTuple
 
 # Two writes this close together may leave equal timestamps. Lustre's resolution, the coarsest in use, is 1 s.
 TIMESTAMP_RESOLUTION_S = 1.0
 
 
-class FileVersion(NamedTuple):
-    """Metadata that every write changes. A user can restore mtime but not ctime."""
-
-    inode: int
-    size: int
-    mtime_ns: int
-    ctime_ns: int
-
-
-def get_version(status: os.stat_result) -> FileVersion:
-    return FileVersion(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+def get_version(status: os.stat_result) -> tuple[int, int, int, int]:
+    """Return metadata that every write changes. A user can restore mtime but not ctime."""
+    return status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def is_recently_changed(ctime_ns: int) -> bool:

@@ -73,20 +73,13 @@ class Sandbox:
             mounts += self._list_host_mounts(Path(source), Path(destination))
         return mounts
 
-    def _check_is_public(self, path: str, real_path: str) -> None:
-        """Refuse to mount path if it resolves to a private path or into one."""
-        for private_path in self._private_paths:
-            if f"{real_path}/".startswith(f"{private_path}/"):
-                raise ExecutionError(
-                    ErrorKind.PERMANENT,
-                    f"cannot mount {path!r}: {str(private_path)!r} holds the cluster's keys or data",
-                )
-
     def _list_host_mounts(self, source: Path, destination: Path) -> list[Mount]:
         """Return the mounts that show source read-only and mask the private paths below it."""
-        self._check_is_public(str(destination), str(source))
         mounts: list[Mount] = [("read-only", str(source), str(destination))]
         for private_path in self._private_paths:
+            if source.is_relative_to(private_path):
+                reason = f"cannot mount {str(destination)!r}: {str(private_path)!r} holds the cluster's keys or data"
+                raise ExecutionError(ErrorKind.PERMANENT, reason)
             if private_path.is_relative_to(source):
                 mounts.append(("mask", "", str(destination / private_path.relative_to(source))))
         return mounts

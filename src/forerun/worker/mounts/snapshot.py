@@ -36,7 +36,7 @@ class MountSnapshot:
     root: bytes = b""
     image_id: bytes = b""  # Random, on a filesystem whose stat data does not identify content.
     is_cacheable: bool = True  # Whether equal stat data will imply equal content.
-    versions: Sequence[int] = ()  # Sorted hashes of each file's path and FileVersion.
+    versions: Sequence[int] = ()  # Sorted hashes of each file's path and get_version.
     git_paths: list[bytes] = field(default_factory=list)
     large_files: dict[bytes, float] = field(default_factory=dict)  # The ctime by path below root, the latest first.
     links: list[str] = field(default_factory=list)  # As in MountLinks.

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION
+from forerun.worker.command.launcher.trees import write_file
 
 _SCAN_INTERVAL_S = 2
 _MAX_COPIED_BYTES = 1 << 20  # The copy is in memory, so a larger file is mounted.
@@ -56,8 +57,7 @@ class ConfigurationCopy:
                 with suppress(FileNotFoundError, PermissionError):
                     _copy_entry(path, status, self._destination + path.removeprefix(self._source))
             for name, content in GENERATED_CONFIGURATION.items():
-                with open(f"{self._destination}/{name}", "xb") as file:
-                    file.write(content.encode())
+                write_file(f"{self._destination}/{name}", content.encode())
             self._change_times = change_times
         self._next_scan_at = time.monotonic() + _SCAN_INTERVAL_S
 
@@ -93,7 +93,6 @@ def _copy_entry(source: str, status: os.stat_result, destination: str) -> None:
         os.mknod(destination)
         linux.bind_tree(source, destination)
     else:
-        with open(source, "rb", buffering=0) as original, open(destination, "xb") as copy:
-            copy.write(original.readall())
+        write_file(destination, source)
         os.chmod(destination, status.st_mode & 0o755)
         os.utime(destination, ns=(status.st_mtime_ns, status.st_mtime_ns))

@@ -12,6 +12,7 @@ from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.configuration import ConfigurationCopy
 from forerun.worker.command.launcher.network import NetworkNamespacePool
 from forerun.worker.command.launcher.protocol import OVERLAY_NAME, ROOT_NAME, Launch, Mount
+from forerun.worker.command.launcher.trees import write_file
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
 _TEMPLATE = "/dev/pts"
@@ -103,7 +104,7 @@ class Confinement:
         for path, text in texts.items():
             if not os.access(source := f"{_TEMPLATE}/{path.rpartition('/')[2]}-{len(descriptions)}", os.F_OK):
                 # Other supervisors share the directory, and replacing the file would detach their mounts.
-                _write_text(private_path := f"{source}-{os.urandom(8).hex()}", text)
+                write_file(private_path := f"{source}-{os.urandom(8).hex()}", text.encode())
                 with suppress(FileExistsError):
                     os.link(private_path, source)
             with suppress(FileNotFoundError):
@@ -157,22 +158,9 @@ def _add_mount(mount: Mount) -> None:
             linux.bind_tree(os.devnull, path)
         return
     if not os.access(path, os.F_OK, follow_symlinks=False):
-        _create_parents(path)
-        if kind == "symlink":
-            return os.symlink(source, path)
+        os.makedirs(os.path.dirname(path), exist_ok=True)
         if os.access(f"{source}/", os.F_OK):
             os.mkdir(path)
         else:
             os.mknod(path)
     linux.bind_tree(source, path)
-
-
-def _create_parents(path: str) -> None:
-    if (parent := path.rpartition("/")[0]) != _ROOT and not os.access(parent, os.F_OK):
-        _create_parents(parent)
-        os.mkdir(parent)
-
-
-def _write_text(path: str, text: str) -> None:
-    with open(path, "xb") as file:
-        file.write(text.encode(errors="surrogateescape"))

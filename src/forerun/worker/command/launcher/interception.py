@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import struct
+from array import array
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
@@ -19,9 +20,10 @@ _FILTERS = {has_limit: seccomp.build_filter(has_limit) for has_limit in (False, 
 
 
 def can_intercept() -> bool:
-    """Return whether this host lets a process install a filter and read the memory of its child."""
+    """Return whether this host lets a process install a filter and write the memory of its child."""
     if not seccomp.IS_SUPPORTED:
         return False
+    target = array("B", [0])
     reader, writer = os.pipe()
     if (pid := os.fork()) == 0:
         try:
@@ -32,12 +34,13 @@ def can_intercept() -> bool:
         finally:
             os._exit(1)
     try:
-        is_readable = bool(linux.read_memory(pid, id(None), 1))
+        linux.write_memory(pid, target.buffer_info()[0], b"x")
+        is_writable = True
     except OSError:
-        is_readable = False
+        is_writable = False
     os.close(reader)
     os.close(writer)
-    return os.waitpid(pid, 0)[1] == 0 and is_readable
+    return os.waitpid(pid, 0)[1] == 0 and is_writable
 
 
 class Interceptor:

@@ -38,16 +38,10 @@ _FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG
 _WAIT_KILLABLE_RECV = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
 
 _libc = ctypes.CDLL(None, use_errno=True)
+_NAMES = ("unshare", "setns", "prctl", "capset", "mount", "umount2", "pivot_root", "syscall", "process_vm_writev")
 # Looked up before the forks, each of which would repeat that.
-_FUNCTIONS = {
-    name: getattr(_libc, name)
-    for name in (
-        *("unshare", "setns", "prctl", "capset", "mount", "umount2", "pivot_root", "syscall"),
-        *("process_vm_readv", "process_vm_writev"),
-    )
-}
-_BUFFER_BYTES = 4096
-_buffer = ctypes.create_string_buffer(_BUFFER_BYTES)
+_FUNCTIONS = {name: getattr(_libc, name) for name in _NAMES}
+_buffer = ctypes.create_string_buffer(4096)
 
 
 def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
@@ -143,19 +137,7 @@ def install_filter(seccomp_number: int, program: bytes) -> int:
     return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
 
 
-def read_memory(pid: int, address: int, size: int) -> bytes:
-    """Read up to _BUFFER_BYTES. The result is shorter than size if the mapping at address ends earlier."""
-    size = _transfer_memory("process_vm_readv", pid, address, size)
-    return _buffer.raw[:size]
-
-
 def write_memory(pid: int, address: int, data: bytes) -> None:
     _buffer.raw = data
-    _transfer_memory("process_vm_writev", pid, address, len(data))
-
-
-def _transfer_memory(name: str, pid: int, address: int, size: int) -> int:
-    local, remote = (
-        struct.pack("PN", start, min(size, _BUFFER_BYTES)) for start in (ctypes.addressof(_buffer), address)
-    )
-    return _call_libc(name, pid, local, 1, remote, 1, 0)
+    local, remote = (struct.pack("PN", start, len(data)) for start in (ctypes.addressof(_buffer), address))
+    _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)

@@ -38,8 +38,8 @@ ROOT_NAME = "root"  # In an execution's directory, the subdirectory that holds e
 OVERLAY_NAME = "overlay"  # Likewise, the overlay's workdir.
 TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
-# (kind, source on the host, destination in the sandbox). The source of a "symlink" is its target. A "mask" has none.
-Mount = tuple[Literal["read-only", "mask", "symlink"], str, str]
+# (kind, source on the host, destination in the sandbox). A "mask" has no source.
+Mount = tuple[Literal["read-only", "mask"], str, str]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target.
 Entry = tuple[str, int, bytes | str, int | None]

@@ -52,7 +52,7 @@ def date_entries(root: str, entries: list[Entry]) -> dict[str, StagedVersion]:
 
 
 def write_file(
-    path: str, content: bytes | str, check_cancellation: Callable[[], None], dir_fd: int | None = None
+    path: str, content: bytes | str, check_cancellation: Callable[[], None] = lambda: None, dir_fd: int | None = None
 ) -> None:
     """Create a file. If content is a string, it is the path of a file that has the bytes."""
     fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o644, dir_fd=dir_fd)
