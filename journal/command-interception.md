@@ -1,5 +1,7 @@
 # Intercepting a command's system calls
 
+The first two sections are superseded by [a real directory](real-directory.md): no write is intercepted, and nothing restarts.
+
 Two kinds of wrong result survived the first differential test, and both came from telling a program something by a side
 channel. The worker learned of a refused write by searching stderr for "Read-only file system", so `exec 2> log` hid it
 and an empty directory was released. A JVM learned its size from `JAVA_TOOL_OPTIONS`, and announced that in the output of

@@ -1,5 +1,7 @@
 # Staging files like a plain directory
 
+Superseded by [a real directory](real-directory.md). This design runs at 903259a.
+
 Both executions of an attempt are staged alike, so a tool that misreads the staging passes the audit. External files
 were symbolic links, which `find -type f` skips and `tar` stores as links. Inputs were hard links to the cache, so
 staging one task changed the ctime that another task's `tar` was watching, and equal files shared an inode.

@@ -1,5 +1,7 @@
 # The modification times of staged files
 
+Superseded by [times as in a plain run](input-times.md).
+
 Every staged file had one time, so that `gzip` and `tar` give equal bytes on two workers. That released wrong results in
 two ways: rsync and `filecmp` take files of equal size and time for equal, and `ls -t`, `-nt` and `make` chose by name.
 

@@ -27,6 +27,8 @@ is added, and so prevent its reuse.
 
 ### The order of modification times
 
+Superseded by [real times](input-times.md).
+
 `make` and `ls -t` need the order of a task's files by age, across all of its sources. That order belongs to the task, and the
 manifest is shared. These were considered, and only the last was built:
 

@@ -1,4 +1,4 @@
-"""Lists what a working directory holds, with the same times on every worker. See journal/command-timestamps.md."""
+"""Lists what a working directory holds, with the same times on every worker. See journal/input-times.md."""
 
 import stat
 from collections.abc import Iterable, Mapping, Sequence

@@ -1,4 +1,4 @@
-"""Decides how the files of an execution get from the cache into its directory. See journal/command-staging.md.
+"""Decides how the files of an execution get from the cache into its directory. See journal/real-directory.md.
 
 Whatever the method, the command sees private regular files with one link each, on one writable mount.
 """

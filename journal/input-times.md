@@ -1,0 +1,31 @@
+# Times as in a plain run
+
+[Invented times](command-timestamps.md) kept only the order of a task's external files. Every directory was dated 2000, so
+`ls -td runs/*/` chose by name. Every input was older than an in-place file, so pyfaidx trusted a stale index for an edited FASTA.
+Access times were 2000 too, so a purge of scratch space deleted inputs.
+
+## External files
+
+They and their directories now keep their real times. The earlier objection was that a `touch` or a new checkout would prevent
+reuse. So a spec holds the times, and separately a digest of their order, and reuse compares only that. A reused output may therefore
+hold an earlier night's dates, as it would under `make`. Manifests hold times too, so reuse compares a digest of their content.
+The content digest of a job covers no time, as before. A stored job that has only ranks is dated from 1990 in their order.
+
+## Inputs
+
+Both executions must agree on an input's time, and so must a recomputation days later. Only the last option was built.
+
+| Option | Problem |
+| --- | --- |
+| The time that the producer's worker saw | Only one worker reports it, and a recomputation has another. |
+| A depth that each output carries | Likewise, and a reused output has that of another graph. |
+| The submission plus a second per level | In a quick job, inputs lie in the future: `make` rebuilds and `find -newer` lists them. |
+| The submission plus a millisecond per level (chosen) | Tools that compare whole seconds see a tie, as after a quick plain run. |
+
+A partition did not know the levels of its remote inputs, so its graph has a new column. Reuse also compares the order of a
+command's inputs by level, since an input can move in the graph and keep its content.
+
+rsync compares sizes and whole seconds, so different inputs of one size must still be a second apart. Stepping forward, as before,
+would date the last of 40,000 inputs 11 hours ahead. They step back instead, from the deepest level, which keeps the order of
+levels. If they would reach the task's newest external file, the steps shrink. That gives up rsync's case to keep the order, and
+only when an external file is fewer seconds older than the submission than the task has such inputs.

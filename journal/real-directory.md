@@ -1,0 +1,76 @@
+# A real directory for each command
+
+Two rounds of [bind mounts](command-staging.md) and [intercepted writes](command-interception.md) each fixed the known wrong
+results, and a new search then found as many again. At 903259a these passed their audits, since both executions were staged alike:
+
+| Script | Result | Cause |
+| --- | --- | --- |
+| `exec 9< ref; flock -n 9` | Failed in five of six tasks | Concurrent commands shared the cached file's inode. |
+| Java's `renameTo` from `TMPDIR` | The unfiltered file | `/tmp` and the working directory were two mounts. |
+| `find -xdev` | 0 of 300 files | An in-place directory was another filesystem. |
+| `bwa mem ref <(zcat reads)` under a root worker | 100 of 8,100 reads | The worker could hash another user's file, which the command could not read. |
+| `[ -x hook ]` | False | A bind mount inherits `noexec`. |
+| `touch` on three inputs | A 4 s script ran for 12 s, and the ledger said 4 s | Each write to a mount restarted it. |
+
+Each is a property of a mount or of a shared inode, and nothing suggested that the list ends. So the directory is now one private
+mount, and every file in it comes from the cache.
+
+## The methods
+
+Milliseconds per execution, back to back on one core: `FORERUN_STAGING=... benchmarks/launch.py`. Median and range of three
+interleaved runs, on loop devices of a shared machine at load averages of 65-104, so only large differences mean anything.
+
+| Filesystem, method | No input | 1 MB | 100 MB, one line read | 100 MB, all read | 100 MB, touched | 5,000 files |
+| --- | --- | --- | --- | --- | --- | --- |
+| ext4, `overlay` | 19 (15-26) | 24 (18-51) | 28 (16-37) | 55 (40-71) | 90 (89-92) | 21 (20-23) |
+| ext4, `copy` | 24 (16-26) | 25 (18-27) | 110 (82-110) | 109 (101-128) | 103 (97-142) | 654 (627-699) |
+| XFS, `reflink` | 22 (14-24) | 23 (19-27) | 24 (18-29) | 54 (44-133) | 21 (20-37) | 18 (17-41) |
+| XFS, `overlay` | 23 (20-29) | 22 (22-33) | 19 (18-31) | 53 (52-55) | 26 (21-28) | 23 (22-32) |
+| XFS, `copy`, which also makes reflinks | 21 (20-25) | 24 (21-34) | 28 (18-37) | 62 (45-91) | 25 (17-45) | 757 (573-848) |
+
+`reflink` comes first because a directory that holds a large file can still be renamed. The table understates its price: a reflink
+shares no page cache, and here the loop device's backing file was cached. On a real disk, each execution reads its reference again.
+
+At first `reflink` used no layer for inputs at all. The directory of 5,000 files then took 864 ms per execution, because the cost
+is in the inodes and not in the bytes. Such a directory is now a layer under both methods.
+
+## What a layer holds
+
+| Option | Verdict |
+| --- | --- |
+| Data-only layers with redirects to the cache | Not built: without privileges they need a far newer kernel than Debian's 6.1. |
+| Hard links to the cache | Not built: an overlay shows the link count, which gzip refuses, and each new link changes the ctime that tar watches. |
+| One copy per worker | Not built: it doubles every large intermediate. The small-disk test stages 25 MB on a disk of 40 MB. |
+| Move the cached file into the layer, and leave a symbolic link in the cache (chosen) | No copy. The cache's checks and hashes also cover the very inode that commands read. |
+
+Only the first layer that needs a blob gets its file. Another name, mode or time takes a copy, so no file is dated again while a
+command can see it. Beyond 63 layers, the remaining files of an execution share one: Linux allows 500, and a lookup visits each.
+
+The root is an overlay even without a large input. Its lowest layer is the image, which so becomes writable, or else the mount
+points of the host's directories, which so need not be created each time. An overlay also has its own mount flags, so a `noexec`
+data directory gives right results. With `copy`, the trial finds it, and the worker takes no commands.
+
+## What the overlay got wrong
+
+The differential suite runs once with every nonempty file as a layer. That and the fault tests found two faults:
+
+- `tar` failed with "file changed as we read it". The first lookup of a merged directory sets an attribute on its parent, and so the
+  parent's ctime. The supervisor now looks up each staged directory before the script starts.
+- A task that filled the disk was repeated forever. The overlay's dentries kept the deleted files until the supervisor exited, so
+  the disk seemed full without the task. The worker now truncates them first.
+
+A running command no longer notices that the host has deleted a file from its directory. Several tests had signalled it that way.
+
+## Interrupted calls
+
+`sched_getaffinity` and `sysinfo` are still answered by the supervisor, and a signal can end either with `EINTR`. Detecting that
+took a second thread, and also counted calls that the kernel had repeated or whose process was killed. Without restarts, each such
+false alarm would discard a whole execution, so the detection is gone. An interruption depends on timing and so fails the audit,
+unless a script loops until one occurs.
+
+## Memory of vfork children
+
+PSS divides a page among the page tables that map it, and a vfork child uses its parent's, so 310 MB counted twice. `kcmp` would
+identify such a child, but kernels and container profiles may lack it. A child counts for nothing if its `statm` equals its
+parent's; a forked child's does not, because it inherits no resident page of a file. Each process also counts with the smaller of two
+passes, because a child that exits during one pass shows in both its own figure and its parent's.
