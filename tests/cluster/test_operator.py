@@ -71,7 +71,7 @@ def test_status_shows_samples_and_failures_during_and_after_a_job(shared_cluster
     assert client.wait(job_id).released_group_count == 17
     assert f"group late of job {job_id} released" in run_status("--find", "late")
     assert "of group bad1: blocked\n  One of its ancestors has failed.\ntask bad1/align" in run_status(
-        "--find", "bad1/r"
+        "--find", "bad1/report"
     )
 
 
