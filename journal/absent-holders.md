@@ -1,0 +1,52 @@
+# How long to wait for absent holders
+
+## Problem
+
+An output whose holders were absent for 10 s was given up, whatever it had cost. That is less than a reboot.
+
+| At 903259a | Result |
+| --- | --- |
+| Both holders of an audited output of 500 s are away for over 10 s | It is discarded |
+| `--reuse` while both holders restart | The task runs again, with no wait at all |
+| `lab` on 60 machines, half of the workers away for 40 s | 2,397 committed tasks recomputed |
+| The same after a power cut, with workers returning over 30 s | 8,812 recomputed, of 8,543 committed |
+
+## The rule
+
+Waiting or redoing is the ski-rental problem: giving up once the wait has cost as much as redoing costs at most twice the
+better choice. `partition/failures/absence.py` applies it, with costs from `partition/checkpoints/redo.py`. The limit is the
+longer of an output's own chain of executions, and the work of all awaited outputs divided by the idle slots.
+
+The work is pooled because `lab`'s tasks take 90 ms. No single output is worth more than 3 s, but together they are most of the night,
+and waiting for them is free while other samples fill the slots.
+
+## What went wrong on the way
+
+All figures are for every worker killed at once each 30 s.
+
+| Version | Result | Cause |
+| --- | --- | --- |
+| Pooled cost alone, with the scheduler's count of idle slots | `mixed` on real processes stood at 62,465 of 80,036 commits from 190 s until it was stopped at 420 s | Inferred from the wait reasons: a scheduler with nothing to launch had no slots, saw none idle, and so would have waited for the whole work on one slot. |
+| A partition with nothing to launch counts its whole share as idle. The pooled limit halves after each wait in vain. | `mixed`: 169 s. Simulated `lab`: 265 s, with every slot idle for 140 s | A reference of 1 s was pooled with 2,000 other outputs, and nothing could run without it. Each uncommitted attempt also counted all its descendants, so chains counted many times. |
+| Hubs and the inputs of recomputations wait only for their own chain. An uncommitted attempt adds only its own work. | Simulated `lab`: 134 s | |
+
+The first wait of a job still leaves the slots idle for 14 s there. Nothing distinguishes it from a reboot. A new worker's name on the
+same host would, but two Slurm jobs can share a host, so it was not used.
+
+Three smaller findings:
+
+- **A floor is needed after an outage.** With none beyond the 1.2 s of a redial, the fault test that cuts off all workers for 4 s recomputed two
+  outputs of 10 ms. TCP connections resume one by one, each at its own retransmission timer. So no output is given up within 10 s of the
+  first return after all workers were absent. Workers with new names do not start that interval.
+- **An output without a verdict used to wait for its audit's copy, without limit.** When a chain of such outputs is lost, each audit needs the previous one's
+  output, so the chain takes one audit delay per task. An attempt whose own audit waits for an input is now superseded like an audited one.
+- **Such retries were urgent,** because every task with a history is, and urgent executions go to any worker. New workers then fetched the
+  references of all partitions. Without the history, simulated `lab` fetches 78-96 GB instead of 98-122 GB (seeds 1-3), and takes 129-141 s instead of 138-142 s.
+
+## Eviction across schedulers
+
+A scheduler without executions took the cluster for stalled, and evicted outputs that only another partition's tasks read. Its
+partition had written its last log entry, so the recomputations were not counted either.
+
+Asking the workers whether any scheduler uses them would only narrow the window. Instead, eviction first moves outputs to the stores, which
+loses nothing, and never deletes the last copy of an exported output. A settled partition appends an entry when its counters change.
