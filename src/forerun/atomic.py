@@ -1,5 +1,6 @@
 """Atomic and durable replacement of a file."""
 
+import ctypes
 import errno
 import os
 from collections.abc import Iterator
@@ -33,5 +34,15 @@ def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def sync_file_system(path: Path) -> None:
+    """Flush the file system of path. Unlike os.sync, this reports write errors and waits for no other disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
     finally:
         os.close(descriptor)

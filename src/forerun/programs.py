@@ -11,6 +11,7 @@ from pathlib import Path
 
 from platformdirs import user_cache_path
 
+from forerun.atomic import sync_file_system
 from forerun.errors import ForerunError
 
 logger = logging.getLogger(__name__)
@@ -63,7 +64,7 @@ def _install_program(program: str, package: str, prefix: Path) -> None:
         )
         if not (prefix / "bin" / program).exists():
             raise FileNotFoundError(f"the package has no bin/{program}")
-        os.sync()  # The marker must not reach the disk before the files.
+        sync_file_system(prefix)  # The marker must not reach the disk before the files.
         (prefix / ".installed").touch()
 
 

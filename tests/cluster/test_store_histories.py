@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 
+from forerun.errors import FencedError
+from forerun.sink.records import CommitBatch, PartitionSummary
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores, serve_worker_blobs
 from tests.harness.support import run_forerun
@@ -213,3 +215,17 @@ async def test_recover_warns_before_empty_stores_create_a_sink_without_the_only_
             cluster.start_nodes(name, bootstrap=True)
             await cluster.wait_for_status(name, lambda status: "waiting for" in status.detail)
         assert "may be lost" in run_command(cluster, "recover", "--without=store-2", "--dry-run")
+
+
+@run_async
+async def test_scheduler_that_has_not_seen_a_cold_start_commits_nothing(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        known = await cluster.scheduler.watch_assignments(0)
+        await cluster.restart_stores(*cluster.stores)
+        arguments = writer.job, 0, writer.ownership, 0, CommitBatch(1), PartitionSummary(), {}
+        with pytest.raises(FencedError, match="another generation"):
+            await cluster.scheduler.append_batch(*arguments, known.generation)
+        current = await cluster.scheduler.watch_assignments(known.revision, known.generation)
+        await cluster.restart_stores("store-0")
+        await cluster.scheduler.append_batch(*arguments, current.generation)

@@ -104,3 +104,11 @@ async def test_deleted_job_returns_to_a_cluster_in_use(tmp_path):
             await cluster.client.delete_job("job")
         await writer.append_batch()
         await writer.check_log()
+
+
+@run_async
+async def test_backup_waits_for_no_other_file_system(tmp_path, monkeypatch):
+    async with run_stores(tmp_path) as cluster:
+        await cluster.submit_job("job")
+        monkeypatch.delattr("os.sync")  # It blocks while any disk of the machine hangs.
+        assert (await back_up_sink(cluster.client, tmp_path / "backup")).job_count == 1

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from forerun.atomic import open_atomically
+from forerun.atomic import open_atomically, sync_file_system
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.job.format.manifest import MANIFEST_FORMAT
@@ -64,7 +64,7 @@ class BackupDirectory:
         return _INDEX_FORMAT.decode(data[_CHECKSUM_BYTES:])
 
     def write_index(self, number: int, index: Index) -> None:
-        os.sync()  # The index must not reach the disk before the blobs, which are too many to flush one by one.
+        sync_file_system(self.root)  # The blobs must precede the index, and are too many to flush one by one.
         data = _INDEX_FORMAT.encode(index)
         with open_atomically(self.root / "indexes" / str(number)) as file:
             file.write(sha256(data).digest() + data)

@@ -1,6 +1,5 @@
 """Atomic, durable writes of published files."""
 
-import ctypes
 import os
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Mapping
@@ -9,7 +8,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from forerun.atomic import sync_path
+from forerun.atomic import sync_file_system, sync_path
 from forerun.blocking import run_blocking
 from forerun.client.export.staging import StagingArea, open_staging_area
 from forerun.client.export.verify import has_digest
@@ -143,13 +142,8 @@ def _sync_paths(directory: Path, relative_paths: Collection[str], filesystem_pat
     if len(relative_paths) <= MAX_FSYNC_COUNT:
         for path in relative_paths:
             sync_path(directory / path)
-        return
-    descriptor = os.open(filesystem_path, os.O_RDONLY)
-    try:
-        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(directory))
-    finally:
-        os.close(descriptor)
+    else:
+        sync_file_system(filesystem_path)
 
 
 def _join_export_path(task_id: str, file_path: str) -> str:
