@@ -22,8 +22,8 @@ def isolate_half(cluster, duration_s):
     cluster.isolate_nodes(list(cluster.worker_options)[::2], duration_s)
 
 
-def replace_owner_without_half(cluster, duration_s):
-    isolate_half(cluster, duration_s)
+def replace_owner_without_workers(cluster, duration_s):
+    cluster.isolate_nodes(list(cluster.worker_options)[2:], duration_s)
     cluster.kill_node("scheduler-0")
 
 
@@ -62,7 +62,7 @@ def measure_makespan_s(night, inject_fault, time_scale):
 
 
 @pytest.mark.parametrize("night", NIGHTS)
-@pytest.mark.parametrize("inject_fault", [pause_worker, isolate_half, replace_owner_without_half, cut_power])
+@pytest.mark.parametrize("inject_fault", [pause_worker, isolate_half, replace_owner_without_workers, cut_power])
 def test_makespan_stretches_no_more_than_the_night(night, inject_fault):
     original_s, stretched_s = (measure_makespan_s(night, inject_fault, time_scale) for time_scale in (1, STRETCH))
     assert stretched_s <= ORDER_NOISE * STRETCH * original_s

@@ -238,11 +238,3 @@ def test_groups_are_staggered_if_their_steps_have_different_needs(last_cpus, is_
     driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
     order = driver.run_tasks(audit=True, duration_s=1)
     assert (order.index("s20-3") < order.index("s79-0")) == is_overlapping
-
-
-def test_large_group_launches_first():
-    durations_s = {f"s{index}-0": 10 for index in range(7)} | {"s7-0": 100}
-    driver = QueueDriver(create_chains(8, 4), get_fields=get_sample_fields, durations_s=durations_s)
-    driver.record_unrelated_verdicts(1, 0, turnaround_s=100)
-    order = driver.run_tasks(audit=True, duration_s=1)
-    assert order.index("s7-2") < order.index("s6-0")

@@ -19,7 +19,6 @@ RECHECKS_PER_TURNAROUND = 32
 MIN_RECHECK_INTERVAL_PER_TASK_S = 0.001  # Keeps rechecks to a few percent of a core, however many tasks are throttled.
 MAX_RECHECK_COUNT = 256
 MIN_WINDOW_REMOTE_SHARE = 0.05  # A partition with this many remote inputs per task also has a LevelWindow.
-GROUP_SIZE_UPDATE_COUNT = 64  # Ranks follow the sizes of the groups this many times in a job.
 WAVE_WIDTH_MARGIN = 4  # Levels differ in width, and a join moves the ancestors of later sinks into an earlier wave.
 
 
@@ -57,7 +56,6 @@ class ReadyQueue:
         self.paths = self._ranking.paths
         self._costs = costs
         self._costs_version = costs.version
-        self._ranked_launch_count = 0
         self._wave_count = MAX_WAVE_COUNT
         self._level_count = int((graph.levels + graph.heights).max()) + 1
         self._wave_count = self._count_waves(WAVE_WIDTH_MARGIN)
@@ -177,9 +175,7 @@ class ReadyQueue:
         if self._costs_version == self._costs.version or not self._wave_count:
             return
         self._costs_version = self._costs.version
-        is_due = (self._launch_count - self._ranked_launch_count) * GROUP_SIZE_UPDATE_COUNT >= self._tasks.task_count
-        if self._ranking.apply_costs() or (is_due and self._ranking.uses_group_sizes):
-            self._ranked_launch_count = self._launch_count
+        if self._ranking.apply_costs():
             self.buckets.set_ranks(self._ranking.compute_ranks(self._wave_count))
 
     def _merge_short_waves(self, now: float) -> None:

@@ -33,7 +33,7 @@ class Ranking:
         self._costs = costs
         self._step_levels = np.ones(len(costs.task_counts))
         self._path_levels = self._compute_path_levels()
-        self._work_levels: NDArray[np.float32] | None = None  # The remaining path through the tasks that have a group.
+        self._stagger_levels = float(LEVELS_PER_VERDICT)
 
         # Nothing is known about a remote consumer, so it is assumed to be in the first wave.
         self._waves = (np.diff(graph.export_offsets) == 0) * np.uint8(MAX_WAVE_COUNT - 1)
@@ -50,10 +50,6 @@ class Ranking:
         self._sampled_vertices = first_vertices[np.isnan(costs.mean_durations_s[rows])]
         self.apply_costs()
 
-    @property
-    def uses_group_sizes(self) -> bool:
-        return self._work_levels is not None
-
     def apply_costs(self) -> bool:
         """Returns whether the paths have changed."""
         costs, durations_s = self._costs, self._costs.presume_step_durations_s()
@@ -68,8 +64,9 @@ class Ranking:
             return False
         self._step_levels = step_levels
         self._path_levels = self._compute_path_levels()
-        work_levels = self.paths.compute_lengths(step_levels[costs.row_indices] * (costs.groups > 0), 0, 0)
-        self._work_levels = work_levels if self._is_staggered or work_levels.max() > LEVELS_PER_VERDICT else None
+        if self._is_staggered:
+            work_levels = self.paths.compute_lengths(step_levels[costs.row_indices] * (costs.groups > 0), 0, 0)
+            self._stagger_levels = max(float(work_levels.max()), LEVELS_PER_VERDICT)
         return True
 
     def _compute_path_levels(self) -> NDArray[Any]:
@@ -79,12 +76,9 @@ class Ranking:
     def compute_ranks(self, wave_count: int) -> "array[int]":
         """Return the rank of each task, given a divisor of MAX_WAVE_COUNT. The lowest rank launches first."""
         costs, ranks = self._costs, -self._path_levels.astype(np.float64)
-        if (work_levels := self._work_levels) is not None:
-            ranks -= work_levels * (costs.group_scales[costs.groups] - 1)
         if self._is_staggered:
-            stagger = max(LEVELS_PER_VERDICT, 0 if work_levels is None else work_levels.max())
             positions = np.cumsum(np.bincount(costs.groups) > 0)
-            ranks += (stagger * (positions - positions[0]) / positions[-1])[costs.groups]
+            ranks += (self._stagger_levels * (positions - positions[0]) / positions[-1])[costs.groups]
         span = ranks.max() - np.quantile(ranks, LONG_PATH_SHARE, method="lower") + 1
         ranks += span * (self._waves // (MAX_WAVE_COUNT // wave_count))
         ranks[self._sampled_vertices] -= np.ptp(ranks) + 1

@@ -1,0 +1,65 @@
+# Launch order for unequal steps
+
+## The problem
+
+Counting levels suits equal tasks ([speculation-policy.md](speculation-policy.md)). On `mixed` it ran one step at a time, so the step
+that fits two machines started late, although it needs 34 s of their memory. The night took 105 s or more, against 82 to 85 s in a
+zero-overhead model. Three long tasks in a row started after the deeper bulk work beside them, and took 79 s instead of 56 s.
+
+## In the model
+
+The model knows each step's mean. Its constants were fitted in milliseconds: levels of 500 ms, and 8 levels for a wide join and for the
+stagger. They are close to an eighth of the mean wait for a verdict and to one such wait, so the scheduler uses those, and has no fixed time.
+
+| `mixed`, mean of seeds 1-8 | Makespan |
+| --- | --- |
+| The model's own order | 84.5 s |
+| Durations plus an eighth of a wait, without a stagger | 95.4 s |
+| A stagger of one wait; of two | 84.0 s; 84.1 s |
+| One wait, and durations alone | 83.8 s |
+| One wait, and large groups first | 82.8 s |
+
+| Without audit delays, mean of seeds 1-4 | Makespan |
+| --- | --- |
+| No stagger | 77.4 s |
+| A quarter of a group's path; one path; four paths | 64.9 s; 65.6 s; 66.0 s |
+| One path, and large groups first | 62.6 s |
+
+Any stagger gives most of the gain, and its length hardly matters. It is one wait or one group's path, whichever is longer. It applies
+only if the steps' needs differ, so the main job keeps its order.
+
+## On real processes
+
+`run.py mixed` with 4 schedulers and sleeping tasks, each run on one 8-core VM, seeds 1-5, first nights. All rows but the first are
+variants of 86994ff, which includes [slot grants](slot-grants.md), so the first difference is the gain of both changes. Extra attempts
+exclude the reference's rollback. The model takes 84.4, 84.9, 81.9, 83.3 and 82.7 s.
+
+| Order | Seconds | Median | Extra attempts |
+| --- | --- | --- | --- |
+| 49122b2: levels and shares | 111.4, 107.2, 114.5, 108.1, 109.0 | 109.0 | 2.8% |
+| Durations, stagger, large groups first | 86.9, 85.8, 86.0, 88.1, 86.7 | 86.7 | 10.4% |
+| The same on a second night | 87.0, 87.2, 87.1, 87.5, 86.3 | 87.1 | 6.9% |
+| Durations, large groups first | 87.5, 87.4, 88.0, 86.2, 86.4 | 87.4 | 9.0% |
+| **Durations, stagger** | 85.7, 87.0, 83.3, 88.0, 92.5 | 87.0 | 5.3% |
+| Stagger alone | 87.5, 86.9, 83.3, 87.5, 92.6 | 87.5 | 5.4% |
+
+We expected large groups first to gain a second, and shipped it for a while. It gains nothing measurable: ordering by size is just
+another stagger. It doubles the extra attempts. It also biases the table, because each step's first samples are then its longest, and the
+time left on a first night was 50 to 74% too long instead of 7 to 18% too short. It was removed. The worst run, 92.5 s, and the model
+without audit delays suggest that it deserves another trial once the means are corrected for that bias.
+
+A second night gains nothing on `mixed`, and neither do durations. Launching one task of each unknown step first already starts the long
+chain at once. Durations decide only when a long step has several tasks.
+
+`sharing.py memory-step long-chain` took 54.4 s and 55.3 s, where a greedy list scheduler takes 54 s and 56 s. Those are single runs of
+86994ff on a busy 32-core machine.
+
+## Equal tasks
+
+The same VMs, median of seeds 1-5, each seed's two runs on one VM. None of these jobs is staggered.
+
+| Job | 49122b2 | 86994ff |
+| --- | --- | --- |
+| `nightly --samples 1600`, 24 slots | 77.8 s, 1.4% extra | 77.4 s, 1.2% |
+| `mesh`, 600 slots | 100.9 s, 21.8% | 97.7 s, 20.2% |
+| `storm`, 600 slots | 42.2 s | 42.7 s |
