@@ -30,3 +30,10 @@ group's next tasks.
 ## Limits
 
 A partition tracks its 512 most frequent steps. The others stay unknown, which the table's users treat as long.
+
+## Stretching time
+
+`tests/simulation/test_time_scale.py` runs two nights with four faults, at normal speed and 100 times slower. It allows 5%, because the two
+runs launch in different orders: a stretched run took 96 to 104 times as long. Its first night, of many short tasks, loses too little in a
+fault to show anything. The second, whose tasks outlast the fault, fails without pending attempts (863 s for 515 s). It also found that
+preemption judged an attempt by a 42 s old duplicate, and so discarded its original after 343 s.

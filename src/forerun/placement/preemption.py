@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 from forerun.messages.peer import Preempt
 from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
 from forerun.partition.state.attempts import AWAITS_BOTH, Attempt
-from forerun.placement.executions import Execution
+from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.registry import LIVENESS_INTERVAL_S, MAX_TIMEOUT_CHECKS
 from forerun.placement.stragglers import STRAGGLER_FACTOR
 from forerun.placement.tables import Partition, PlacementTables
@@ -87,9 +87,18 @@ class Preemptor:
     def _iterate_victims(self, request: Preempt) -> Iterator[tuple[Execution, float]]:
         for load in filter(None, map(self._tables.loads.by_name.get, request.workers)):
             assigned = self._tables.executions.by_worker.get(load.worker.name, {})
-            for execution_id, elapsed_s in load.long_running.items():
-                if (execution := assigned.get(execution_id)) and self._is_justified(execution, elapsed_s, request):
+            for execution in filter(None, map(assigned.get, load.long_running)):
+                if self._is_justified(execution, elapsed_s := self._get_progress_s(execution.attempt), request):
                     yield execution, elapsed_s
+
+    def _get_progress_s(self, attempt: Attempt) -> float:
+        """Preempting a recent duplicate also discards the older executions of its attempt."""
+        loads, executions = self._tables.loads.by_name, self._tables.executions
+        return max(
+            loads[each.site.worker].long_running.get(each.id, 0.0)
+            for role in (PRIMARY, AUDIT)
+            for each in iterate_duplicates(executions.find_latest(attempt, role))
+        )
 
     def _is_justified(self, victim: Execution, elapsed_s: float, request: Preempt) -> bool:
         attempt, reactor = victim.attempt, self._partitions[victim.attempt.partition_key].reactor

@@ -8,7 +8,7 @@ from forerun.costs.table import CostTable
 from forerun.messages.peer import StepCosts
 from forerun.messages.worker import PartitionKey
 from forerun.partition.reactor import PartitionReactor
-from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
+from forerun.placement.registry import BUSY_PING_CHECKS, LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition
 from forerun.scheduler.routing import PeerOutbox
 from forerun.sink.records import Assignments
@@ -38,7 +38,8 @@ class CostExchange:
 
     def exchange_samples(self, workers: Iterable[Worker], now: float) -> None:
         """Call every LIVENESS_INTERVAL_S."""
-        slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in workers if worker.is_responsive)
+        answering = (each for each in workers if each.is_responsive and each.silent_checks <= BUSY_PING_CHECKS)
+        slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in answering)
         previous, self._sent = self._sent, {}
         for key, (reactor, _) in self._partitions.items():
             reactor.parts.costs.refresh_estimates()
