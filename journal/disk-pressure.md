@@ -1,5 +1,7 @@
 # Disk as a scheduled resource
 
+Eviction now moves outputs to the stores first: see [absent-holders.md](absent-holders.md#eviction-across-schedulers).
+
 ## The problem
 
 `nightly --samples 400` with 64 KiB outputs, on four workers with 40 MiB each, stopped at 1,458 of 20,033 tasks. Launching

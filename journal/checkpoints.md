@@ -1,0 +1,83 @@
+# Keeping progress when workers leave
+
+## Problem
+
+Intermediate outputs lived only on workers. At 903259a, `mixed --output-bytes 8192` with every worker drained and replaced each 30 s had
+recomputed 131,000 tasks after 361 s, and released no sample. Every sample was half done, and each recovery was lost again.
+
+## Options
+
+- **Checkpoints:** one copy on a store, for a drain or when the expected loss exceeds the cost of the copy.
+- **Third copy:** one more worker fetches each needed output at its commit.
+- **Window:** tasks nearest to a final result launch first, so that few samples are open.
+
+`python -m experiments.turnover.compare lab --timeout 300` at c56d06f runs the real state machines in simulated time: 400 samples, 60 workers,
+seed 1, each worker replaced every 30 s. A store receives 100 MB/s and a worker 60 MB/s; sending, CPU time and a worker's start are free. Every variant
+copies between workers in a drain and after a loss. A percentage is what was committed after 300 s, and recomputed tasks are in brackets.
+
+| Variant | Quiet | Drained at once | Killed in turn | Killed at once |
+| --- | --- | --- | --- | --- |
+| None | 85 s | 72% (73,595) | 84% (62,034) | 85% (51,520) |
+| Window | 88 s | 85% (69,042) | 82% (37,098) | 86% (54,723) |
+| Third copy | 85 s, 6.1 GB copied | 63% (76,160) | 98% (7,940) | 69% (48,582) |
+| Third copy and window | 89 s, 4.5 GB | 83% (66,399) | 84% (46,273) | 88% (48,601) |
+| **Checkpoints** | 85 s, nothing copied | 116 s (0) | 104 s (457) | 139 s (4,935) |
+| Checkpoints and window | 88 s | 116 s (0) | 129 s (320) | 137 s (5,279) |
+| Checkpoints and third copy | 85 s, 6.1 GB | 116 s (0) | 116 s (299) | 141 s (4,893) |
+| All three | 89 s, 4.5 GB | 116 s (0) | 126 s (185) | 139 s (5,373) |
+
+Checkpoints alone were chosen. A window cannot help much, because joins need one output of every sample, and each of those stands for most of its sample's work.
+Beside checkpoints it saves 7-18% of their bytes, but costs 4% on a quiet night. A third copy helps only against independent losses.
+In a traced run, 5,464 of 6,632 recomputations followed the first kill, before which no departure had been seen.
+
+## Decisions
+
+**The price of a copy.** At one worker's transfer time, 2 MB cost 40 ms, so every 90 ms task of `lab` would qualify: 86 GB
+in a night of 100 s on 600 workers. All slots share the stores, so a second of all stores is priced as a second of all slots.
+Optional copies then take a smaller share of the stores' time than the protected work takes of the slots'. That price selects
+the small outputs after which a sample narrows, without knowing the graph.
+
+**The chance of loss** is the square of the share of workers that have left. It has no time unit, so it does not depend on the length of tasks.
+
+**The stores' listing is the only record.** In the log, a checkpoint would need entries for its creation, its eviction and its
+store's restart. Each reply lists the job's checkpoints instead, at 4 bytes each.
+
+**A drain cannot copy an unverified output.** If its last ancestor is verified later, it would commit without any copy, and
+rely on a recomputation giving the same bytes. It is superseded instead. This costs two executions and an audit delay instead of one execution,
+and counts as an attempt, not in `recomputed_count`. In the table's drain, the night had 843 extra attempts against 832.
+
+**A drain ends by partition.** With one flag for each scheduler, workers exited during a failover: the successor had declared
+itself done before it owned anything.
+
+**Rejected: pricing a lost hub at all slots' time,** so that `lab`'s references get checkpoints. Killed at once, seeds 1-3 took 141, 128 and 142 s with it
+and 141, 129 and 140 s without, and it copied 0.8 GB more.
+
+**A wrong count.** A worker's first inventory is empty, and counted as a return without its outputs. Quiet nights then had a few checkpoints.
+The simulator now fails a seed without faults that has one.
+
+[absent-holders.md](absent-holders.md) covers the waiting.
+
+## Roofline for real sizes
+
+This is a calculation, for 40,000 samples with ten times `lab`'s files and tasks of 0.9 s, on 600 slots.
+
+| A sample that is at | Needs | Work behind it |
+| --- | --- | --- |
+| Ingest to refine | 20 MB, briefly 40 | 0.9-14 slot-seconds |
+| Call to gVCF | 3-4 MB | 22-33 |
+| Annotation | 1 MB | 37-44 |
+
+The references add 8 GB. So a drain of all workers must move up to 0.8 TB if every sample is at a large step, 0.13-0.17 TB
+once all are past it, and 0.05 TB during annotation.
+
+| Three stores, each taking | In ten minutes | 0.8 TB take | 0.17 TB take |
+| --- | --- | --- | --- |
+| 100 MB/s: 1 Gbit/s, or one hard disk | 0.18 TB | 44 minutes | 9 minutes |
+| 450 MB/s | 0.81 TB | 10 minutes | 2 minutes |
+| 1,250 MB/s: the limit of 10 Gbit/s | 2.25 TB | 4 minutes | 45 s |
+
+The workers are no limit: each sends 1.3 GB. A store pulls in its one process, at the rate in
+[performance.md](../docs/performance.md#turnover). Three stores therefore take a drain late in the night within ten minutes, but not one at the worst moment.
+
+They need not. With every sample at the end of refinement, recomputing all 0.8 TB takes 40,000 x 14.4 / 600 s, or 16 minutes. Outputs go in order of work per byte, so the
+expensive ones are saved first. Pulling in the stores' fetcher processes would raise the rate, if a pipeline has both large and expensive outputs.
