@@ -1,5 +1,7 @@
 # Placement for files
 
+The shares, the recalls and the rule for hubs are superseded by [slot-grants.md](slot-grants.md).
+
 ## The roofline of `lab`
 
 With 400 samples on 60 one-core machines, whose raw TCP moves 55 to 90 MB/s:

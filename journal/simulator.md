@@ -60,6 +60,8 @@ traced to the bug in one batch, so it is a lower bound.
 
 ### Preemption
 
+Superseded by [preemption.md](preemption.md).
+
 "The throttle never holds back an audit" is not enough: an audit that is reissued after its worker dies finds the slots
 already taken. These options were weighed; only the last was built.
 

@@ -1,5 +1,7 @@
 # Sharing workers among schedulers
 
+Superseded by [slot-grants.md](slot-grants.md).
+
 Every worker is connected to every scheduler. Something must decide which scheduler fills which slots, although demand changes
 within milliseconds and a small job has only one partition.
 

@@ -72,7 +72,8 @@ class Dispatcher:
     def _refresh_state(self, is_sending: Callable[[str], bool]) -> None:
         registry, self._congested_domains = self._tables.registry, frozenset()
         self._selector.refresh_pools()
-        dependencies = registry.version, self._tables.progress.version, self._waiting.version
+        versions = registry.version, self._tables.progress.version, self._waiting.version
+        dependencies = versions, registry.last_error_domains.copy()
         if dependencies != self._group_dependencies:
             self._outdated_groups, self._groups, self._group_dependencies = self._groups, {}, dependencies
         if not self._partitions:
@@ -87,7 +88,7 @@ class Dispatcher:
         """Omits the groups whose executions no worker could run."""
         groups = []
         for key in keys:
-            if key.avoided or key not in self._groups:  # The domains to avoid change with every error.
+            if key not in self._groups:
                 self._groups[key] = self._build_group(key)
             if group := self._groups[key]:
                 groups.append(group)

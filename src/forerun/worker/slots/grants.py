@@ -86,6 +86,7 @@ class GrantTable:
         self._queue = queue
         self._get_time = get_time
         self._has_changed = False
+        self._is_settled = False  # Only the grantee has a fillable grant, so a check has nothing to correct.
         # Start-time fair queueing among jobs, in slot-seconds. A job without an entry is at the virtual time.
         self._service_s: dict[int, float] = {}
         self._virtual_time_s = 0.0
@@ -117,7 +118,8 @@ class GrantTable:
         account, count, job_key = self.accounts[scheduler], len(dispatch.entries), dispatch.partition_key.job_key
         account.grant.deduct_executions(count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
         account.grant.dispatch_count += 1
-        account.answer_due_at, self._has_changed = inf, True
+        is_exhausted = self._slots == 1 and account.grant.demand is not None and account.grant.slot_credit <= 0
+        account.answer_due_at, self._has_changed = inf, self._has_changed or not is_exhausted
         self._virtual_time_s = self._get_service_s(job_key)
         self._service_s[job_key] = self._virtual_time_s + count * dispatch.cpus * _get_charged_s(dispatch)
         hold = self._holds.get(job_key)
@@ -248,6 +250,8 @@ class GrantTable:
             frames.setdefault(scheduler, []).append(replace(account.grant))
         self._has_changed = True
         self._end_update(now)
+        if self._is_settled and not self.has_urgent_claims and len(self._service_s) <= 1:
+            self.check_at = now + GRANT_TIMEOUT_S
 
     def _end_update(self, now: float) -> None:
         if self.check_at <= now:
@@ -272,6 +276,8 @@ class GrantTable:
     def _list_updates(self, space: Grant, receivers: Collection[str], now: float) -> list[tuple[str, Grant]]:
         """Return the grants to send, given the schedulers that get a frame anyway."""
         grantee, grant, common = self._choose_grantee(space, now)
+        others = [account for name, account in self.accounts.items() if name != grantee]
+        self._is_settled = grantee is not None and not any([each.grant.is_fillable for each in others])  # noqa: C419
         updates = []
         for scheduler, account in self.accounts.items():
             known = account.grant

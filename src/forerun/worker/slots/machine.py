@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from heapq import heappop, heappush
 from itertools import chain, count, takewhile
 from math import inf
+from operator import attrgetter
 from random import Random
 from typing import Any
 
@@ -336,6 +337,10 @@ class WorkerSlots:
 
         A transfer would only start again elsewhere, so it continues if it has a free slot or others wait for it.
         """
+        if not self._free_slots and now - next(iter(self._running)).started_at < LONG_RUNNING_S:
+            queued_at = min(map(attrgetter("queued_at"), self._queue.executions), default=now)
+            if now - queued_at < MAX_QUEUED_HORIZONS * LONG_RUNNING_S:
+                return
         space, waits = self._grants.measure_space(now), self._queue.list_transfer_waits(self._free_slots)
         ids = set()
         for execution in self._queue.executions:

@@ -22,7 +22,7 @@ _MAX_CONCURRENT_DOWNLOADS = 8
 
 class DownloadTable:
     def __init__(self, cache: BlobCache, server: PieceServer, own_address: str, peer_client: BlobClient) -> None:
-        self.meter = SpeedMeter()
+        self.meter = SpeedMeter(own_address)
         self._cache = cache
         self._server = server
         self._own_address = own_address

@@ -19,13 +19,18 @@ EXPIRY_S = 600.0  # A worker that is avoided transfers nothing, so it gets anoth
 
 
 class SpeedMeter:
-    def __init__(self) -> None:
+    """Workers of one host share their link and disk, so nothing is measured until a piece comes from another."""
+
+    def __init__(self, own_address: str) -> None:
+        self._own_host = own_address.rpartition(":")[0]
         self._piece_speeds: dict[str, deque[float]] = {}  # By peer address, least recently used first.
         self._disk_speed = 0.0
         self._next_flush_at = 0.0
         self._measured_at = 0.0
 
     def record_piece(self, address: str, byte_count: int, duration_s: float) -> None:
+        if address.rpartition(":")[0] == self._own_host:
+            return
         speeds = self._piece_speeds.pop(address, None) or deque(maxlen=PIECE_SAMPLE_COUNT)
         speeds.append(byte_count / duration_s)
         self._piece_speeds[address], self._measured_at = speeds, time.monotonic()
@@ -34,7 +39,7 @@ class SpeedMeter:
 
     def sample_disk(self, path: Path, byte_count: int) -> None:
         """Time the flush of a file that was just written, because the page cache hides the speed of a write."""
-        if byte_count >= MIN_FLUSHED_BYTES and time.monotonic() >= self._next_flush_at:
+        if self._piece_speeds and byte_count >= MIN_FLUSHED_BYTES and time.monotonic() >= self._next_flush_at:
             descriptor, self._next_flush_at = os.open(path, os.O_RDONLY), inf
             threading.Thread(target=self._time_flush, args=(descriptor, byte_count), daemon=True).start()
 

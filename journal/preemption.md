@@ -1,0 +1,24 @@
+# When an audit may stop a speculative execution
+
+Tasks that hang on a corrupted input can fill every slot that the input's audit needs, so something must give way. Until 903259a a
+partition counted as stalled after 5 s, or four times its longest execution, without an end. After a short step, every long step
+looked like that. The starved audits were then forced onto workers and each took a victim, so pausing one worker for 5 s killed
+every long execution: 102 s instead of 57 s.
+
+| Option | Verdict |
+| --- | --- |
+| A longer timeout | Not built. Any fixed time is shorter than some step. |
+| The worker preempts for a waiting demand | Not built. It knows neither which inputs are verified nor the step's distribution. |
+| Judge each victim by its own step, and otherwise by how long the audit has waited (chosen) | A pause of 5 or 15 s preempts nothing in `tests/simulation/test_preemption.py`. |
+
+- Waiting as long as the victim had run loses at most about twice what the better choice would have.
+- A request goes to one scheduler a second, and has one victim. A broadcast would take one from each scheduler.
+- The factor for repetitions grows linearly. A wide audit can need many victims on one worker, for which doubling would wait too long.
+- The replacement for an absent worker's audit, and an adopted attempt, start to count after 20 s. That is the longest timeout for a
+  silent worker, so it detects silence and says nothing of costs.
+
+A step's maximum is too low while only its short executions have ended. A long one can then be preempted, but only while an audit
+finds no slot at all, and one victim ends that.
+
+The duplicate of a straggler now uses its own step's longest duration too, instead of the scheduler's. Its floors of 0.5, 10 and
+120 s remain: a duplicate destroys nothing.

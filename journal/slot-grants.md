@@ -1,0 +1,71 @@
+# Workers grant their capacity
+
+## Problem
+
+Until 903259a, schedulers gossiped how many slots they could fill and each computed the same shares. A count says nothing of
+where a task fits, or of when a slot becomes free. A priority job that fitted two machines was given nearly every slot, and an
+urgent job was given slots that long tasks occupied.
+
+## Options
+
+`python -m experiments.slots.simulate CASE` runs the real state machines in simulated time, with one seed. The first two columns
+are 49122b2. The grants' figures predate ranking by seconds, so they are placement's own gain.
+
+| Seconds | Shares | Shares, one scheduler | Grants (chosen) |
+| --- | --- | --- | --- |
+| `alone` | 20.4 | | 20.3 |
+| `fits-two` | 482 | 22.5 | 20.5 |
+| `fits-none` | 174 | | 20.3 |
+| `memory-step` | 78.9 | 79.3 | 59.1 |
+| `long-chain` | 70.8 | | 83.2 |
+| `urgent`, over its time when idle | 1.9 to 6.0 | 1.02 to 1.35 | 1.02 |
+| `urgent-wide`; 4 s when idle | 54 to 80, on 24 workers | 56 to 59 | 23 to 26 |
+
+One active scheduler cures what gossip caused, but not wide tasks or memory, and at 33,000 tasks/s it has no margin for the
+main job. Grants need no such limit. `long-chain` is a matter of launch order: with ranks by seconds, real runs take 55.5 s for
+it and 54.5 s for `memory-step`.
+
+Two designs were not built. A pure pull, with no credit on an idle worker, takes three frames for each execution of an
+unsaturated phase. Letting every worker serve the partition with the most remaining tasks sends all 600 to one scheduler at a
+time; partitions instead prefer different arcs of a circle of workers, and only the borders move.
+
+## What each rule gained
+
+| Rule | Before | After |
+| --- | --- | --- |
+| Scarcity counts the slots that a size can use, not the workers that it fits | `memory-step` 67.8 s | 59.1 s |
+| An urgent demand spreads fourfold at each tick | `urgent` 1.5 to 2.2 times | 1.3 to 1.5 |
+| An urgent execution takes only a free slot, which the worker withholds from its queue for the round trip | 1.3 to 1.5 times | 1.02 |
+| No backfill across priorities | `urgent-wide` up to 73 s | Up to 26 s |
+| A lower priority cannot queue behind an unserved urgent demand | A priority job of 4 s took 5.4 s | Under 5 s |
+| An unknown step counts as half a horizon, not as long | 210 of 500 tasks left their inputs' workers | Under 150 |
+
+## Wrong guesses
+
+- Backfilling by the longest duration seen looked safe. A step that has just begun has reported only its short executions, so its
+  maximum was 0.5 s while tasks of 20 s were running, and they kept a reserved worker busy for a minute.
+- Always taking the nearest idle worker looked harmless. Retries had relied on rotation to leave a faulty worker, and two
+  fault tests never ended. The simulator's seeds did not show it.
+- The limit of 8,192 queued executions was divided by all workers, not by the scheduler's. That halved the main job's queues.
+- The code was expected to shrink. The scheduler's side is as large as before, and the worker has 350 more lines.
+
+## Costs
+
+One run each on a dedicated 32-core machine. The later commits contain other changes too, such as the table of step costs.
+
+| | 49122b2 | 75b96ff | d410cff |
+| --- | --- | --- | --- |
+| Main job | 82.3 s | 83.4 s | 86.9 s while the host withheld CPU |
+| Its scheduler and worker CPU | 274 s, 705 s | 427 s, 1,120 s | 411 s, 1,082 s, likewise |
+| 1M instant tasks on 16 workers of 64 slots | 202,000/s | 132,000/s | 125,000/s |
+| `lab` on 24 workers | 85.0 s, 13.7 GB moved | 82.2 s, 17.0 GB | 89.5 s without [slow-machines.md](slow-machines.md) |
+| `mixed`; 105 s at 903259a | | | 86.9 s |
+
+The loss on instant tasks is not isolated: CPU time grew by a third, and in simulated time the protocol has no stall. After these
+runs, a one-slot worker stopped recomputing its grant between reports; that gain is not measured.
+
+`mixed` took 86.6 s on a loaded machine with grants alone. In simulated time it takes 83.3 s and keeps 540 to 575 of 600 slots
+busy, with 211,000 `Demands` for 188,000 executions. Both are the next things to improve.
+
+An urgent job among 1,500 small ones took up to 31 s with commits in order of priority, because its partition was loaded last.
+With loads in that order too it takes 2 to 6 s. The profile then shows loops over all 375 partitions in every step and tick.
