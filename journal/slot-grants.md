@@ -61,7 +61,9 @@ One run each on a dedicated 32-core machine. The later commits contain other cha
 | `lab` on 24 workers | 85.0 s, 13.7 GB moved | 82.2 s, 17.0 GB | 89.5 s without [slow-machines.md](slow-machines.md) |
 | `mixed`; 105 s at 903259a | | | 86.9 s |
 
-The loss on instant tasks is not isolated: CPU time grew by a third, and in simulated time the protocol has no stall. After these
+On instant tasks CPU time grew by a third. A trace also shows schedulers with ready tasks and no execution for 100 ms at a time: a
+worker grants to one scheduler at once, and others' audits outrank new attempts. Concurrent grants for instant tasks are not tried.
+Ties went to the connection with the fewest dispatches ever, which starved a partition; they now alternate. Also after these
 runs, a one-slot worker stopped recomputing its grant between reports; that gain is not measured.
 
 `mixed` took 86.6 s on a loaded machine with grants alone. In simulated time it takes 83.3 s and keeps 540 to 575 of 600 slots

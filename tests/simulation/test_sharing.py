@@ -93,6 +93,15 @@ def test_short_tasks_backfill_the_workers_that_a_wide_task_has_reserved():
     assert not short.is_running
 
 
+def test_partitions_that_share_their_workers_advance_together_after_an_earlier_job():
+    cluster = start_cluster(make_workers(2, slots=1), scheduler_count=2)
+    time_job(cluster, make_tasks("earlier", 40, sleep_ms=500))
+    job = cluster.submit_job(make_tasks("a", 40, sleep_ms=500), partitions=[0, 1] * 20)
+    cluster.run_for(10.4)
+
+    assert min(summary.committed_count for summary in job.summaries) >= 8
+
+
 def test_grant_that_a_paused_scheduler_leaves_unanswered_serves_another_job():
     cluster = start_cluster(make_workers(2, slots=1), scheduler_count=2)
     first = cluster.submit_job(make_tasks("first", 100, sleep_ms=300), priority=1)

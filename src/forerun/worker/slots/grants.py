@@ -51,6 +51,7 @@ class _Account:
     grant: Grant  # As the scheduler knows it.
     demands: list[Demand] = field(default_factory=list)
     answer_due_at: float = inf
+    served_at: float = -inf
     awaits_drain_time: bool = False  # It has a new demand for several slots, and chooses where to reserve them.
 
 
@@ -118,6 +119,7 @@ class GrantTable:
         account, count, job_key = self.accounts[scheduler], len(dispatch.entries), dispatch.partition_key.job_key
         account.grant.deduct_executions(count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
         account.grant.dispatch_count += 1
+        account.served_at = self._get_time()
         is_exhausted = self._slots == 1 and account.grant.demand is not None and account.grant.slot_credit <= 0
         account.answer_due_at, self._has_changed = inf, self._has_changed or not is_exhausted
         self._virtual_time_s = self._get_service_s(job_key)
@@ -297,7 +299,7 @@ class GrantTable:
     def _choose_grantee(self, space: Grant, now: float) -> tuple[str | None, Grant, Grant]:
         """Return the scheduler whose demand is served next, if any, its Grant, and that of the other schedulers."""
         ranked = sorted(
-            (key.rank, self._get_service_s(key.partition_key.job_key), lead, account.grant.dispatch_count, name, index)
+            (key.rank, self._get_service_s(key.partition_key.job_key), lead, account.served_at, name, index)
             for name, account in self.accounts.items()
             if now < account.answer_due_at
             for index, (key, lead, *_) in enumerate(account.demands)
