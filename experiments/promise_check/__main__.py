@@ -54,7 +54,9 @@ def record_history(root, options):
     size = ["--workers", options.workers, "--slots", 4, "--schedulers", options.schedulers, "--stores", options.stores]
     try:
         cluster.run_cli("cluster", "up", cluster.directory, *size)
-        injector = FaultInjector(cluster, random.Random(options.seed), options.time_scale, options.damage_files)
+        injector = FaultInjector(
+            cluster, random.Random(options.seed), options.time_scale, options.damage_files, options.turnover
+        )
         clients = run_clients(cluster, options, injector.inject_until)
         injector.record_unexpected_exits()
         read_restored_backup(cluster, clients)
@@ -69,6 +71,7 @@ def main():
     parser.add_argument("--completion-timeout", type=float, default=180, help="seconds after that for jobs to end")
     parser.add_argument("--time-scale", type=float, default=1, help="multiplies fault durations and intervals")
     parser.add_argument("--damage-files", action="store_true", help="also damage any file of one minority of stores")
+    parser.add_argument("--turnover", type=float, default=0.3, help="share of the faults that replace every worker")
     parser.add_argument("--stores", type=int, choices=[3, 5], default=3)
     parser.add_argument("--schedulers", type=int, default=3)
     parser.add_argument("--workers", type=int, default=5)

@@ -193,12 +193,16 @@ def read_history(root):
 
 
 def check_history(root, history):
+    unverified_digests = {digest for event in history if event["kind"] == "checkpoints" for digest in event["digests"]}
     yield from check_operations(history)
     yield from check_logs(root / "cluster" / "logs")
     for job_id in (event["job_id"] for event in history if event["kind"] == "job"):
         expected = json.loads((root / "jobs" / job_id / "expected.json").read_text())
         for promise, description in check_job([event for event in history if event.get("job_id") == job_id], expected):
             yield promise, f"{job_id}: {description}"
+        unverified_digests.difference_update(*(record["files"].values() for record in expected["records"].values()))
+    for digest in sorted(unverified_digests):
+        yield "invariant 6", f"a store holds the checkpoint {digest}, which is no correct output"
 
 
 def count_coverage(history):
@@ -209,6 +213,8 @@ def count_coverage(history):
         counts["damaged store files"] += len(event.get("paths", ()))
         for text in ("omitted_inputs", "large_files", "upload") if event.get("name") == "final" else ():
             counts[f"ledgers with {text}"] += f'"{text}"' in event["ledger"]
+        counts["checkpoint files"] += len(event.get("digests", ()))
+        counts["workers killed in a drain"] += len(event.get("undrained", ()))
         counts["huge jobs"] += event.get("shape") == "huge"
         if event["kind"] == "fault":
             counts.update(f"{name.split('-')[0]} {action}" for name, action in event["actions"].items())

@@ -63,7 +63,7 @@ class JobClient:
         self.cluster.record_event("job", job_id=self.job_id, **parameters)
         submit = ["submit", self.directory / "job.jsonl", "--job-id", self.job_id]
         submit += ["--speculation", rng.choice(["on", "on", "on", "off"])]
-        submit += ["--priority", rng.choice([0, 0, 1]), *(f"--reuse={each}" for each in self.earlier_ids[-2:])]
+        submit += ["--priority", rng.choice([-1, 0, 0, 1]), *(f"--reuse={each}" for each in self.earlier_ids[-2:])]
         if rng.random() < 0.3:
             self.cluster.run_client(*submit, job_id=self.job_id, kill_after_s=rng.uniform(0.5, 1.5))
         self.repeat_until_answered(*submit)

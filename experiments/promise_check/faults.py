@@ -14,13 +14,15 @@ from .files import damage_files
 
 STORE_READY_TIMEOUT_S = 120
 STOP_TIMEOUT_S = 5  # Between SIGTERM and SIGKILL, as under a batch system.
+DRAIN_TIMEOUT_S = 40
 
 
 class FaultInjector:
-    def __init__(self, cluster, rng, time_scale, damages_files):
+    def __init__(self, cluster, rng, time_scale, damages_files, turnover_share):
         self.cluster = cluster
         self.rng = rng
         self.time_scale = time_scale
+        self.turnover_share = turnover_share
         self.stores = cluster.list_names("store")
         self.minority_count = len(self.stores) // 2
         self.damaged_stores = set()  # Stores that lost data and have not been seen ready since.
@@ -81,12 +83,38 @@ class FaultInjector:
             paths = damage_files(self.cluster.read_nodes()[name]["data_dir"], random.Random(self.rng.random()))
             self.cluster.record_event("damaged_files", name=name, paths=paths)
 
-    def stop_nodes(self, names):
+    def stop_nodes(self, names, timeout_s=STOP_TIMEOUT_S):
         for name in filter(self.cluster.is_running, names):
             os.kill(self.cluster.read_nodes()[name]["pid"], signal.SIGTERM)
-        deadline = time.time() + STOP_TIMEOUT_S
+        deadline = time.time() + timeout_s
         while time.time() < deadline and any(map(self.cluster.is_running, names)):
             time.sleep(0.02)
+
+    def record_checkpoints(self):
+        directories = [Path(self.cluster.read_nodes()[name]["data_dir"], "checkpoints") for name in self.stores]
+        names = {name for directory in directories for _, _, file_names in os.walk(directory) for name in file_names}
+        self.cluster.record_event("checkpoints", digests=sorted(name for name in names if len(name) == 64))
+
+    def replace_workers(self):
+        """Replace every worker by an empty one. A scheduler or a store may crash just before."""
+        cluster, rng = self.cluster, self.rng
+        self.record_unexpected_exits()
+        workers, mode = cluster.list_names("worker"), rng.choice(["drain", "drain", "kill-all", "kill-in-turn"])
+        crashed = rng.choice([[], [rng.choice(cluster.list_names("scheduler"))], [rng.choice(self.stores)]])
+        start, undrained = time.time(), []
+        self.kill_nodes(crashed)
+        if mode == "drain":
+            self.stop_nodes(workers, DRAIN_TIMEOUT_S)
+            undrained = list(filter(cluster.is_running, workers))
+        with ThreadPoolExecutor() as pool:
+            for names in [[name] for name in workers] if mode == "kill-in-turn" else [workers]:
+                self.kill_nodes(names)
+                for name in names:
+                    self.damage_data(name, "wipe")
+                self.record_checkpoints()
+                list(pool.map(self.start_node, names))
+            list(pool.map(self.start_node, crashed))
+        cluster.record_event(f"turnover by {mode}", start=start, crashed=crashed, undrained=undrained)
 
     def probe_minority(self):
         """Submit a job while a majority of stores is down."""
@@ -156,6 +184,6 @@ class FaultInjector:
             time.sleep(self.time_scale * self.rng.choice([0, 0.5, 2, 5]))
             if self.rng.random() < 0.2:
                 self.corrupt_worker_blobs(self.rng.choice(self.cluster.list_names("worker")))
-            self.inject_fault()
+            (self.replace_workers if self.rng.random() < self.turnover_share else self.inject_fault)()
         self.inject_permanent_faults()
         self.cluster.record_event("faults_stopped")

@@ -97,6 +97,7 @@ class JobGenerator:
             "medium": (50, 8, 0, [4096, 4097, 20_000]),
             "command": (7, 5, 0.7, [16, 5000, 600_000]),
             "long": (4, 4, 0.5, [32, 5000, 600_000]),
+            "night": (5, 4, 0.5, [5000, 70_000, 600_000]),
             "wide": (1500, 8, 0, [16, 32, 32, 32, 32, 5000]),
             "huge": (8500, 4, 0, [16, 32, 32, 32, 32, 3900]),
         }[kind]
@@ -120,6 +121,9 @@ class JobGenerator:
                 fields = {"group": f"g{column}"} if is_grouped else {}
                 if rng.random() < 0.05:
                     fields |= {"audit_delay_ms": rng.uniform(0, 600), "corrupt_attempts": rng.choice([0, 1])}
+                if kind == "night":  # Its steps have unequal sizes and heavy tails.
+                    fields["cpus"] = [1, 2, 1, 4][level]
+                    self.durations_ms = [[200, 2000, 500, 50][level] * factor for factor in (1, 1, 1, 2, 8)]
                 add = self.add_command if rng.random() < command_share else self.add_synthetic
                 add(name, list(dict.fromkeys(inputs)), rng.choice(sizes), **fields)
             previous = current
@@ -156,7 +160,11 @@ def write_job(graph_seed, edit_rng, directory, gate_directory, has_shared_filesy
         for index in range(3):
             with (gate_directory / f"large-{index}").open("wb") as file:
                 file.truncate(LARGE_MOUNTED_BYTES)
-    kind = rng.choice(["small", "deep", "large", "medium", "command", "command", "long", "long", "wide"] * 2 + ["huge"])
+    kind = rng.choice(
+        ["small", "deep", "large", "medium", "command", "command", "long", "long", "wide"] * 2
+        + ["night"] * 6
+        + ["huge"]
+    )
     has_mount = has_shared_filesystem and rng.random() < 0.5  # A job with a mount does not start early.
     failure_mode = rng.choice([None] * 4 + ["exits", "exits", "disagrees"] + ["gated"] * 2 * has_mount)
     failure_rate = rng.choice([0, 0.01, 0.1, 0.3])
