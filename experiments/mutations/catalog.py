@@ -62,8 +62,11 @@ MUTATIONS = {
         "partition/state/attempts", "partner.domain != site.domain and partner.worker != site.worker", "True"
     ),
     "count-speculative-errors": edit_source(
-        "partition/failures/handler", "attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0", "False"
+        "partition/failures/handler",
+        "attempt.role == PRIMARY and self._tasks.unverified_counts[attempt.vertex] > 0",
+        "False",
     ),
+    "count-held-errors": edit_source("partition/failures/retries", "if not is_speculative:", "if True:"),
     "one-domain-fails-a-task": edit_source(
         "partition/failures/retries", "if len(kinds) > 1 else None", "if kinds else None"
     ),

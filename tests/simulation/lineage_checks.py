@@ -102,6 +102,8 @@ class ObservedAttempt:
         self.executions = {}  # The latest dispatched ObservedExecution of each role.
         self.progress = defaultdict(Progress, {epoch: Progress()})  # By epoch.
         self.has_error = False
+        self.unchecked_error_hosts = set()  # Of the errors in the present event.
+        self.verified_error_hosts = set()  # Of the errors that arrived after its inputs were released.
         self.is_unavailable = False  # A fetch of its output has failed.
         self.verified_epochs = set()
         self.current_epochs = {epoch}  # Their owners have launched, adopted or replayed it, and not superseded it.
@@ -156,7 +158,8 @@ class LineageChecker:
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
         self._retried_attempts = set()
-        self._error_counts = Counter()
+        self._error_counts = Counter()  # Of the attempts that failed on two hosts on released inputs.
+        self._other_error_counts = Counter()
         self._mismatch_counts = Counter()
 
     @property
@@ -251,6 +254,9 @@ class LineageChecker:
     def _check_reported(self):
         for attempt in dict.fromkeys(self._reported):
             progress = self.get_progress(attempt)
+            if attempt.unchecked_error_hosts and self.has_released_inputs(attempt):
+                attempt.verified_error_hosts |= attempt.unchecked_error_hosts
+            attempt.unchecked_error_hosts.clear()
             if len(progress.digests) == 2:
                 attempt.compared_at = self._scheduler.loop.now
             if progress.is_audited:
@@ -260,8 +266,12 @@ class LineageChecker:
                 self._counts["failed audits"] += 1
                 self._count_retry(attempt, self._mismatch_counts)
             elif attempt.has_error and not self.is_live(attempt):  # A takeover may adopt and supersede it at once.
-                self._count_retry(attempt, self._error_counts)
+                self._count_error(attempt)
         self._reported.clear()
+
+    def _count_error(self, attempt):
+        uses_retry = len(attempt.verified_error_hosts) > 1
+        self._count_retry(attempt, self._error_counts if uses_retry else self._other_error_counts)
 
     def _count_retry(self, attempt, counts):
         if self.has_released_inputs(attempt) and attempt not in self._retried_attempts:
@@ -273,7 +283,7 @@ class LineageChecker:
     def _check_rollback(self, removed, failed):
         for attempt in removed:
             if attempt.has_error and not self.get_progress(attempt).has_mismatch:
-                self._count_retry(attempt, self._error_counts)
+                self._count_error(attempt)
             if attempt in failed:
                 self._check_failure(attempt.task)
             elif self._is_own(attempt.task):
@@ -338,7 +348,7 @@ class LineageChecker:
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT
         is_justified = (
             self._error_counts[task.index] >= MIN_ERROR_COUNT
-            or (self._error_counts[task.index] and self._has_whole_step_failed(task))
+            or ((self._error_counts + self._other_error_counts)[task.index] and self._has_whole_step_failed(task))
             or task.command_error_count >= MIN_DISPUTED_ERROR_COUNT
             or task.termination_count >= MIN_TERMINATION_COUNT
             or self._mismatch_counts[task.index] >= min_mismatch_count

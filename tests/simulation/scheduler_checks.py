@@ -217,6 +217,7 @@ def _record_failure(lineage, execution, failure):
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:
         attempt.has_error = True
+        attempt.unchecked_error_hosts.add(execution.worker.host)
         attempt.task.command_error_count += failure.kind is ErrorKind.TASK_FAILED and lineage.has_released_inputs(
             attempt
         )

@@ -243,9 +243,9 @@ def test_step_whose_other_tasks_descend_from_the_failed_one_ends_without_an_omis
     assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
 
 
-@pytest.mark.parametrize("audit_delay_ms", [0, 5000], ids=["verified inputs", "unverified inputs"])
+@pytest.mark.parametrize(("audit_delay_ms", "retry_count"), [(0, 2), (5000, 3)], ids=["verified", "unverified"])
 @pytest.mark.parametrize("worker_count", [2, 40])
-def test_typo_runs_twice_per_task_apart_from_the_retries_of_two_tasks(worker_count, audit_delay_ms):
+def test_typo_runs_twice_per_task_apart_from_the_retries_of_two_tasks(worker_count, audit_delay_ms, retry_count):
     cluster, samples = start_cluster(make_workers(worker_count), tick_interval_s=0.1), range(100)
     lines = [make_synthetic(f"s{index}/align", audit_delay_ms=audit_delay_ms) for index in samples]
     lines += [make_command(f"s{n}/call", [f"s{n}/align"], Program(Behavior.ALWAYS_FAILS, 0.1)) for n in samples]
@@ -255,7 +255,7 @@ def test_typo_runs_twice_per_task_apart_from_the_retries_of_two_tasks(worker_cou
     finish_job(cluster, job, "failed")
 
     assert len(job.get_failures()) == 101
-    assert sum_counter(job, "execution_count") == 2 * 200 + 8
+    assert sum_counter(job, "execution_count") == 2 * 200 + 2 * 2 * retry_count
 
 
 def test_failures_of_a_whole_step_are_logged_in_bounded_entries(monkeypatch):

@@ -129,6 +129,17 @@ def test_errors_on_unverified_inputs_use_no_retries(behavior):
     assert job["b"].attempts[0].parents == [job["a"].attempts[0]]
 
 
+@pytest.mark.parametrize(("audit_delay_ms", "attempt_count"), [(0, 3), (5000, 4)])
+def test_error_on_inputs_that_are_verified_later_uses_no_retry(audit_delay_ms, attempt_count):
+    cluster = start_cluster()
+    consumer = make_command("b", ["a"], Program(Behavior.ALWAYS_FAILS, duration_s=0.1))
+    job = cluster.submit_job([make_synthetic("a", audit_delay_ms=audit_delay_ms), consumer])
+
+    finish_job(cluster, job, "failed")
+
+    assert len(job["b"].attempts) == attempt_count
+
+
 @pytest.mark.parametrize("scheduler_count", [1, 2])
 def test_audit_preempts_tasks_that_hang_on_its_corrupted_output(scheduler_count):
     cluster = start_cluster(make_workers(3, slots=1), scheduler_count=scheduler_count)

@@ -173,10 +173,14 @@ class FailureHandler:
 
     def handle_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
         """Respond to the error of a current execution."""
+        error = HeldError(attempt, role, site, failure, self._is_speculative(attempt))
         if failure.kind is not ErrorKind.TASK_FAILED or attempt.role != PRIMARY:
-            return self._apply_error(attempt, role, site, failure)
-        self.held.add_error(HeldError(attempt, role, site, failure))
+            return self._apply_error(*error)
+        self.held.add_error(error)
         self.apply_held_errors([attempt])
+
+    def _is_speculative(self, attempt: Attempt) -> bool:
+        return attempt.role == PRIMARY and self._tasks.unverified_counts[attempt.vertex] > 0
 
     def apply_held_errors(self, attempts: list[Attempt]) -> None:
         for attempt in attempts:
@@ -184,11 +188,11 @@ class FailureHandler:
                 if attempt.awaits_result(error.role):
                     self._apply_error(*error)
 
-    def _apply_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
+    def _apply_error(self, attempt: Attempt, role: int, site: Site, failure: Failure, was_speculative: bool) -> None:
         vertex, kind = attempt.vertex, failure.kind
         if role == COMPARE:
             return self._end_comparison(vertex, failure.message)
-        is_speculative = attempt.role == PRIMARY and self._tasks.unverified_counts[vertex] > 0
+        is_speculative = self._is_speculative(attempt)
         if is_speculative and kind in _INPUT_DEPENDENT and attempt.phase == AWAITS_BOTH:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")
         had_sources = self._recovery.record_failed_fetches(vertex, site, failure)
@@ -198,7 +202,7 @@ class FailureHandler:
         history = self._attempts.get_history(vertex)
         if kind is ErrorKind.TASK_FAILED and not is_speculative:
             history.record_failed_domain(site.domain, not failure.is_inconclusive)
-        is_repeated = history.record_error(attempt.id, role, site, kind)
+        is_repeated = history.record_error(attempt.id, role, site, kind, was_speculative)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")

@@ -14,6 +14,7 @@ class HeldError(NamedTuple):
     role: int
     site: Site
     failure: Failure
+    was_speculative: bool  # It arrived before the inputs were verified, and so uses no retry.
 
 
 class HeldErrors:

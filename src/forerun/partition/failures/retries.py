@@ -70,6 +70,7 @@ class TaskHistory:
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
         self._error_roles: set[int] = set()  # Likewise.
+        self._verified_error_domains: set[str] = set()  # Those of _errors that reported one on verified inputs.
         self._errors_attempt_id = 0
         self.has_succeeded = False
         self._avoided_sites: list[Site] = []
@@ -141,12 +142,15 @@ class TaskHistory:
     def get_error_roles(self, attempt_id: int) -> Set[int]:
         return self._error_roles if attempt_id == self._errors_attempt_id else set()
 
-    def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind) -> bool:
+    def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind, is_speculative: bool) -> bool:
         """Returns whether the attempt already had an error in site's domain."""
         if attempt_id != self._errors_attempt_id:
             self._errors_attempt_id, self._errors, self._error_roles = attempt_id, {}, set()
+            self._verified_error_domains = set()
         if kind in ATTEMPT_LIMITS:
             self._error_roles.add(role)
+            if not is_speculative:
+                self._verified_error_domains.add(site.domain)
         if kind in BLAMABLE_ERRORS:
             self.blamable_sites[site] = role
         is_repeated = site.domain in self._errors
@@ -170,12 +174,12 @@ class TaskHistory:
         return kinds[-1] if len(kinds) > 1 else None
 
     def count_failed_attempt(self, kind: ErrorKind, has_result: bool) -> bool:
-        """Count an attempt on verified inputs whose error is confirmed. Returns whether to retry."""
-        self._errors = {}
+        """A confirmed error uses a retry if two domains reported it on verified inputs. Returns whether to retry."""
+        self._failed_attempt_counts[kind] += len(self._verified_error_domains) > 1
+        self._errors, self._verified_error_domains = {}, set()
         self.stall_count, self.stall_reason = 0, ""
         self.has_succeeded |= has_result
         limit = ATTEMPT_LIMITS[kind] * (DISPUTED_LIMIT_FACTOR if self.has_succeeded else 1)
-        self._failed_attempt_counts[kind] += 1
         return self._failed_attempt_counts[kind] < limit
 
     def record_mismatch(self, observations: list[Observation], inputs_verified: bool) -> None:
