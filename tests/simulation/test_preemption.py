@@ -77,3 +77,20 @@ def test_execution_within_the_durations_of_its_step_is_never_preempted():
     finish_job(cluster, job)
 
     assert set(count_attempts(job).values()) == {1}
+
+
+def test_recent_duplicate_does_not_make_a_long_attempt_cheap_to_preempt():
+    cluster = start_cluster(make_workers(2, slots=1), tick_interval_s=0.25)
+    lines = [make_synthetic("a", audit_delay_ms=200_000), make_synthetic("b", ["a"], 300_000, cpus=2)]
+    job = cluster.submit_job(lines)
+    absent = wait_for_dispatch(cluster, job["a"])
+    for options in make_workers(5)[2:]:
+        cluster.add_worker(options)
+    worker, _ = wait_for_dispatch(cluster, job["b"])
+    cluster.run_for(100)
+    cluster.isolate_nodes([worker], duration_s=70)  # A duplicate takes the last free worker.
+    cluster.run_for(5)
+    cluster.isolate_nodes(absent, duration_s=65)
+
+    assert finish_job(cluster, job) < 301
+    assert set(count_attempts(job).values()) == {1}
