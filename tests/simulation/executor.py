@@ -30,6 +30,7 @@ class Executor:
         self.pins = {}  # (job key, partition, task index, output digest) -> blob digests
         self.is_disk_full = False
         self.is_unreachable = False  # Its blob port.
+        self.reaches_stores = True  # Otherwise it cannot read checkpoints.
         self.error_kind = None  # If set, every execution ends with it.
         self.missing_versions = set()  # A command with such a Program.version exits with status 1 at once.
         self.misreports_files = False  # It flips a bit in what it says about its outputs.
@@ -139,7 +140,7 @@ class Executor:
                     self._worker_name, digest, value.sources
                 ):
                     self._write_blobs([digest])
-                elif self._cluster.can_fetch_checkpoint(digest):
+                elif self.reaches_stores and self._cluster.can_fetch_checkpoint(digest):
                     self._write_blobs([digest])
                     self._cluster.counts["checkpoint reads"] += 1
                 else:
@@ -149,6 +150,7 @@ class Executor:
             unreachable = [
                 address for address in sources if not self._cluster.can_reach_blobs(self._worker_name, address)
             ]
+            unreachable += [] if self.reaches_stores else ["store"]
             raise ExecutionError(
                 ErrorKind.INPUT_UNAVAILABLE, f"none of {sources} has the input", list(unavailable), unreachable
             )

@@ -285,3 +285,35 @@ def test_store_that_never_replies_only_delays_a_recomputation():
     replace_workers(cluster, cluster.list_workers())
     add_wide_workers(cluster)
     assert finish_job(cluster, job) < 20
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1]])
+@pytest.mark.parametrize(("outage_s", "is_recomputed"), [(0.5, False), (1e6, True)])
+def test_checkpoint_is_given_up_only_after_its_failed_reads_have_cost_as_much(outage_s, is_recomputed, partitions):
+    """The workers that read it cannot reach the stores for outage_s, twice."""
+    cluster = start_cluster(make_workers(2), scheduler_count=2, tick_interval_s=0.1)
+    lines = [make_step("reference", duration_s=4), make_step("a", ["reference"], cpus=4)]
+    job = cluster.submit_job([*lines, make_step("b", ["reference", "a"], cpus=8)], partitions=partitions)
+    for task_id, slots in ("reference", 4), ("a", 8):
+        wait_for_commit(cluster, job[task_id])
+        drain_all(cluster)
+        cluster.run_for(20)
+        for host in "wide-0", "wide-1":
+            executor = cluster.nodes[cluster.add_worker(WorkerOptions(host, slots))].executor
+            executor.reaches_stores = False
+            cluster.loop.call_later(outage_s, setattr, executor, "reaches_stores", True)
+    finish_job(cluster, job)
+    assert bool(cluster.counts["recomputations"]) == is_recomputed
+
+
+@pytest.mark.parametrize("capacity_bytes", [0, 1 << 40])
+def test_job_runs_on_disks_that_the_inputs_of_a_task_without_workers_have_filled(capacity_bytes):
+    workers = make_workers(2, max_blob_count=4)
+    cluster = start_cluster(workers, tick_interval_s=0.25, checkpoint_capacities=(capacity_bytes,) * 3)
+    for _ in range(2):  # In each round, one worker ends with the only copies.
+        replace_workers(cluster, [min(cluster.list_workers(), key=lambda worker: worker.get_disk_usage())])
+        submit_waiting_join(cluster, count=8, duration_s=0.01)
+        cluster.run_for(10)
+    assert all(worker.get_disk_usage() > 0.8 for worker in cluster.list_workers())
+    job = cluster.submit_job([make_step("a")])
+    cluster.run_until(lambda: job.record.state == "succeeded")

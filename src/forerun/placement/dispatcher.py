@@ -138,13 +138,17 @@ class Dispatcher:
         request = Request(group.demand.cpus, group.demand.memory_mb, max_duration_s=0.0, max_delay_s=inf)
         while ready_count and not (self._waiting.get_group(group.key) or self._has_restricted_backlog(group.key)):
             load = self._selector.choose_worker(group.demand, self._exclude_congested(group), request)
-            if not load or (load.is_disk_full and (self._waiting.execution_count or not self._disks.is_quiescent())):
+            if not load or (load.is_disk_full and (self._has_runnable_waiting() or not self._disks.is_quiescent())):
                 break
             keys = self._launch_attempts(group.key, self._batcher.get_batch_size(group, load), now)
             for launched in self._find_groups(keys):
                 self._serve_group(launched, now)
             ready_count = self._waiting.count_ready(group.partition.reactor).get(group.key, 0)
         return ready_count
+
+    def _has_runnable_waiting(self) -> bool:
+        """An execution that no worker can run will free no disk space, so no launch waits for it."""
+        return any(self._groups.get(key, True) for key in self._waiting.list_keys())
 
     def _has_restricted_backlog(self, key: GroupKey) -> bool:
         """A task's programs are known only at its launch, so a worker that differs in them could launch every task."""

@@ -83,9 +83,7 @@ class CheckpointTable:
         self._forget_checkpoints(vertices)
 
     def suspect_checkpoint(self, vertex: int) -> None:
-        store = self._stores[self.store_numbers.item(vertex) - 1]
-        store.unconfirmed.add(vertex)
-        store.due_at = -inf
+        self._stores[self.store_numbers.item(vertex) - 1].unconfirmed.add(vertex)
         self._outputs.mark_checkpointed(vertex, is_readable=False)
 
     def reset_failures(self, vertex: int) -> None:

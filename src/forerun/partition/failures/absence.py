@@ -1,12 +1,13 @@
 """Decides how long to wait for the absent holders of needed outputs (journal/absent-holders.md)."""
 
+from collections import Counter
 from math import inf
 
 from forerun.costs.waiting import compute_max_wait_s
 from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tasks import TaskTable
 from forerun.partition.checkpoints.redo import RedoCost, RedoCosts
-from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.checkpoints.table import POLL_INTERVAL_S, CheckpointTable
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.state.outputs import OutputTable
@@ -39,7 +40,7 @@ class AbsentOutputs:
         self._return_chance = 1.0  # Halved by each wait in vain, because replaced workers never return.
         self._returned_at = -inf  # When an awaited output last came back. Others are then likely to follow.
         self._lost_until = -inf  # Holders that have been absent since this time have already cost one full wait.
-        self._failure_times: dict[int, float] = {}  # By vertex: when a worker first failed to read its checkpoint.
+        self._suspension_counts = Counter[int]()  # By vertex: the failed reads that have suspended its checkpoint.
 
     def select_lost(self, vertices: list[int], blocking: set[int], now: float) -> list[int]:
         """Return those of the unavailable outputs of own tasks that are not worth waiting for.
@@ -75,12 +76,15 @@ class AbsentOutputs:
                 self._returned_at, self._return_chance = self._instructions.get_time(), 1
 
     def record_failed_checkpoint(self, vertex: int) -> None:
-        """A checkpoint that its store lists, but that workers cannot read, is given up like an absent one."""
-        now = self._instructions.get_time()
-        if now - self._failure_times.setdefault(vertex, now) > self._redo_costs.estimate_recomputation(vertex).path_s:
-            del self._failure_times[vertex]
+        """A checkpoint that its store lists, but that workers cannot read, is given up like an absent one.
+
+        A failed read suspends it until the store's next listing, and only that time counts as waiting.
+        """
+        if self._suspension_counts[vertex] * POLL_INTERVAL_S > self._redo_costs.estimate_recomputation(vertex).path_s:
+            del self._suspension_counts[vertex]
             self._checkpoints.drop_checkpoints([vertex])
         else:
+            self._suspension_counts[vertex] += 1
             self._checkpoints.suspect_checkpoint(vertex)
 
     def _count_idle_slots(self) -> int:
