@@ -177,8 +177,9 @@ class Cluster:
             self.run_for(POLL_INTERVAL_S)
 
     def _find_node_leaks(self):
+        live_workers = {worker.name for worker in self.list_workers() if not worker.is_paused}
         for scheduler in self.list_schedulers():
-            yield scheduler.name, internals.find_scheduler_leaks(scheduler.core)
+            yield scheduler.name, internals.find_scheduler_leaks(scheduler.core, live_workers)
         for worker in self.list_workers():
             yield worker.name, internals.find_worker_leaks(worker.slots, worker.hello)
             yield f"pins of {worker.name}", [pin for pin in worker.executor.pins if not self._awaits_retry(pin)]

@@ -184,7 +184,7 @@ def find_partition_leaks(partition):
     )
 
 
-def find_scheduler_leaks(core):
+def find_scheduler_leaks(core, live_workers):
     """Return what a scheduler still holds, which must be nothing once every job has ended."""
     executions = core.tables.executions
     return _select_nonempty(
@@ -192,6 +192,12 @@ def find_scheduler_leaks(core):
         waiting=executions.waiting.execution_count,
         executions=[name for name, assigned in executions.by_worker.items() if assigned],
         demands=[load.worker.name for load, asked in core.tables.demands._asked.items() if asked],
+        grants=[
+            (load.worker.name, load.grant)
+            for load in core.tables.loads.by_name.values()
+            if load.worker.name in live_workers and load.worker.is_responsive
+            if load.deductions or not (load.grant.is_fillable and load.grant.can_admit(*load.worker.size[:2]))
+        ],
         tools=core.tables.registry.tools._jobs,
         early_offers=core._early_starter.offers,
     )

@@ -43,9 +43,15 @@ def _may_pass_by_chance(job, task):
 
 
 def has_two_wrong_results(attempt):
-    return attempt.task.program.is_command and any(
-        len(each.digests) == 2 and attempt.expected_digest not in each.digests.values()
-        for each in attempt.progress.values()
+    """Return whether a command has failed its audit on correct inputs, and neither of its outputs was correct."""
+    has_correct_inputs = all(parent.expected_digest in parent.primary_digests for parent in attempt.parents)
+    return (
+        attempt.task.program.is_command
+        and has_correct_inputs
+        and any(
+            each.has_mismatch and attempt.expected_digest not in each.digests.values()
+            for each in attempt.progress.values()
+        )
     )
 
 

@@ -124,3 +124,15 @@ def test_commits_of_a_priority_job_overtake_those_of_many_small_jobs():
 
     assert time_job(cluster, [make_synthetic("urgent")], priority=1) < 2
     assert sum(job.is_running for job in cluster.sink.jobs.values()) > 40
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+def test_every_job_weighs_the_same_whatever_its_size(scheduler_count):
+    cluster = start_cluster(make_workers(8), scheduler_count=scheduler_count)
+    large = cluster.submit_job(make_tasks("large", 1200, sleep_ms=200), partition_count=3)
+    cluster.run_for(2)
+    small, earlier_count = cluster.submit_job(make_tasks("small", 400, sleep_ms=200)), len(large.attempts)
+    cluster.run_for(6)
+
+    assert len(small.attempts) == pytest.approx(120, rel=0.1)
+    assert len(large.attempts) - earlier_count == pytest.approx(120, rel=0.1)
