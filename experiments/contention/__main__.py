@@ -1,0 +1,73 @@
+"""Simulated runs that are dense in preemptions, pending attempts, checkpoints and full disks.
+
+python -m experiments.contention FIRST_SEED [--count N] [--trace]. See journal/promise-check-scheduler.md.
+"""
+
+from math import inf
+from random import Random
+
+from tests.simulation import __main__ as runner
+from tests.simulation.cluster import Cluster, ClusterOptions
+from tests.simulation.faults import RandomFaults, find_largest_pair
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command
+from tests.simulation.violations import require
+from tests.simulation.worker import WorkerOptions
+
+MAX_DURATION_S = 20
+BEHAVIORS = Behavior.SUCCEEDS, Behavior.HANGS_ON_CORRUPT_INPUT, Behavior.CRASHES_ON_CORRUPT_INPUT
+
+
+def draw_job(rng, max_cpus):
+    lines, previous = [], []
+    for step in "reference", "align", "call", "report":
+        duration_s, behavior = rng.choice([0.01, 1, MAX_DURATION_S]), rng.choice(BEHAVIORS)
+        size = {"cpus": rng.choice([1, 1, max_cpus]), "memory_mb": rng.choice([1, 1, 600])}
+        task_ids = [f"s{index}/{step}" for index in range(rng.randint(1, 5))]
+        for task_id in task_ids:
+            program = Program(behavior, duration_s * rng.random(), rng.choice([32, BLOB_BYTES, BLOB_BYTES]))
+            audit = {"corrupt_attempts": int(rng.random() < 0.3), "audit_delay_ms": rng.choice([0, 2000, 15_000])}
+            inputs = rng.sample(previous, min(len(previous), rng.randint(1, 2)))
+            lines.append(make_command(task_id, inputs, program, **size, **audit))
+        previous = task_ids
+    partitions = rng.choice([None, [index % 2 for index in range(len(lines))]])
+    return Job(lines, priority=rng.choice([-1, 0, 1]), partitions=partitions, hub_reach=rng.choice([3, 1000]))
+
+
+def run_seed(seed, is_tracing=False):
+    rng = Random(seed)
+    slot_counts, blob_count = rng.choice([[1], [2], [1, 2, 4]]), rng.choice([inf, inf, 3, 8])
+    options = ClusterOptions(
+        scheduler_count=rng.randint(1, 3),
+        workers=tuple(
+            WorkerOptions(f"host-{index}", rng.choice(slot_counts), max_blob_count=blob_count)
+            for index in range(rng.randint(2, 5))
+        ),
+        tick_interval_s=0.26,
+        checkpoint_capacities=tuple(rng.choices([0, 2 * BLOB_BYTES, 1 << 40], k=3)),
+    )
+    cluster = Cluster(options, seed, is_tracing)
+    cluster.loop.trace_event(options)
+    max_cpus = cluster.worker_options[find_largest_pair(cluster.worker_options)[0]].slots
+    jobs = [draw_job(rng, max_cpus) for _ in range(rng.randint(1, 3))]
+    # A wait by cost can last as long as all the work of a job.
+    cluster.longest_execution_s = sum(2 * task.cpus * task.program.duration_s for job in jobs for task in job.tasks)
+    interval_s, faults = rng.choice([10, 40]), RandomFaults(cluster)
+    for job in jobs:
+        cluster.loop.call_later(rng.uniform(0, 5), cluster.sink.submit_job, job)
+    faults.schedule_faults(rng.choice([2, 8, 24]), interval_s)
+    if rng.random() < 0.5:
+        faults.schedule_turnover(rng, interval_s)
+    cluster.run_for(interval_s)
+    cluster.run_for(max(faults.ends_at - cluster.loop.now, 0) + 0.001)
+    cluster.wait_for_jobs()
+    for job in jobs:
+        if job.record.state == "failed":  # Two damaged workers can fail a task.
+            cluster.sink.retry_job(job)
+    cluster.finish_jobs()
+    require(all(job.record.state == "succeeded" for job in jobs), "P5", "{}", [job.get_failures() for job in jobs])
+    return cluster
+
+
+if __name__ == "__main__":
+    runner.run_seed = run_seed
+    runner.main()
