@@ -282,7 +282,7 @@ class LineageChecker:
 
     def _check_rollback(self, removed, failed):
         for attempt in removed:
-            if attempt.has_error and not self.get_progress(attempt).has_mismatch:
+            if self._is_own(attempt.task) and attempt.has_error and not self.get_progress(attempt).has_mismatch:
                 self._count_error(attempt)
             if attempt in failed:
                 self._check_failure(attempt.task)
