@@ -1,3 +1,4 @@
+from math import inf
 from random import Random
 from unittest.mock import create_autospec
 
@@ -13,6 +14,9 @@ from forerun.messages.worker import (
     Cause,
     Contained,
     DefinePartition,
+    Demand,
+    DemandKey,
+    Demands,
     Discard,
     Dispatch,
     DispatchEntry,
@@ -21,6 +25,7 @@ from forerun.messages.worker import (
     Inventory,
     Occupancy,
     PartitionKey,
+    Rank,
     Report,
     Revoke,
 )
@@ -187,6 +192,15 @@ def test_worker_is_idle_after_its_only_execution_is_cancelled():
     worker.send_message(Cancel([1]))
     worker.run_until(0.1)
     assert worker.slots.is_idle
+
+
+def test_urgent_demand_that_a_reservation_outranks_keeps_no_slot_idle():
+    worker = WorkerHarness(slots=2)
+    audit = Demand(DemandKey(Rank(0, 1, 0), PARTITION_KEY, False, 2, 0), 0, inf, True)
+    urgent = Demand(DemandKey(Rank(0, 2, 0), PartitionKey(2, 0), True, 1, 0), 0, inf, False)
+    worker.send_message(Demands([audit, urgent]))
+    worker.dispatch_execution(1, cpus=2, horizon_s=0.4)
+    assert worker.run_until(1.1) == [1]
 
 
 def test_execution_is_returned_once_the_running_one_has_outlasted_its_horizon():

@@ -188,21 +188,25 @@ class GrantTable:
         return grant
 
     def withhold_capacity(self, dispatch: Dispatch, free_slots: int, free_memory_mb: int, now: float) -> bool:
-        """Return whether a queued execution must wait, because an urgent one is about to need its free capacity."""
-        claims: list[_Hold | DemandKey] = [
-            hold for hold in self._holds.values() if hold.priority > dispatch.priority and hold.expires_at > now
-        ]
-        claims += [
+        """Return whether a queued execution must wait, because an urgent one is about to need its free capacity.
+
+        A demand counts only while a grant awaits its answer. Otherwise nothing would fill it or let it lapse.
+        """
+
+        def is_displaced(claim: _Hold | DemandKey) -> bool:
+            spare_slots, spare_mb = free_slots - claim.cpus, free_memory_mb - claim.memory_mb
+            return min(spare_slots, spare_mb) >= 0 and (dispatch.cpus > spare_slots or dispatch.memory_mb > spare_mb)
+
+        holds = [hold for hold in self._holds.values() if hold.priority > dispatch.priority and hold.expires_at > now]
+        keys = [
             key
             for account in self.accounts.values()
             if now < account.answer_due_at
             for key, *_ in account.demands
             if key.urgent and (-key.rank.negated_priority, True) > (dispatch.priority, dispatch.urgent)
         ]
-        is_withheld = any(
-            each.cpus > free_slots - dispatch.cpus or each.memory_mb > free_memory_mb - dispatch.memory_mb
-            for each in claims
-            if each.cpus <= free_slots and each.memory_mb <= free_memory_mb
+        is_withheld = any(map(is_displaced, holds)) or (
+            any(map(is_displaced, keys)) and self._choose_grantee(self.measure_space(now), now)[0] is not None
         )
         self._has_changed |= is_withheld
         return is_withheld
