@@ -346,3 +346,17 @@ def test_retry_forgets_the_omissions_of_an_uncommitted_task(partitions):
     finish_job(cluster, job)
 
     assert list_read_inputs(job["cohort"]) == ["blocked", "good", "failed"]
+
+
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1, 0]])
+def test_errors_from_before_the_repair_of_a_tool_do_not_omit_a_sample(partitions):
+    cluster = start_cluster_without_library(2, 2)
+    early, late, cohort = make_samples(2)
+    lines = [early, make_synthetic("gate", sleep_ms=10_000), late | {"inputs": ["gate"]}, cohort]
+    job = cluster.submit_job(lines, partitions=partitions)
+    cluster.run_for(8)
+    assert count_attempts(job)["s0/call"] == 3
+    for worker in cluster.list_workers():
+        worker.executor.missing_versions = set()
+
+    finish_job(cluster, job)

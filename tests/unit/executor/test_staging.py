@@ -211,3 +211,8 @@ def test_inputs_of_one_size_stay_between_their_ancestors_and_the_submission(harn
     request.input_levels = [1, 2, 0]
     expected = "e inputs/c/x inputs/a/x inputs/b/x later inputs/c inputs/a inputs/b"
     assert worker.run(request).output.files[0].data.decode().split() == expected.split()
+
+
+@pytest.mark.parametrize("command", ["touch /usr/index", "ln /usr/bin/env link"])
+def test_failure_through_a_difference_of_the_sandbox_is_inconclusive(worker, command):
+    assert worker.get_error(command).is_inconclusive

@@ -85,6 +85,7 @@ class FailureAttribution:
         """Fail the task or let it run again, or else return False."""
         history, step = self._attempts.histories[vertex], self._steps.get_step(vertex)
         qualified, can_run = step.verified_domains, self._tasks.states[vertex] != FAILED
+        failed_domains = history.failed_domains - history.early_domains  # Those may have been repaired since.
         if can_run and history.has_retries:
             retried = self._first_failed_vertices.setdefault(step, vertex), self._last_failed_vertices.get(step)
             if qualified or history.has_succeeded or vertex in retried:
@@ -93,12 +94,13 @@ class FailureAttribution:
             return self._fail_task(vertex, _add_hint(failure, history, "it succeeded elsewhere"))
         elif step.job_task_count == 1:
             return self._fail_task(vertex, replace(failure, is_omissible=len(history.conclusive_domains) > 1))
-        elif len(history.failed_domains & qualified) > 1:
-            is_omissible = len(history.conclusive_domains & qualified) > 1 and (can_run or step.is_reproducible)
+        elif len(failed_domains & qualified) > 1:
+            conclusive_count = len(history.conclusive_domains & failed_domains & qualified)
+            is_omissible = conclusive_count > 1 and (can_run or step.is_reproducible)
             return self._fail_task(vertex, replace(failure, is_omissible=is_omissible))
         elif can_run and qualified and history.has_extra_attempts:
             workers, qualified_workers = self._list_capable_workers(vertex, qualified)
-            targets = [each for each in qualified_workers if each.site.domain not in history.failed_domains]
+            targets = [each for each in qualified_workers if each.site.domain not in failed_domains]
             if any(each.is_usable for each in targets):
                 history.avoid_sites([each.site for each in workers if each.site.domain not in qualified])
                 return True

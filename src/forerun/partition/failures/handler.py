@@ -201,7 +201,8 @@ class FailureHandler:
 
         history = self._attempts.get_history(vertex)
         if kind is ErrorKind.TASK_FAILED and not is_speculative:
-            history.record_failed_domain(site.domain, not failure.is_inconclusive)
+            is_qualified = site.domain in self._steps.get_step(vertex).verified_domains
+            history.record_failed_domain(site.domain, not failure.is_inconclusive, is_qualified)
         is_repeated = history.record_error(attempt.id, role, site, kind, was_speculative)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:

@@ -19,7 +19,8 @@ NOT_OMISSIBLE_MESSAGE = (
     "The task did not run: an input is missing through a timeout, a lack of memory, a failure of its whole step "
     "or one that machines may have caused, "
     "which max_failed_inputs does not cover. Run `forerun retry` once that is repaired, "
-    "or submit a changed job with --reuse."
+    "or submit a changed job with --reuse. To omit a bad sample when no other task of its step runs, "
+    "give its failed task a `step` of its own."
 )
 KEPT_FAILED_MESSAGE = (
     "A consumer has committed without this task, so `retry` does not run it. "

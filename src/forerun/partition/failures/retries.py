@@ -63,6 +63,7 @@ class TaskHistory:
         self.blamable_sites: dict[Site, int] = {}  # With the role in which each failed.
         self.failed_domains: set[str] = set()  # Those in which the command has failed on verified inputs.
         self.conclusive_domains: set[str] = set()  # Those of them whose error can be the fault of the task's data.
+        self.early_domains: set[str] = set()  # Those of them that had not verified its step at their last error.
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
@@ -102,6 +103,7 @@ class TaskHistory:
         self.failed_domains = {each.site.domain for each in self.observations[-2 * self.mismatch_count :]}
         is_distinct = len({(each.input_digest, each.signature) for each in self.observations}) == len(self.observations)
         self.conclusive_domains = self.failed_domains.copy() if is_distinct else set()
+        self.early_domains = set()
 
     def has_audit_without(self, verified: Observation) -> bool:
         """Return whether neither execution of some failed audit on the same inputs computed the verified output."""
@@ -134,7 +136,12 @@ class TaskHistory:
     def avoid_sites(self, sites: list[Site]) -> None:
         self._avoided_sites = sites
 
-    def record_failed_domain(self, domain: str, is_conclusive: bool) -> None:
+    def record_failed_domain(self, domain: str, is_conclusive: bool, is_qualified: bool) -> None:
+        if not is_qualified:
+            self.early_domains.add(domain)
+        elif domain in self.early_domains:
+            self.early_domains.remove(domain)
+            self.conclusive_domains.discard(domain)
         self.failed_domains.add(domain)
         if is_conclusive:
             self.conclusive_domains.add(domain)

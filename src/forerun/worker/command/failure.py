@@ -106,6 +106,7 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
     # SIGBUS is the I/O error of a mapped file, and SIGILL means that the processor lacks an instruction.
     is_inconclusive = (
         fatal_signal in (signal.SIGBUS, signal.SIGILL)
+        or bool(hints)
         or result.exit_status in _UNUSABLE_PROGRAM_STATUSES
         or any(message in result.stderr_text for message in _MACHINE_FAULT_MESSAGES)
         or bool(_mentions_lack_of_memory(result.stderr_text + result.stdout_text))
