@@ -3,6 +3,7 @@
 import os
 import shutil
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -48,12 +49,12 @@ class _RootDirectory:
     def write_file(self, image_path: str, text: str) -> None:
         _clear_path(path := self._resolve_parent(image_path))
         Path(path).write_text(text)
-        os.utime(path, (0, 0))
+        _set_mtime(path, 0)
 
     def set_directory_times(self) -> None:
         """A directory without an entry of its own must be equally old on every worker too."""
         for path, _, _ in os.walk(self._root):
-            os.utime(path, (mtime := self._directory_mtimes.get(path, 0), mtime))
+            _set_mtime(path, self._directory_mtimes.get(path, 0))
 
     def _create_entry(self, path: str, entry: LayerEntry) -> None:
         """Device nodes and FIFOs are left out, as are hard links to them."""
@@ -73,12 +74,12 @@ class _RootDirectory:
                 os.link(target, path, follow_symlinks=False)
         elif member.issym():
             os.symlink(member.linkname, path)
-            os.utime(path, (member.mtime, member.mtime), follow_symlinks=False)
+            _set_mtime(path, member.mtime)
         elif entry.content is not None:
             with open(path, "xb") as file:
                 shutil.copyfileobj(entry.content, file)
             os.chmod(path, member.mode & 0o755 | 0o400)
-            os.utime(path, (member.mtime, member.mtime))
+            _set_mtime(path, member.mtime)
 
     def _resolve_directory(self, image_path: str) -> str:
         return self._root + resolve_path(self._root, image_path).rstrip("/")
@@ -99,6 +100,11 @@ class _RootDirectory:
         elif _is_real_directory(path):
             for name in os.listdir(path):
                 self._remove_lower_entries(f"{path}/{name}")
+
+
+def _set_mtime(path: str, mtime: float) -> None:
+    """The access time is the present, because sites purge scratch space by it."""
+    os.utime(path, (time.time(), mtime), follow_symlinks=False)
 
 
 def _is_real_directory(path: str) -> bool:

@@ -22,10 +22,6 @@ class Image(NamedTuple):
     entrypoint: list[str]
     home: str  # "/tmp" if the image has none.
 
-    def list_entrypoint_arguments(self) -> list[str]:
-        """The shell looks the entry point up on the command's PATH. In POSIX mode, it reads no BASH_ENV."""
-        return [self.shell, "--posix", "-c", 'exec "$@"', "entrypoint", *self.entrypoint] if self.entrypoint else []
-
 
 def unpack_image(archive_path: Path, directory: Path, configuration: dict[str, str]) -> None:
     """Fill the empty directory, within a run_blocking call. configuration replaces files of /etc. Raises ValueError.

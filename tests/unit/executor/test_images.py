@@ -1,6 +1,8 @@
 """Commands whose root directory is an image."""
 
 import gzip
+import os
+import time
 from pathlib import Path
 
 import pytest
@@ -145,3 +147,25 @@ def test_unusable_image_fails_the_task_with_the_cause(harness, worker, archive, 
     error = worker.get_error("true", image=harness.store_file("image", archive))
     assert error.kind == ErrorKind.TASK_FAILED
     assert message in str(error)
+
+
+@pytest.mark.parametrize(
+    ("entrypoint", "command"),
+    [(["/bin/bash", "-l", "-c"], "true"), (["/bin/bash", "-c", '"$@"; echo done', "entrypoint"], "false")],
+    ids=["skips-the-script", "ignores-its-status"],
+)
+def test_entry_point_cannot_report_the_success_of_a_script_that_had_none(harness, worker, method, entrypoint, command):
+    error = worker.get_error(command, outputs=[], image=store_image(harness, Entrypoint=entrypoint), entrypoint=True)
+    assert error.is_inconclusive and "the image's entry point" in str(error)
+
+
+def test_script_runs_in_the_working_directory_after_an_entry_point_that_leaves_it(harness, worker, method):
+    image = store_image(harness, Entrypoint=["/bin/bash", "-c", "cd /tmp; exec $*", "entrypoint"])
+    assert worker.read_stdout("pwd", image=image, entrypoint=True) == "/forerun/work\n"
+
+
+def test_scratch_purge_by_access_time_finds_nothing_of_an_image(harness):
+    worker = harness.start_worker(disk_mb=None)
+    worker.run_command(": > out", image=store_image(harness, {"unread": b"", "link": "unread"}))
+    (root,) = {Path(parent) for parent, _, names in os.walk(worker.data_dir) if "unread" in names}
+    assert min(path.lstat().st_atime for path in root.rglob("*")) > time.time() - 3600

@@ -20,6 +20,7 @@ from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
 from forerun.worker.command.directory import remove_tree, truncate_files
+from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import build_io_error, classify_failure, format_failure
 from forerun.worker.command.images import hold_image, plan_image_root
@@ -211,7 +212,10 @@ class CommandRunner:
             else:
                 entries += self._sandbox.system_entries
         input_list_path = f"{visible_root}/{_INPUT_LIST_NAME}"
-        entrypoint = image.list_entrypoint_arguments() if image and settings.entrypoint else []
+        entrypoint = []
+        if image and image.entrypoint and settings.entrypoint:
+            entrypoint = list_entrypoint_arguments(image)
+            entries.append(WRAPPER_ENTRY)
         return Launch(
             arguments=[
                 *entrypoint,
@@ -247,6 +251,7 @@ class CommandRunner:
             if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
                 self._trees.retire_trees()
             raise await run_blocking(classify_failure, result, launch, Path(launch.directory))
+        check_script_success(launch)
         collection = await supervisor.collect_outputs()
         if collection.violation:
             raise ExecutionError(ErrorKind.TASK_FAILED, collection.violation)

@@ -1,0 +1,34 @@
+"""Runs a script through an image's entry point, which may skip it, change its directory or drop its exit status."""
+
+import os
+
+from forerun.images.unpack import Image
+from forerun.messages.worker import ErrorKind
+from forerun.worker.command.launcher.protocol import ROOT_NAME, Entry, Launch
+from forerun.worker.command.layout import FILE_MODES
+from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY
+from forerun.worker.request import ExecutionError
+
+_WRAPPER_NAME = f"{TASK_DIRECTORY}/start.sh"
+_MARKER_NAME = f"{TASK_DIRECTORY}/succeeded"
+_WRAPPER_SCRIPT = f'cd /{WORKING_DIRECTORY} && "$@" && : > /{_MARKER_NAME}'
+
+WRAPPER_ENTRY: Entry = (_WRAPPER_NAME, FILE_MODES[False], _WRAPPER_SCRIPT.encode(), None)
+
+
+def list_entrypoint_arguments(image: Image) -> list[str]:
+    """The shell looks the entry point up on the command's PATH. In POSIX mode, it reads no BASH_ENV."""
+    shell = [image.shell, "--posix"]
+    return [*shell, "-c", 'exec "$@"', "entrypoint", *image.entrypoint, *shell, f"/{_WRAPPER_NAME}"]
+
+
+def check_script_success(launch: Launch) -> None:
+    """Raise ExecutionError if the exit status 0 of launch is only that of an entry point."""
+    marker_path = f"{launch.directory}/{ROOT_NAME}/{_MARKER_NAME}"
+    if f"/{_WRAPPER_NAME}" in launch.arguments and not os.path.lexists(marker_path):
+        raise ExecutionError(
+            ErrorKind.TASK_FAILED,
+            "the image's entry point exited with status 0, but did not run the script or ignored its failure; "
+            'end it with `exec "$@"`, or set "entrypoint" to false',
+            is_inconclusive=True,
+        )
