@@ -48,7 +48,7 @@ class Slot:
 
 
 class MountLinks(Struct):
-    """The symbolic links that may leave a mount."""
+    """The symbolic links that may leave a mount, and its entries whose permissions may exclude a command."""
 
     paths: list[str]  # Below the mount, each with a leading slash.
     checked_views: set[object] = set()  # The sandboxes that are known to show their targets.

@@ -1,10 +1,14 @@
 """Symbolic links in and between mounts lead to the same files as on the host, or the mount is refused."""
 
+import os
+from tempfile import NamedTemporaryFile
+
 import pytest
 
 from forerun.messages.worker import ErrorKind
+from forerun.tools.names import STAMP
 from tests.unit.executor.test_images import store_image
-from tests.unit.executor.test_mounts import install_tool, write_file
+from tests.unit.executor.test_mounts import install_tool, read_version, write_file
 
 
 @pytest.fixture(params=["host", "image"])
@@ -47,3 +51,32 @@ def test_mount_may_be_a_single_file(worker, tmp_path, options):
     for name in "ab":
         write_file(tmp_path / "data" / name, name)
     assert worker.read_stdout(f"cat {tmp_path}/data/*", mounts=[str(tmp_path / "data/a")], **options) == "a"
+
+
+def test_link_into_shared_memory_is_refused(worker, tmp_path):
+    (mount := tmp_path / "run").mkdir()
+    with NamedTemporaryFile(dir="/dev/shm") as file:
+        (mount / "lane2").symlink_to(file.name)
+        assert f"link '{mount}/lane2'" in str(worker.get_error("touch out", mounts=[str(mount)]))
+
+
+def test_stamp_changes_when_the_target_of_a_link_appears(worker, tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
+    (mount := tmp_path / "run").mkdir()
+    (mount / "lane2").symlink_to("../lane2")
+    stamp = read_version(worker, f"{STAMP}{mount}")
+    (tmp_path / "lane2").touch()
+    read_version(worker, str(mount), repeat_count=0)
+    assert read_version(worker, f"{STAMP}{mount}") != stamp
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root reads files whatever their modes are")
+@pytest.mark.parametrize(("name", "mode"), [("run/d/f", 0o640), ("run/d/f", 0o744), ("run/d", 0o750), ("run", 0o700)])
+def test_file_that_only_the_worker_can_use_is_refused(worker, tmp_path, name, mode):
+    write_file(tmp_path / "run/d/f", "reads")
+    (path := tmp_path / name).chmod(mode)
+    os.chown(path, 4321, 4321)
+    command, mounts = f"cat <(cat {tmp_path}/run/d/f) > out", [str(tmp_path / "run")]
+    assert f"permissions of '{path}'" in str(worker.get_error(command, mounts=mounts))
+    path.chmod(0o755)
+    assert worker.read_stdout(command, mounts=mounts) == "reads"

@@ -1,6 +1,7 @@
 """Decides where each mount lies in a sandbox, so that its path and its links lead to the same files as on the host."""
 
 import os
+import stat
 from pathlib import Path
 from typing import NamedTuple
 
@@ -55,6 +56,7 @@ def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostM
     for path, links in request.mount_links.items():
         if view not in links.checked_views:
             for link in links.paths:
+                _check_permissions(normalize_mount(path), link)
                 _check_link(normalize_mount(path), link, view)
             links.checked_views.add(view)
     return list(view.mounts)
@@ -71,6 +73,15 @@ def is_inside(path: str, *directories: str) -> bool:
 def is_reserved_mount(path: str | Path) -> bool:
     """Return whether a mount at path would cover, or lie in, a directory that the sandbox provides itself."""
     return str(path) in ("/", "/tmp") or is_inside(str(path), *_RESERVED_PATHS)
+
+
+def get_denied_access(status: os.stat_result) -> int:
+    """Return those of os.R_OK and os.X_OK that a root worker has to a file or directory, and its commands lack."""
+    required_mode = os.R_OK | (os.X_OK if status.st_mode & 0o111 or stat.S_ISDIR(status.st_mode) else 0)
+    if os.geteuid() != 0 or not (stat.S_ISREG(status.st_mode) or stat.S_ISDIR(status.st_mode)):
+        return 0
+    shift = 6 if status.st_uid == 0 else 3 if status.st_gid in (os.getegid(), *os.getgroups()) else 0
+    return required_mode & ~(status.st_mode >> shift)
 
 
 def _find_source(path: str) -> str:
@@ -102,8 +113,21 @@ def _resolve_destinations(sources: dict[str, str], image_root: str | None) -> li
     return list(mounts.values())
 
 
+def _check_permissions(mount: str, suffix: str) -> None:
+    if os.path.exists(path := mount + suffix) and (mode := get_denied_access(os.stat(path))) and os.access(path, mode):
+        raise _build_error(
+            mount,
+            f"the permissions of {path!r} admit this worker only as root, and commands have no such privilege; "
+            "run `chmod o+rX` on it, mount a path without it, or run the workers as a user who has access",
+        )
+
+
 def _check_link(mount: str, suffix: str, view: _View) -> None:
-    if not os.path.exists(link := mount + suffix) or is_reserved_mount(target := os.path.realpath(link)):
+    if not (os.path.islink(link := mount + suffix) and os.path.exists(link)):
+        return
+    if is_inside(target := os.path.realpath(link), "/dev/shm"):
+        raise _build_error(mount, f"its symbolic link {link!r} leads to {target!r}, which cannot be mounted")
+    if is_reserved_mount(target):
         return
     try:
         shown_path = view.find_host_path(destination := view.resolve_path(link))

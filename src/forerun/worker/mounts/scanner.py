@@ -44,7 +44,7 @@ class MountState(NamedTuple):
 class _StatDigests(NamedTuple):
     writes: bytes = b""  # Of the files' paths, inodes, sizes and mtimes.
     ctimes: bytes = b""  # Of the modes and ctimes, also of directories.
-    links: bytes = b""  # Of the link counts and the ignored names, which change ctimes but nothing that matters.
+    links: bytes = b""  # Of the link counts, ignored names and dangling links, whose changes are no writes.
 
     def shows_write(self, earlier: "_StatDigests") -> bool:
         return self.writes != earlier.writes or (self.ctimes != earlier.ctimes and self.links == earlier.links)
@@ -137,7 +137,7 @@ class MountScanner:
         types = set(filesystems.values())
         events, self._watch_set = self._watch_set, WatchSet(CHANGES | OPENS)
         try:
-            stat_digests = self._hash_stat_data(walk, types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS)
+            stat_digests = self._hash_stat_data(bytes(root), walk, types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS)
         finally:
             self._watcher.remove_watches(events)
         self._checked_position = self._watch_set.gap_position
@@ -163,7 +163,7 @@ class MountScanner:
         generation += events.has_writes or (stat_digests.shows_write(self._stat_digests) and not is_only_touched)
         self._stat_digests, self._state = stat_digests, MountState(snapshot, generation, "", stamp)
 
-    def _hash_stat_data(self, walk: _Walk, is_local: bool) -> _StatDigests:
+    def _hash_stat_data(self, root: bytes, walk: _Walk, is_local: bool) -> _StatDigests:
         """Also add the watches."""
         write_hasher, ctime_hasher, link_hasher = sha256(repr(self._identity).encode()), sha256(), sha256()
 
@@ -181,6 +181,7 @@ class MountScanner:
                 write_hasher.update(writes)
                 ctime_hasher.update(ctimes)
                 link_hasher.update(b"%d\0" % sum(status.st_nlink for _, status in group.files))
+                link_hasher.update(group.encode_dangling_links(root))
         return _StatDigests(write_hasher.digest(), ctime_hasher.digest(), link_hasher.digest())
 
     def _watch_large_files(self, paths: set[bytes]) -> None:

@@ -19,6 +19,7 @@ from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.outputs import DIGEST_BYTES
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.mounts.content import HashBudget, hash_entry
+from forerun.worker.mounts.layout import get_denied_access
 from forerun.worker.mounts.tree import Directory, FileGroup
 
 logger = logging.getLogger(__name__)
@@ -68,6 +69,8 @@ class SnapshotBuilder:
         directories: defaultdict[bytes, list[tuple[int, bytes]]] = defaultdict(list)  # By parent.
         for group in walk():
             if isinstance(group, Directory):
+                if get_denied_access(group.status):
+                    snapshot.links.append(os.fsdecode(group.path.removeprefix(root)))
                 if not group.has_python_source:  # A new __pycache__ would change its mtime.
                     directories[os.path.dirname(group.path)].append((group.status.st_mtime_ns, group.path))
                 if b".git" in group.ignored_names:
@@ -77,12 +80,13 @@ class SnapshotBuilder:
             for (path, status), is_large in zip(group.files, large_flags, strict=True):
                 versions.append(hash((root + path, get_version(status))))
                 listing += b"%s\0%d %d %d\n" % (root + path, status.st_mode, status.st_size, status.st_mtime_ns)
-                if stat.S_ISLNK(status.st_mode) and _may_leave_mount(root + path):
+                if get_denied_access(status) or (stat.S_ISLNK(status.st_mode) and _may_leave_mount(root + path)):
                     snapshot.links.append(os.fsdecode(path))
-                elif is_large:
+                if is_large:
                     snapshot.large_files[path] = status.st_ctime
                 elif is_rehash:
                     drop_cached_pages(root + path)
+            listing += group.encode_dangling_links(root)
             key = sha256(b"".join(group.encode_stat_data()) + bytes(large_flags)).digest()
             is_cacheable = not any(is_recently_changed(status.st_ctime_ns) for _, status in group.files)
             hasher.update(digest := saved_digests.get(key) or self._hash_group(root, group, large_flags))

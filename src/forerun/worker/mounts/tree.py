@@ -51,6 +51,11 @@ class FileGroup(NamedTuple):
         writes = (b"%s\0%d %d %d\0" % (path, each.st_ino, each.st_size, each.st_mtime_ns) for path, each in self.files)
         return b"".join(writes), b"".join(b"%d %d\0" % (each.st_mode, each.st_ctime_ns) for _, each in self.files)
 
+    def encode_dangling_links(self, root: bytes) -> bytes:
+        """Return a line of a listing for each. Its target may appear without any change of the mount."""
+        links = (root + path for path, status in self.files if stat.S_ISLNK(status.st_mode))
+        return b"".join(b"%s\0dangling\n" % link for link in links if not os.path.exists(link))
+
 
 def is_ignored_name(name: bytes) -> bool:
     return bool(_IGNORED_NAME_PATTERN.fullmatch(name))
