@@ -75,3 +75,12 @@ def test_pairs_stay_aligned_and_a_wrapped_list_stays_whole(tmp_path, monkeypatch
     pairs = zip(names, add_counts(job), strict=True)
     job.add_command("join", "echo {names}; paste - - < {pairs:file}", names=[names], pairs=pairs, max_failed_inputs=1)
     assert run_command(job, "join", tmp_path) == "s1 s2 s3\ns1\tinputs/s1/count/n\ns3\tinputs/s3/count/n\n"
+
+
+@pytest.mark.parametrize("task_count", [1, 2])
+def test_value_that_is_parallel_to_a_list_of_tasks_and_files_is_refused(tmp_path, task_count):
+    job = Job()
+    counts = [*add_counts(job)[:task_count], tmp_path / "control"]
+    names = ["Ann", "Bob", "Cy"][: len(counts)]
+    with pytest.raises(InvalidInputError, match="one sample's data to another"):
+        job.add_command("join", "paste {names:file} <(cat {counts})", names=names, counts=counts, max_failed_inputs=1)

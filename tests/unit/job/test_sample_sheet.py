@@ -244,3 +244,15 @@ def test_repeated_header_is_refused_only_where_it_is_used(read_sheet):
         sample["comment"]
     with pytest.raises(InvalidInputError, match="line 1: column 'comment' is repeated"):
         read_sheet(text, required_columns=["comment"])
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        *("Medical Record Number", "MRN#", "hospital_mrn", "Hospital No.", "NHS number", "PtID", "Case No.", "case.id"),
+        *("DOB", "Date of Birth", "Last Name", "firstName", "surname", "reported_sex", "indiv_id"),
+    ],
+)
+def test_lanes_of_two_patients_are_not_merged(read_sheet, column):
+    with pytest.raises(InvalidInputError, match=r"sample 'T1' has .* 'B', but 'A'"):
+        read_sheet(f"sample,lane,{column}\nT1,1,A\nT1,2,B\n")

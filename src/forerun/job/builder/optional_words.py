@@ -26,10 +26,11 @@ def check_parallel_values(
     """
     task_ids = {name: list(dict.fromkeys(filter(None, each))) for name, each in conditions.items()}
     for name, ids in task_ids.items():
-        for other in words if len(ids) > 1 else ():
+        entry_count = max(len(ids), item_counts[name])  # A list may also have files, such as a control.
+        for other in words if ids and entry_count > 1 else ():
             if other == name or item_counts.get(other) == 1 or set(ids).issubset(task_ids.get(other, ())):
                 continue
-            if item_counts.get(other) == len(ids) or _names_every_task(words[other], ids):
+            if item_counts.get(other) in (len(ids), entry_count) or _names_every_task(words[other], ids):
                 raise ValueError(
                     f"{other}: with max_failed_inputs, {name!r} loses an omitted task while {other!r} keeps its entry, "
                     f"which would give one sample's data to another; pass one list of pairs, as in "

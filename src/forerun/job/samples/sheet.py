@@ -23,8 +23,9 @@ _is_flowcell_column = re.compile(
 _is_library_column = re.compile(r"(library|lib|lb)(_?(id|name|barcode|number))?").fullmatch
 _is_lane_column = re.compile(r"lane(_?(id|name|number))?").fullmatch
 _is_identity_column = re.compile(
-    r"patient|subject|individual|donor|participant|proband"
-    r"|^(sex|gender|mrn|pid|(case|pat|person|family)(_?(id|name|number))?|sample_?(name|project))( |$)"
+    r"patient|subject|indiv|donor|participant|proband|birth|medical.?record|(first|last|sur|given|full).?name"
+    r"|(?<![a-z])(sex|gender|mrn|dob|nhs)(?![a-z])"
+    r"|^(pid|(case|pat|pt|person|family|hospital)[_.]?(id|name|number|no\.?|#)?|sample_?(name|project))( |$)"
 ).search
 _is_reads_column = re.compile(r"(fastq|fq|reads?|r[12]|bam|bai|cram|crai)(_?(r?[12]|fastq|files?|paths?))*").fullmatch
 _is_reads_file = re.compile(
