@@ -8,7 +8,9 @@ from typing import NamedTuple
 
 DEFAULT_PATH = "/usr/local/bin:/usr/bin:/bin"
 PROGRAM_ROOTS = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64")
+MAX_SCRIPT_BYTES = 1 << 20
 
+_SCRIPT_SUFFIXES = (".sh", ".bash", ".py", ".pl", ".r", ".rb", ".awk", ".mk", "makefile")
 _PROGRAM_PREFIXES = tuple(f"{root}/" for root in PROGRAM_ROOTS)
 _WORD = r"[\w./][\w./+@-]*"
 _COMMENT_LINE = re.compile(r"^[ \t]*#(?!!).*", re.MULTILINE)
@@ -26,6 +28,10 @@ def list_words(script: str) -> set[str]:
 def list_command_words(script: str) -> set[str]:
     """Return those of list_words that start a command, unlike `view` in `samtools view`."""
     return set(_find_commands(_remove_comment_lines(script)))
+
+
+def may_be_script(name: str, size: int, is_executable: bool) -> bool:
+    return 0 < size <= MAX_SCRIPT_BYTES and (is_executable or name.lower().endswith(_SCRIPT_SUFFIXES))
 
 
 class SearchPath(NamedTuple):

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from forerun.job.format.spec import CommandSpec
+from forerun.job.format.spec import CommandSpec, ExternalFile
 from forerun.messages.worker import ErrorKind
 from forerun.sink.records import CommandRecord
 from forerun.tools import names
@@ -22,6 +22,7 @@ from forerun.tools.words import list_words
 from forerun.worker.host.monitor import HostPrograms
 from forerun.worker.host.programs import describe_program, hash_file
 from forerun.worker.host.resolver import ProgramResolver, Resolution
+from forerun.worker.host.scripts import ReadFile, ScriptWords
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.monitor import MountMonitor
 from forerun.worker.mounts.scanner import MountScanner, MountState
@@ -50,15 +51,13 @@ class ToolGuard:
         self._request = request
         self._mounts = mounts
         self._resolver = resolver
-        spec = request.spec
-        self._words = (
-            list_words(spec.command) if isinstance(spec, CommandSpec) and not request.settings.image else set()
-        )
+        self._words: set[str] = set()
         self._resolution: Resolution | None = None
         self._tools = ToolSet()
         self._stamps: list[bytes] = []
 
-    async def record_programs(self) -> None:
+    async def record_programs(self, words: set[str]) -> None:
+        self._words = words
         self._resolution = await self._resolve_programs() if self._words else None
 
     async def check_tools(self) -> None:
@@ -104,6 +103,7 @@ class ToolObserver:
         self._threads = DaemonThreadPool()
         self._monitors: dict[str, MountMonitor] = {}
         self._resolver = ProgramResolver(self._threads)
+        self._script_words = ScriptWords(self._threads)
         self.host_programs = HostPrograms(private_paths, lambda: self._watcher)
 
     async def read_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
@@ -124,7 +124,9 @@ class ToolObserver:
         return versions
 
     @asynccontextmanager
-    async def guard_tools(self, request: ExecutionRequest) -> AsyncIterator[ToolGuard]:
+    async def guard_tools(
+        self, request: ExecutionRequest, scripts: list[ExternalFile], read_file: ReadFile
+    ) -> AsyncIterator[ToolGuard]:
         """The caller awaits check_tools before it accepts a result. A change also replaces an error of the block."""
         with ExitStack() as recordings:
             mounts = {}
@@ -134,7 +136,10 @@ class ToolObserver:
                 mounts[path] = _GuardedMount(monitor, state, recordings.enter_context(monitor.record_opens()))
             request.mount_links = {path: mount.monitor.links for path, mount in mounts.items()}
             guard = ToolGuard(request, mounts, self._resolver)
-            await guard.record_programs()
+            if isinstance(request.spec, CommandSpec) and not request.settings.image:
+                words = list_words("\n".join([request.spec.command, *request.settings.environment.values()]))
+                versions = {path: mount.state.fingerprint for path, mount in mounts.items()}
+                await guard.record_programs(await self._script_words.expand_words(words, scripts, read_file, versions))
             try:
                 yield guard
             except (ExecutionError, OSError) as error:

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest, prefix_names
+from forerun.job.format.spec import ExternalDirectory
 from forerun.messages.worker import ErrorKind
 from forerun.tools.names import ABSENT, LIBRARY, PROGRAM
 from forerun.tools.sets import decode_tool_set
@@ -97,3 +99,31 @@ def test_scripts_with_the_same_programs_share_one_resolution(worker, options, mo
     tools = read_tools(worker, "tool sample1", **options)
     monkeypatch.setattr(resolver, "describe_program", None)
     assert read_tools(worker, "tool sample2", **options) == tools
+
+
+def test_program_that_an_environment_variable_names_is_reported(worker):
+    assert "sort" in read_tools(worker, "$SORT", environment={"SORT": "sort -n"}).programs
+
+
+def test_programs_of_a_shell_script_on_the_search_path_are_reported(worker, options, tmp_path):
+    install_program(tmp_path / "first" / "wrapper", '#!/usr/bin/env bash\nexec tool "$@" sort')
+    assert read_tools(worker, "wrapper", **options).programs.keys() == {"wrapper", "bash", "tool"}
+
+
+@pytest.mark.parametrize("source", ["files", "manifest", "mount"])
+def test_programs_of_the_scripts_that_a_command_names_are_reported(harness, worker, tmp_path, source):
+    scripts = {"run": '#!/bin/bash\n. "${0%/*}/steps.sh"', "steps.sh": "sort # run", "unused.sh": "wc", "data": "tac"}
+    request = create_command("s/run s/data > out")
+    files = [harness.store_file(name, text.encode(), name == "run") for name, text in sorted(scripts.items())]
+    if source == "files":
+        request = create_command(request.spec.command, files=prefix_names("s", files))
+    elif source == "manifest":
+        manifest = harness.store_file("s", DIRECTORY_FORMAT.encode(DirectoryManifest(files, {}, [1] * len(files))))
+        request.spec.directories = [ExternalDirectory("s", manifest.digest, manifest.size)]
+    else:
+        for name, text in scripts.items():
+            write_file(tmp_path / "s" / name, text)
+        (tmp_path / "s/run").chmod(0o755)
+        request = create_command(f"{tmp_path}/s/run {tmp_path}/s/data > out", mounts=[str(tmp_path / "s")])
+    programs = decode_tool_set(worker.run(request).command.tool_set).programs
+    assert programs.keys() & {"sort", "wc", "tac"} == {"sort"}

@@ -18,12 +18,15 @@ from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
 from forerun.tools.names import ABSENT, LIBRARY, PROGRAM, VERSION_BYTES
 from forerun.tools.sets import Program
+from forerun.tools.words import MAX_SCRIPT_BYTES, list_command_words
 from forerun.worker.command.files import drop_cached_pages, is_recently_changed
 
 # A change of these may give a program other libraries, or another package.
 _DATABASE_PATHS = ("/etc/ld.so.cache", "/var/lib/dpkg/status", "/var/lib/rpm/rpmdb.sqlite", "/var/lib/rpm/Packages")
 _LOADED_LIBRARY = re.compile(r"^\t(?:.* => )?(/.*) \(0x[0-9a-f]+\)$", re.MULTILINE)
 _PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
+_SHELL_NAMES = ("sh", "bash", "dash", "ksh", "zsh")
+_SHELL_BUILTINS = ("echo", "printf", "test", "true", "false", "kill", "pwd")  # Those that are also programs.
 _MAX_SHEBANG_BYTES = 256
 _MAX_INTERPRETER_DEPTH = 4  # As in Linux.
 _CACHE_FILE_COUNT = 4096  # A collision only causes another hash.
@@ -40,11 +43,11 @@ class ProgramFiles(Struct):
     identities: dict[str, Identity]  # By path. The rest holds while these do.
     real_paths: dict[str, str]  # Of the keys of identities.
     program: Program | None = None
-    interpreter_word: str = ""  # What `#!/usr/bin/env` looks up.
+    command_words: list[str] = []  # What it looks up through `#!/usr/bin/env`, or as a shell script.
     is_cacheable: bool = True
 
 
-_FILES_FORMAT = StoredFormat("program-files", 1, tuple[str, ProgramFiles])
+_FILES_FORMAT = StoredFormat("program-files", 2, tuple[str, ProgramFiles])
 _PACKAGE_FORMAT = StoredFormat("program-package", 1, tuple[str, list[str]])
 
 
@@ -124,8 +127,13 @@ def _read_files(path: str, library_path: str, is_rehash: bool) -> ProgramFiles:
     while len(chain) <= _MAX_INTERPRETER_DEPTH and (shebang := _read_shebang(chain[-1])) and _is_executable(shebang[0]):
         chain.append(shebang[0])
         record_identities(shebang[:1])
-        if os.path.basename(shebang[0]) == "env":
-            files.interpreter_word = next((each for each in shebang[1:] if each[0] != "-" and "=" not in each), "")
+        if (interpreter := os.path.basename(shebang[0])) == "env":
+            interpreter = next((each for each in shebang[1:] if each[0] != "-" and "=" not in each), "env")
+            files.command_words.append(interpreter)
+        if interpreter in _SHELL_NAMES:
+            with open(chain[-2], errors="replace") as script:
+                text = script.read(MAX_SCRIPT_BYTES).partition("\0")[0]
+            files.command_words += sorted(list_command_words(text).difference(_SHELL_BUILTINS))
     # The program's own version must not depend on a task's environment.
     default_libraries = chain[1:] + _list_libraries(chain[-1], "")
     libraries = chain[1:] + _list_libraries(chain[-1], library_path) if library_path else default_libraries

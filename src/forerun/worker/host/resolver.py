@@ -60,8 +60,9 @@ class ProgramResolver:
             listing = self._listings[context] = await self._threads.start_call(partial(_list_directories, context))
         paths = [word for word in words if word[0] == "/" and search_path.list_candidates(word)]
         key = context, listing.names.intersection(words).union(paths)
-        if (cached := self._resolutions.get(key)) is None or not cached[0].is_current():
-            entry = await self._threads.start_call(partial(_resolve_words, *key))
+        cached = self._resolutions.get(key)
+        if cached is None or cached[0].names is not listing.names or not cached[0].is_current():
+            entry = await self._threads.start_call(partial(_resolve_words, *key, listing.names))
             programs = self._threads.start_call(partial(add_packages, entry.tools.programs))
             cached = self._resolutions[key] = entry, Resolution(entry.tools.versions, programs)
         return cached[1]
@@ -82,8 +83,9 @@ def _list_directories(context: _Context) -> _Entry:
     return _Entry(identities, frozenset(names))
 
 
-def _resolve_words(context: _Context, words: Iterable[str]) -> _Entry:
-    entry, pending_words = _Entry({}, tools=ToolSet()), sorted(words)
+def _resolve_words(context: _Context, words: Iterable[str], names: frozenset[str]) -> _Entry:
+    """names are those in the directories of PATH."""
+    entry, pending_words = _Entry({}, names, ToolSet()), sorted(words)
     for word in pending_words:
         versions = {}
         for path in context.search_path.list_candidates(word):
@@ -98,8 +100,8 @@ def _resolve_words(context: _Context, words: Iterable[str]) -> _Entry:
                 entry.tools.versions.update(versions)
             if files.program and (is_visible or not context.is_confined):  # Or else the link dangles in the sandbox.
                 entry.tools.programs[word] = files.program
-                if files.interpreter_word and files.interpreter_word not in pending_words:
-                    pending_words.append(files.interpreter_word)
+                new_words = sorted(set(files.command_words).difference(pending_words))
+                pending_words += [each for each in new_words if each in names or each[0] == "/"]
                 break
     return entry
 
