@@ -113,3 +113,11 @@ def test_task_waits_for_two_matching_domains_and_then_fails_naming_the_file(tool
     for failure in (failure for batch in job.logs[0] for failure in batch.failures):
         assert tool in failure.message and "worker-1" in failure.message and not failure.is_omissible
     assert_nobody_is_blamed(cluster, job)
+
+
+def test_workers_that_are_too_small_for_a_task_do_not_outvote_those_that_run_it():
+    cluster = start_cluster([*make_workers(5)[2:], *make_workers(2, slots=4)])
+    install_versions(cluster, [b"v2", b"v2", b"v2", b"v1", b"v1"])
+    job = cluster.submit_job([line | {"cpus": 4} for line in make_chains(3)])
+    finish_job(cluster, job)
+    assert job.pins == {PROGRAM_TOOL: b"v1"}

@@ -5,6 +5,7 @@ and its worker. An attempt gets its verdict only once the tools that both execut
 """
 
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import chain, takewhile
 
 from forerun.job.format.spec import CommandSpec, JobSettings, decode_spec, get_task_settings
@@ -15,7 +16,7 @@ from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.specs import SpecTable
-from forerun.partition.tools.table import ToolTable
+from forerun.partition.tools.table import CapableWorkers, ToolTable
 from forerun.tools.names import ABSENT, LARGE_FILE, PROGRAM, get_requirement, is_mount
 from forerun.tools.sets import decode_tool_set
 from forerun.tools.words import get_search_path, list_command_words
@@ -95,7 +96,7 @@ class ToolChecks:
         if not self.table.list_unpinned(versions):
             self._pinned_sets[tool_set] = tool_set
         elif not is_error:  # A version that has only failed is not pinned, so that `retry` accepts its repair.
-            self._open_ballot(versions, [tool for tool, version in versions.items() if version])
+            self._open_ballot(attempt, versions, [tool for tool, version in versions.items() if version])
         return False
 
     def _check_attempt(self, attempt: Attempt) -> bool:
@@ -118,7 +119,7 @@ class ToolChecks:
         if not (unpinned := table.list_unpinned(tools)):
             return True
         self.held_attempts[attempt] = unpinned
-        self._open_ballot(tools, [tool for tool in tools if first.get(tool) and second.get(tool)])
+        self._open_ballot(attempt, tools, [tool for tool in tools if first.get(tool) and second.get(tool)])
         # Other workers hash a large file only if its two readers disagree.
         files = [tool for tool in tools if tool.startswith(LARGE_FILE)]
         if disputed_files := [tool for tool in files if first[tool] != second[tool]][:1]:
@@ -127,9 +128,11 @@ class ToolChecks:
             table.propose_pins({tool: first[tool] for tool in files})
         return False
 
-    def _open_ballot(self, tools: Iterable[str], present_tools: list[str]) -> None:
+    def _open_ballot(self, attempt: Attempt, tools: Iterable[str], present_tools: list[str]) -> None:
         programs = [tool for tool in present_tools if tool.startswith(PROGRAM)]
-        self.table.open_ballot([tool for tool in tools if not tool.startswith(LARGE_FILE)], programs)
+        size = attempt.requirements.cpus, attempt.requirements.memory_mb
+        capable_workers: CapableWorkers = {size: partial(self._instructions.list_capable_workers, attempt.requirements)}
+        self.table.open_ballot([tool for tool in tools if not tool.startswith(LARGE_FILE)], programs, capable_workers)
 
     def _record_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void. It is also if it lacked one of its commands."""

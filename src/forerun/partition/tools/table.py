@@ -5,12 +5,13 @@ tools that are used together: the combination that most failure domains have, if
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from math import inf
 
 from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
+from forerun.partition.failures.retries import CapableWorker
 from forerun.text import join_names
 from forerun.tools.names import ABSENT, LIBRARY, describe_tool, get_requirement, is_mount
 
@@ -18,6 +19,9 @@ AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other work
 MAX_REQUEST_BYTES = 256 << 10
 _ENTRY_OVERHEAD_BYTES = 16
 _REMEDY = "Restore it, or run `forerun retry --accept-changed-mounts`."
+
+# By the size of a task: a function that lists the workers that are large enough for it.
+CapableWorkers = dict[Hashable, Callable[[], list[CapableWorker]]]
 
 
 @dataclass
@@ -33,6 +37,7 @@ class WorkerTools:
 @dataclass
 class _Ballot:
     present_tools: Collection[str]  # A worker that lacks one of these has no vote.
+    capable_workers: CapableWorkers = field(default_factory=dict)
     agreed_at: float = inf
     is_deadlocked: bool = False  # Every worker has answered, and no two domains agree.
 
@@ -72,12 +77,16 @@ class ToolTable:
     def find_conflicts(self, versions: Mapping[str, bytes]) -> dict[str, bytes]:
         return {tool: version for tool, version in versions.items() if self.pins.get(tool, version) != version}
 
-    def open_ballot(self, tools: Iterable[str], present_tools: Collection[str]) -> None:
+    def open_ballot(
+        self, tools: Iterable[str], present_tools: Collection[str], capable_workers: CapableWorkers | None = None
+    ) -> None:
         """Have tools pinned, unless they are already, perhaps by another scheduler."""
         if (key := tuple(sorted(tools))) not in self._ballots and (unpinned := self.list_unpinned(key)):
             self._ballots[key] = _Ballot(present_tools)
             self.queried_tools.update(dict.fromkeys(key))
             self.propose_pins(dict.fromkeys(unpinned))
+        if capable_workers and key in self._ballots:
+            self._ballots[key].capable_workers |= capable_workers
 
     def propose_pins(self, versions: Mapping[str, bytes | None]) -> None:
         """Queue a group of protocol.PinTools, in parts if it exceeds one request."""
@@ -119,6 +128,13 @@ class ToolTable:
                     silent_domains.add(domain)
                 elif all(map(worker.versions.get, ballot.present_tools)) and self._matches_pins(name, requirements):
                     votes[tuple(worker.versions[tool] for tool in tools)].append(worker)
+            if len(votes) > 1:  # No task could run with versions that only workers too small for it have.
+                names = {
+                    each.site.worker for list_workers in ballot.capable_workers.values() for each in list_workers()
+                }
+                usable = {tuple(map(self.workers[name].versions.get, tools)) for name in names & self.workers.keys()}
+                if not usable.isdisjoint(votes):
+                    votes = defaultdict(list, {key: voters for key, voters in votes.items() if key in usable})
             best = max(votes.items(), key=lambda item: _rank_votes(*item), default=((), []))
             domain_count = len({each.domain for each in best[1]})
             ballot.is_deadlocked = domain_count < 2 and not silent_domains
