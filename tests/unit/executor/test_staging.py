@@ -100,7 +100,8 @@ def test_signals_interrupt_no_open(harness, worker):
     assert worker.read_stdout(command, files=[harness.store_file("a", LARGE_DATA)]) == "20000"
 
 
-def test_other_executions_do_not_change_an_input_that_is_being_read(harness, worker):
+def test_other_executions_do_not_change_an_input_that_is_being_read(harness):
+    worker = harness.start_worker(disk_mb=None)
     source = worker.run_command("seq 800000 > out", task_id="source")
     options = {"inputs": [source], "files": [harness.store_file("stored", LARGE_DATA)]}
     describe = "stat -c '%i %h %y %z' inputs/source/out stored >> out"
@@ -148,7 +149,8 @@ def test_different_files_of_one_size_are_dated_apart_and_no_index_is_older(worke
     assert worker.read_stdout(command, inputs=inputs, confined=confined) == "3\n"
 
 
-def test_concurrent_tasks_each_see_their_submitted_order_of_stored_files(harness, worker):
+def test_concurrent_tasks_each_see_their_submitted_order_of_stored_files(harness):
+    worker = harness.start_worker(disk_mb=None)
     files = [harness.store_file(name, LARGE_DATA * size) for name, size in (("a", 1), ("b", 2), ("c", 0))]
     with harness.pause_command(
         worker, "true", "ls -t a b c > out", files=files, mtimes={"a": 1, "b": 3, "c": 2}
@@ -167,7 +169,8 @@ def test_colliding_or_invalid_input_paths_are_refused(worker, paths, expected):
     assert expected in str(error)
 
 
-def test_concurrent_commands_each_lock_their_own_file(harness, worker):
+def test_concurrent_commands_each_lock_their_own_file(harness):
+    worker = harness.start_worker(disk_mb=None)
     files = [harness.store_file("small", bytes(1_300_000)), harness.share_file("large", LARGE_DATA)]
     command = "exec 8< small 9< large; flock -n 8; flock -n 9; echo locked"
     with harness.pause_command(worker, f"{command} > out", files=files) as task:
