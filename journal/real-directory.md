@@ -61,6 +61,32 @@ The differential suite runs once with every nonempty file as a layer. That and t
 
 A running command no longer notices that the host has deleted a file from its directory. Several tests had signalled it that way.
 
+## Where it was run
+
+The whole differential suite passes with each method, as root and without capabilities, split over one run on ext4 and one on XFS.
+On Debian's Linux 6.1 in QEMU, the 84 cases that stage in-place files agree with plain bash, as root and as `nobody`: on ext4 with
+`overlay` and `copy`, and on XFS with `reflink` and `overlay`. The trial chose the first of each pair. Nested KVM did not boot, and
+the suite itself was too slow under emulation, so those cases went straight to an executor, without the checks of the host's programs.
+
+## What it costs `lab`
+
+Three alternating runs on a dedicated 32-core machine. The first run of 903259a had a contended host.
+
+| | 903259a | 7132b1f |
+| --- | --- | --- |
+| Slot time per command beyond bash, ms | 3.9, 3.9, 3.6 | 2.4, 2.3, 2.7 |
+| `run.py lab --samples 160 --seed 3 --workers 24 --slots 1`, s | 89.2, 82.2, 83.0 | 95.5, 97.3, 95.5 |
+
+The loss is not explained. 7132b1f also has new grants, launch order, tool pins and measurements of slow workers. On 4 workers, side by
+side under load, 0e83d98 took 103.2 s and its parent, without the new staging, 102.2 s. That does not clear the staging, because 24
+workers load their one disk far more.
+
+One suspect is the number of directories. An execution of `lab` now creates and deletes about 11 instead of 4, and 4 of them are the
+overlay's own. This machine's ext4 has `discard` and no journal, so freeing each directory's block waits for the disk. In a run on 10
+workers, that was 932 of about 1,080 samples of processes in uninterruptible sleep. Those supervisors had already reported; only 16
+samples were of one that waited for a directory's lock. The next step is to compare the two commits with 24 workers, on this
+filesystem and on one without `discard`.
+
 ## Interrupted calls
 
 `sched_getaffinity` and `sysinfo` are still answered by the supervisor, and a signal can end either with `EINTR`. Detecting that
