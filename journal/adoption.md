@@ -117,6 +117,10 @@ In the simulator, 600 workers ran tasks of seconds to an hour (`python -m experi
 4,078.1 s without a fault, after a restart of both schedulers with the workers reconnecting over 5 minutes, and with a successor that
 reached two workers for 5 minutes. No execution older than 5 s was stopped, and nothing was recomputed.
 
+On real processes, 60 workers with 10 slots each ran 285 tasks of 20 s on a busy 32-core machine. The only scheduler was restarted while
+all but two workers were paused for 6 s (`interruptions.py --fault restart-without-workers`). It adopted all 285 attempts, and the job
+took 20.8 s. That is one run.
+
 An owner that cannot reach the stores cannot log its launches. Those are adopted only from the inventories that arrive in time, as before.
 
 Keeping the work does not help a job whose owner can use two workers of 20. The rule that replaced an owner with fewer than two workers
