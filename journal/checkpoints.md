@@ -57,6 +57,18 @@ The simulator now fails a seed without faults that has one.
 
 [absent-holders.md](absent-holders.md) covers the waiting.
 
+## On real processes
+
+The simulator was too optimistic about new workers. On 60 one-core VMs, `lab` took:
+
+| Commit | Quiet | Drained | Killed in turn | Killed at once |
+| --- | --- | --- | --- | --- |
+| 53d54e4 | 102 s, 29 GB fetched | 183 s, 102 GB | 169 s, 110 GB | 294 s, 268 GB |
+| 92dfff6 | 104 s | Not run | 163 s | 198 s, 125 GB |
+
+Checkpoints were 3-6 GB of that. In the simulator, about 70% of the fetched bytes are the eight references. Between the two commits, slot grants replaced shares, and
+retries of lost attempts stopped going to other partitions' workers. Only the second change was measured alone, in the simulator.
+
 ## Roofline for real sizes
 
 This is a calculation, for 40,000 samples with ten times `lab`'s files and tasks of 0.9 s, on 600 slots.
@@ -73,7 +85,8 @@ once all are past it, and 0.05 TB during annotation.
 | Three stores, each taking | In ten minutes | 0.8 TB take | 0.17 TB take |
 | --- | --- | --- | --- |
 | 100 MB/s: 1 Gbit/s, or one hard disk | 0.18 TB | 44 minutes | 9 minutes |
-| 450 MB/s | 0.81 TB | 10 minutes | 2 minutes |
+| 150 MB/s: measured, with 8 cores for the whole cluster | 0.27 TB | 30 minutes | 6 minutes |
+| 450 MB/s: needed for the worst case | 0.81 TB | 10 minutes | 2 minutes |
 | 1,250 MB/s: the limit of 10 Gbit/s | 2.25 TB | 4 minutes | 45 s |
 
 The workers are no limit: each sends 1.3 GB. A store pulls in its one process, at the rate in
