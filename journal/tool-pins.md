@@ -60,6 +60,13 @@ On the 2,033 scripts of `lab --samples 40`, at a load average of 50 to 75:
 | A host's first command, before it starts | 652 ms at first; 54 ms once `dpkg-query` ran beside the command |
 | The first command of another worker of that host | 5 to 8 ms |
 
+`benchmarks/run.py lab --samples 80 --seed 3 --workers 24 --slots 1` on a dedicated 32-core machine, three alternating runs:
+
+| Commit | Total, s | CPU of the machine, s |
+| --- | --- | --- |
+| a5099bc, without pinned programs | 66.3, 63.6, 61.8 | 752, 656, 653 |
+| 2ad15dd, with them | 63.1, 61.1, 63.2 | 654, 658, 708 |
+
 Libraries come from `ld.so --list`. `ldd` is a shell script, which the job's `LD_LIBRARY_PATH` would affect outside the sandbox. A
 program's own version uses the default library path, or else two tasks with different environments would contradict each other.
 
