@@ -1,7 +1,7 @@
 """The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
 
 import os
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from hashlib import sha256
@@ -22,7 +22,7 @@ WRITTEN_FILE_TIME = 1_600_000_000
 @dataclass(frozen=True)
 class JobResults:
     file_sets: Mapping[str, FileSet] = field(default_factory=dict)  # By task id.
-    published_paths: Collection[tuple[str, str]] = ()  # With the id of the call's task.
+    publisher_ids: Mapping[str, Sequence[str]] = field(default_factory=dict)  # By the id of the call's task.
     read_file: Callable[[OutputFile], bytes] | None = None
 
 
@@ -52,8 +52,15 @@ class RunFiles:
     def is_published(self, output: CallOutput) -> bool:
         if output.is_pattern or not self.is_committed(output.task_id):
             return False
-        entries = self._get_listing(output.task_id).get(output.path, [])
-        return all((output.task_id, entry.path) in self._results.published_paths for entry in entries)
+        return output.path not in self._get_listing(output.task_id) or self.find_publisher_id(output) is not None
+
+    def find_publisher_id(self, output: CallOutput) -> str | None:
+        """Return the id of a published task that has every file of output."""
+        entry_count = len(self._get_listing(output.task_id)[output.path])
+        for task_id in self._results.publisher_ids.get(output.task_id, ()):
+            if len(self._get_listing(task_id).get(output.path, ())) == entry_count:
+                return task_id
+        return None
 
     def is_committed(self, task_id: str) -> bool:
         return task_id in self._results.file_sets and task_id != self._hidden_task_id

@@ -20,7 +20,7 @@ from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.files import JobResults, RunFiles
 from forerun.wdl.labels import LabelTable
-from forerun.wdl.publications import Publications, list_published_paths
+from forerun.wdl.publications import Publications, list_publisher_ids
 from forerun.wdl.run_directory import RunDirectory
 from forerun.wdl.values import iterate_outputs
 
@@ -48,7 +48,7 @@ class JobSeries:
             if report.state == "cancelled":
                 break
             file_sets = client.list_outputs(job_id)
-            self._expand_workflow(JobResults(file_sets, list_published_paths(lines, file_sets), client.read_file))
+            self._expand_workflow(JobResults(file_sets, list_publisher_ids(lines, file_sets), client.read_file))
             self._check_convergence()
         return report
 

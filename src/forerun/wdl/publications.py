@@ -47,7 +47,10 @@ class Publications:
                 }
 
 
-def list_published_paths(lines: Iterable[TaskLine], file_sets: Mapping[str, FileSet]) -> set[tuple[str, str]]:
-    """Return the call's task id and the path of each file that the job with these lines has published."""
-    task_ids = (line["id"] for line in lines if line["publish"] and line["id"] in file_sets)
-    return {(_SUFFIX.sub("", task_id), file.path) for task_id in task_ids for file in file_sets[task_id].files}
+def list_publisher_ids(lines: Iterable[TaskLine], file_sets: Mapping[str, FileSet]) -> dict[str, list[str]]:
+    """Return the tasks that the job with these lines has published, by the task id of their call."""
+    publisher_ids: dict[str, list[str]] = {}
+    for line in lines:
+        if line["publish"] and line["id"] in file_sets:
+            publisher_ids.setdefault(_SUFFIX.sub("", line["id"]), []).append(line["id"])
+    return publisher_ids

@@ -105,8 +105,11 @@ def run_wdl(
 
 def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> dict[str, Any]:
     def locate_file(path: PathValue) -> str:
-        output = parse_output_path(path.value)
-        return str(directory / "calls" / output.task_id / output.path if output else path.value)
+        if not (output := parse_output_path(path.value)):
+            return str(path.value)
+        publisher_id = expansion.evaluator.files.find_publisher_id(output)
+        assert publisher_id, output
+        return str(directory / "calls" / publisher_id / output.path)
 
     assert expansion.is_complete
     return {
