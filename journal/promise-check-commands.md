@@ -13,7 +13,7 @@ command line on one shared machine. The reference was plain bash on private copi
 Every wrong result that 903259a was known to release through staging, mounts, images, host tools or omissions was gone. A typo in 100 tasks took 208
 executions. Reuse kept 20 of 20 results after a hard link, a temporary file in `/usr/local`, a new `__pycache__` and another `timeout_s`. Jobs whose
 tools differed on every worker, or were upgraded on all, failed and named the file. Sample sheets, the builder and the five real tools' fixes were not
-run from the command line, and no image with glibc 2.31 was at hand.
+run from the command line, and no image with glibc 2.31 was at hand. After the fixes below, the 433 differential tests passed on XFS, where reflinks are real.
 
 ## What did not
 
@@ -43,6 +43,8 @@ which also reports the host's other processes. Giving small workers no vote at a
 - A link from `/usr/local/bin` to an unmounted `/opt` dangles, so a later program of that name on `PATH` runs. The ledger names that one.
 - Under an overlay, a copied-up file changes its inode number, an earlier `mmap` keeps the old bytes, merged directories have one link, and
   `tar --remove-files` fails on XFS. `copy` has none of these. docs/commands.md lists them.
+- Inputs of one size are dated less than a second apart if an external file is only seconds older than the submission, so rsync may skip one.
+  This was read, not run. Wider steps would date them before that file.
 
 ## Replaced tests
 
