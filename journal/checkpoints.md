@@ -69,6 +69,10 @@ The simulator was too optimistic about new workers. On 60 one-core VMs, `lab` to
 Checkpoints were 3-6 GB of that. In the simulator, about 70% of the fetched bytes are the eight references. Between the two commits, slot grants replaced shares, and
 retries of lost attempts stopped going to other partitions' workers. Only the second change was measured alone, in the simulator.
 
+**The cost on a quiet night** was not resolved from noise. `mixed --output-bytes 8192` ran in ten pairs on 8-core VMs, with and without the call of
+`CheckpointPolicy.run_tick`. With it, the mean was 87.6 s and the median 88.3 s (82.4-91.9); without, 86.8 s and 86.1 s (84.4-90.9). Each side won five pairs,
+and the second run of a pair won nine. An eleventh pair was cut off after its run without the call had taken 100.1 s.
+
 ## Roofline for real sizes
 
 This is a calculation, for 40,000 samples with ten times `lab`'s files and tasks of 0.9 s, on 600 slots.
