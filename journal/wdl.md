@@ -57,3 +57,29 @@ Names are evaluated on first use, so nothing is sorted, and an unknown that noth
 ## Checks
 
 `tests/wdl` runs each workflow with miniwdl's own runner on the host's bash, and compares names, contents and values.
+
+## What an independent comparison found
+
+About 65 further small workflows, in the styles of the specification's examples and of biowdl, were run on both runners.
+`tests/wdl/test_files.py` has the cases about files.
+
+| Fault | Fix |
+| --- | --- |
+| An output that a `+publish` task selected had a path that did not exist. The first tests only read such files in expressions. | The path is that of the task that published the file. |
+| The files that a sample sheet names were refused, with no option to allow them. biowdl gets its reads that way. | See below. |
+| `bam + ".bai"` as an output was looked up in the producer of the BAM, or refused if that was an input of the workflow. | After the command, a path beside an input belongs to the call. |
+| `glob("*")` kept and audited whole directories, and failed on a broken link. | The script deletes the matches that are not files. |
+| `glob("*.bam")[0]` published every match. | The `+publish` task selects the match. Waiting for the listing would cost a job, in which the stores copy every match. |
+| `if size(f) < 100 then read_string(f) else ""` published `f` (found by reading). | Reads behind a condition are not published in advance. |
+| The indexes of `sample.1.vcf` to `sample.9.vcf` were not linked, as the prefix `sample` had too many directories (found by reading). | Such a group is split by the next part of the name. |
+| One unknown member made a whole struct or pair unknown, and `--no-images` still waited for the image's name. Each cost a job. | Known members stay known, and the name is not evaluated. |
+| `map[key]` and `select_first([array])[index]` in a scatter were quadratic. The latter took 0.44 s for 500 items and 3.97 s for 2,000 on a loaded machine. | Maps are indexed once, and the array is not visited. |
+
+For sample sheets, miniwdl's `allow_any_input` would let a command name any file of the client. Allowing the current directory would
+often include the home directory or the cluster's keys. An option alone would make a validated pipeline fail by default. So a
+file is allowed if the user wrote its path somewhere, and `--allow-path` covers computed paths.
+
+One cost remains. `if size("a") > 0 then "a" else "b"` as an output publishes both files, because the exact choice needs a second job.
+
+Known members alone did not save the job: within a larger expression, miniwdl looks up the whole struct. So the nodes of names
+get a subclass that looks up only the member.

@@ -2,11 +2,18 @@
 
 import pytest
 
-from forerun import verify_ledger
+from forerun import ForerunError, verify_ledger
 from forerun.wdl import run_wdl
 from tests.wdl.reference import read_paths, run_reference
 from tests.wdl.test_workflows import write_wdl
 
+ECHO_TASK = """
+task echo {
+  input { String text String image = "" }
+  command <<< echo ~{text} > ~{text} >>>
+  runtime { container: image }
+  output { File file = text }
+}"""
 # The WDL text, the number of jobs, and the names of the published files.
 CASES = {
     "one_of_two_outputs": (
@@ -15,12 +22,83 @@ CASES = {
         1,
         {"a"},
     ),
+    "glob_matches_only_files": (
+        """task make {
+          command <<< mkdir logs 'sub dir'; date +%N > logs/log; touch a 'sub dir/b'; ln -s absent link >>>
+          output { Array[File] files = glob("*") File b = "sub dir/b" }
+        }
+        workflow main { call make output { Array[File] files = make.files } }""",
+        1,
+        {"a"},
+    ),
+    "one_match_of_a_glob": (
+        """task make {
+          command <<< touch a.x B.x c.y d.y >>>
+          output { File x = glob("*.x")[0] Array[File] ys = glob("*.y") }
+        }
+        workflow main { call make output { Array[File] files = [make.x, make.ys[1]] } }""",
+        1,
+        {"B.x", "d.y"},
+    ),
+    "read_in_a_branch_that_is_not_taken": (
+        """task make {
+          command <<< seq 100000 > large >>>
+          output { String text = if size("large") < 100 then read_string("large") else "" }
+        }""",
+        1,
+        set(),
+    ),
+    "output_beside_an_input": (
+        """task index {
+          input { File bam }
+          command <<< echo index > ~{bam}.bai >>>
+          output { File? bai = bam + ".bai" File? csi = bam + ".csi" }
+        }
+        workflow main {
+          call echo { input: text = "a.bam" }
+          call index { input: bam = echo.file }
+          output { File? bai = index.bai File? csi = index.csi }
+        }""",
+        1,
+        {"a.bam.bai"},
+    ),
+    "indexes_of_many_shards": (
+        """task merge {
+          input { Array[File] shards Array[File] indexes }
+          command <<< cat ~{sep(" ", suffix(".tbi", shards))} >>>
+          output { File merged = stdout() }
+        }
+        workflow main {
+          scatter (index in range(9)) {
+            call echo { input: text = "sample.~{index}.vcf" }
+            call echo as tabix { input: text = "sample.~{index}.vcf.tbi" }
+          }
+          call merge { input: shards = echo.file, indexes = tabix.file }
+          output { File merged = merge.merged }
+        }""",
+        1,
+        {"stdout.txt"},
+    ),
+    "known_parts_of_unknown_values": (
+        """struct Measured { File file Float bytes }
+        workflow main {
+          call echo { input: text = "a" }
+          Measured measured = Measured { file: echo.file, bytes: size(echo.file) }
+          File file = measured.file
+          scatter (pair in zip(["b"], flatten([[measured.bytes]]))) {
+            call echo as again { input: text = basename(file) + pair.left, image = "~{pair.right}" }
+          }
+          output { Array[File] files = again.file }
+        }""",
+        1,
+        {"ab"},
+    ),
 }
 
 
 @pytest.mark.parametrize(("text", "job_count", "published_names"), CASES.values(), ids=CASES)
 def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, job_count, published_names):
-    path = write_wdl(tmp_path, text)
+    path = write_wdl(tmp_path, text + ECHO_TASK * ("call echo" in text))
     expected = run_reference(path, {}, tmp_path / "reference")
 
     result = run_wdl(path, {}, tmp_path, client=client, images=False)
@@ -29,3 +107,28 @@ def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, job_count, publi
     assert len(result.job_ids) == job_count
     assert {path.name for path in (result.directory / "calls").rglob("*") if path.is_file()} == published_names
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
+
+
+def test_workflow_uses_the_files_that_its_user_names(client, tmp_path, monkeypatch):
+    (directory := tmp_path / "data").mkdir()
+    monkeypatch.chdir(directory)
+    for name in "a 1.fq", "b.fq", "literal", "string", "string.fai":
+        (directory / name).write_text(name)
+    (directory / "sheet.csv").write_text(f"A,a 1.fq\nB,{directory}/b.fq\n")
+    text = """
+        task convert { input { File sheet } command <<< cut -d, -f2 ~{sheet} >>> output { File paths = stdout() } }
+        workflow main {
+          input { File sheet String reference String extension = "" }
+          call convert { input: sheet }
+          Array[File] reads = read_lines(convert.paths)
+          Array[File] others = ["literal", reference + extension]
+          output { Float bytes = size(reads) + size(others) }
+        }"""
+    path, inputs = write_wdl(tmp_path, text), {"sheet": "sheet.csv", "reference": "string"}
+
+    assert run_wdl(path, inputs, tmp_path, client=client).outputs == {"main.bytes": 23}
+
+    inputs["extension"] = ".fai"
+    with pytest.raises(ForerunError, match=r"string\.fai.*--allow-path"):
+        run_wdl(path, inputs, tmp_path, client=client)
+    assert run_wdl(path, inputs, tmp_path, client=client, allowed_paths=["."]).outputs == {"main.bytes": 27}

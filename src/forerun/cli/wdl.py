@@ -35,6 +35,9 @@ def run_workflow(
     task: Annotated[str | None, typer.Option(metavar="NAME", help="Run this task of the file.")] = None,
     no_images: Annotated[bool, typer.Option("--no-images", help="Use the hosts' programs instead of images.")] = False,
     in_place: Annotated[bool, typer.Option("--in-place", help="Workers read inputs from a shared filesystem.")] = False,
+    allow_path: Annotated[
+        list[Path] | None, typer.Option(metavar="PATH", help="Let the workflow use any file below PATH. Repeatable.")
+    ] = None,
     postprocess: Annotated[
         Path | None, typer.Option(metavar="FILE", help="JSON: task name -> script that runs after its command.")
     ] = None,
@@ -61,6 +64,7 @@ def run_workflow(
             task=task,
             images=not no_images,
             in_place=in_place,
+            allowed_paths=allow_path or (),
             postprocess=scripts,
             reuse=reuse or (),
             priority=priority,

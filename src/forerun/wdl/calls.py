@@ -12,7 +12,7 @@ from WDL import Expr, Tree, Value
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import list_inspected_outputs, list_named_outputs
 from forerun.wdl.paths import STATUS_PATH, WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
-from forerun.wdl.runtime import USED_KEYS, Runtime, parse_runtime
+from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
 from forerun.wdl.values import (
@@ -61,12 +61,11 @@ class TaskCall:
         self._named_outputs: dict[str, list[CallOutput]] = {}
         with evaluator.files.hide_result(task_id):
             kept = self._find_kept_outputs()
-        kept_paths = {output.path for output in kept}
         postprocess = options.postprocess.get(task.name)
         self.line: TaskLine = {
             "id": task_id,
             "inputs": list({output.task_id: None for output in map(parse_output_path, input_paths) if output}),
-            "command": render_script(command, input_paths, kept_paths, runtime.return_codes, postprocess),
+            "command": render_script(command, input_paths, kept, runtime.return_codes, postprocess),
             "outputs": format_outputs(kept),
             "files": {
                 name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
@@ -109,8 +108,9 @@ class TaskCall:
     def _evaluate_runtime(self, inputs: Mapping[str, PartialValue], options: CallOptions) -> Runtime:
         prefixes = ("runtime.", "requirements.")
         values = {name.partition(".")[2]: value for name, value in inputs.items() if name.startswith(prefixes)}
+        used_keys = USED_KEYS if options.fetch_image else USED_KEYS - IMAGE_KEYS
         for key, expression in self._task.runtime.items():
-            if key in USED_KEYS and key not in values:
+            if key in used_keys and key not in values:
                 values[key] = self._evaluator.evaluate(expression, self._scope)
         runtime = parse_runtime({key: require_value(value) for key, value in values.items()})
         if not options.max_size:
@@ -152,7 +152,7 @@ class TaskCall:
             named = list_named_outputs(evaluator, scope, declaration.expr, declaration.type)
             self._named_outputs[declaration.name] = named
             for output in named + list_inspected_outputs(evaluator, scope, declaration.expr):
-                kept.setdefault(output, False)
+                kept.setdefault(output._replace(match_index=None), False)
             if is_known and not has_optional_paths(declaration.type):
                 kept |= dict.fromkeys(named, True)
         return kept

@@ -2,13 +2,16 @@
 
 import os
 from collections.abc import Iterator, Mapping
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 import WDL
-from WDL import Error, Tree, Value
+from WDL import Error, Expr, Tree, Value
 
 from forerun.errors import InvalidInputError
+from forerun.wdl.evaluation import replace_name_nodes
+from forerun.wdl.host_paths import HostPaths
 from forerun.wdl.paths import is_uri, resolve_host_path
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import PathValue
@@ -26,13 +29,14 @@ class Invocation:
             raise InvalidInputError(describe_error(error)) from None
         except OSError as error:
             raise InvalidInputError(f"cannot read {str(path)!r}: {error.strerror}") from None
+        replace_name_nodes(document)
         self.target = _select_target(document, task_name)
         documents = list(_iterate_documents(document))
         self.task_names = {task.name for each in documents for task in each.tasks}
-        # The files and directories of this host that the workflow may use.
-        self.host_paths = {
-            each.source_dir.rstrip("/") for each in documents if has_source_relative_paths(each.effective_wdl_version)
-        }
+        self.host_paths = HostPaths()
+        for each in documents:
+            if has_source_relative_paths(each.effective_wdl_version):
+                self.host_paths.add_path(each.source_dir)
         try:
             bindings = WDL.values_from_json(
                 dict(inputs), self.target.available_inputs, self.target.required_inputs, self.target.name
@@ -40,6 +44,7 @@ class Invocation:
             self.inputs = {each.name: each.value for each in Value.rewrite_env_paths(bindings, self._add_host_path)}
         except Error.RuntimeError as error:
             raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
+        self.host_paths.add_strings(chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())))
 
     def _add_host_path(self, value: PathValue) -> str:
         path = resolve_host_path(os.getcwd(), os.path.expanduser(value.value))
@@ -47,7 +52,7 @@ class Invocation:
             raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
         if not (os.path.isdir(path) if isinstance(value, Value.Directory) else os.path.isfile(path)):
             raise Error.InputError(f"{path!r} is not an existing {str(value.type).lower()}")
-        self.host_paths.add(path)
+        self.host_paths.add_path(path)
         return path
 
 
@@ -71,6 +76,16 @@ def _select_target(document: Tree.Document, task_name: str | None) -> Tree.Workf
             f"{document.pos.uri} must have a workflow, or --task must name one of its tasks {names}"
         )
     return tasks[0]
+
+
+def _iterate_strings(node: Error.SourceNode | Value.Base) -> Iterator[str]:
+    """Yield the strings in a value, or the string literals of a document and its imports."""
+    if isinstance(node, Value.String):
+        yield node.value
+    elif type(node) is Expr.String and (literal := node.literal):
+        yield literal.value
+    for child in node.children:
+        yield from _iterate_strings(child)
 
 
 def _iterate_documents(document: Tree.Document) -> Iterator[Tree.Document]:

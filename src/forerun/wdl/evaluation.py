@@ -11,15 +11,20 @@ from WDL import Env, Error, Expr, StdLib, Type, Value
 from WDL._util import byte_size_units
 
 from forerun.wdl.files import RunFiles
+from forerun.wdl.paths import select_match
 from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    convert_parts,
+    create_array,
     has_paths,
     iterate_outputs,
     iterate_paths,
     require_value,
 )
+
+_MapIndex = dict[tuple[type, str], Value.Base]
 
 
 class Scope(Env.Bindings[Value.Base], ABC):
@@ -45,6 +50,27 @@ class Scope(Env.Bindings[Value.Base], ABC):
 
     def __getitem__(self, name: str) -> Value.Base:
         return require_value(self.get_value(name))
+
+
+class _Name(Expr.Get):
+    """A name with any members, such as `sample.id`. miniwdl's class would need and visit all of `sample`."""
+
+    def eval(self, env: Env.Bindings[Value.Base], stdlib: StdLib.Base, **kwargs: object) -> Value.Base:
+        assert isinstance(env, Scope)
+        return require_value(self.get_value(env))
+
+    def get_value(self, scope: Scope) -> PartialValue:
+        assert isinstance(self.expr, _Name | Expr.Ident)
+        value = self.expr.get_value(scope) if isinstance(self.expr, _Name) else scope.get_value(self.expr.name)
+        return _get_member(value, self.member)
+
+
+def replace_name_nodes(node: Error.SourceNode) -> None:
+    """Let the names in a type-checked document be evaluated through a Scope."""
+    for child in node.children:
+        replace_name_nodes(child)
+    if isinstance(node, Expr.Get) and isinstance(node.expr, _Name | Expr.Ident):
+        node.__class__ = _Name
 
 
 class _Function(StdLib.Function):
@@ -96,6 +122,17 @@ def iterate_applications(expression: Expr.Base, *prefixes: str) -> Iterator[Expr
             yield node
 
 
+def _iterate_unconditional_reads(expression: Expr.Base) -> Iterator[Expr.Apply]:
+    children = _list_children(expression)
+    name = expression.function_name if isinstance(expression, Expr.Apply) else ""
+    if isinstance(expression, Expr.Apply) and name.startswith("read_"):
+        yield expression
+    elif isinstance(expression, Expr.IfThenElse) or name in ("_land", "_lor"):
+        children = children[:1]
+    for child in children:
+        yield from _iterate_unconditional_reads(child)
+
+
 def _list_children(expression: Expr.Base) -> list[Expr.Base]:
     return [child for child in expression.children if isinstance(child, Expr.Base)]
 
@@ -117,14 +154,22 @@ class Evaluator:
         self.files = files
         self._scopes: list[Scope] = []
         self._libraries: dict[str, _Library] = {}
+        self._map_indexes: dict[int, tuple[Value.Map, _MapIndex]] = {}  # By id, which the reference keeps unique.
 
     def evaluate(self, expression: Expr.Base, scope: Scope) -> PartialValue:
         """Raises miniwdl's RuntimeError if the expression fails."""
         # Expr.eval visits every item of its result, so the next cases also keep `items[index]` in a scatter linear.
+        if isinstance(expression, _Name):
+            return expression.get_value(scope)
         if isinstance(expression, Expr.Ident):
             return scope.get_value(expression.name)
         if isinstance(expression, Expr.Get):
-            return self._get_member(self.evaluate(expression.expr, scope), expression.member)
+            return _get_member(self.evaluate(expression.expr, scope), expression.member)
+        match expression:
+            case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=[Expr.Get() as first, *_]), *_]):
+                value = self.evaluate(first, scope)
+                if isinstance(value, Value.Array | Value.Map) and first.type.copy(optional=False) == expression.type:
+                    return value
         self._scopes.append(scope)
         try:
             return expression.eval(scope, self._get_library(scope.wdl_version))
@@ -134,7 +179,7 @@ class Evaluator:
         finally:
             self._scopes.pop()
         # The evaluation stopped at the first file. One job should publish all of them.
-        for application in iterate_applications(expression, "read_"):
+        for application in _iterate_unconditional_reads(expression):
             with suppress(Error.RuntimeError):
                 for path in iterate_paths(coerce_to_paths(self._require(application.arguments[0], scope))):
                     self.files.fetch_file(scope.resolve_path(path.value))
@@ -142,11 +187,11 @@ class Evaluator:
 
     def check_paths(self, value: Value.Base, value_type: Type.Base, scope: Scope) -> Value.Base:
         """Replace each missing path with None, or raise if value_type does not allow that."""
-        missing = [
+        missing = {
             path.value
             for path in iterate_paths(value)
             if not self.files.has_path(scope.resolve_path(path.value), isinstance(path, Value.Directory))
-        ]
+        }
         if not missing:
             return value
         try:
@@ -155,7 +200,7 @@ class Evaluator:
             )
         except FileNotFoundError:
             raise Error.InputError(
-                f"no such file or directory for a value of type {value_type}: {missing[0]!r}"
+                f"no such file or directory for a value of type {value_type}: {min(missing)!r}"
             ) from None
 
     def _require(self, expression: Expr.Base, scope: Scope) -> Value.Base:
@@ -165,6 +210,7 @@ class Evaluator:
         if wdl_version not in self._libraries:
             library = self._libraries[wdl_version] = _Library(wdl_version, self.files, self._scopes)
             functions = {"_at": self._get_item, "length": self._get_length, "size": self._measure_size}
+            functions["defined"] = self._is_defined
             functions |= dict.fromkeys(("glob", "stdout", "stderr"), self._call_output_function)
             vars(library).update({name: _Function(function) for name, function in functions.items()})
         return self._libraries[wdl_version]
@@ -185,35 +231,48 @@ class Evaluator:
         parts = [self.evaluate(child, scope) for child in _list_children(expression)]
         first_items, last_items = list_items(parts[0]), list_items(parts[-1])
         if isinstance(expression, Expr.Array):
-            return Unknown(items=[coerce_value(part, *expression.type.parameters) for part in parts])
+            return create_array([coerce_value(part, *expression.type.parameters) for part in parts])
+        if isinstance(expression, Expr.Pair):
+            return _create_pair(*parts)
+        if isinstance(expression, Expr.Struct):
+            return Unknown(members=dict(zip(expression.members, parts, strict=True)))
         if name == "select_first" and first_items is not None:
             parts = [item for item in first_items if not isinstance(item, Value.Null)][:1]
+            if parts and not isinstance(parts[0], Unknown):
+                return parts[0]
+        if name == "flatten" and first_items is not None and None not in (rows := list(map(list_items, first_items))):
+            return Unknown(items=[item for row in rows for item in row or ()])
         if name == "zip" and first_items is not None and last_items is not None and len(first_items) == len(last_items):
             return Unknown(items=list(map(_create_pair, first_items, last_items)))
         return Unknown(chain.from_iterable(map(iterate_outputs, parts)))
-
-    @staticmethod
-    def _get_member(value: PartialValue, member: str | None) -> PartialValue:
-        if member is None:
-            return value
-        if isinstance(value, Unknown):
-            return Unknown()
-        if isinstance(value, Value.Null):
-            raise Error.RuntimeError(f"cannot take the member {member!r} of an undefined value")
-        result: Value.Base = value.value[member == "right"] if isinstance(value, Value.Pair) else value.value[member]
-        return result
 
     def _get_item(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         container, key = (self.evaluate(argument, scope) for argument in expression.arguments)
         if isinstance(key, Unknown):
             return Unknown()
+        if isinstance(container, Value.Map) and isinstance(expression.arguments[0], Expr.Get):
+            item = self._index_map(container).get((type(key), str(key)))
+            if item is not None:
+                return item
         if not isinstance(container, Unknown):
             return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
         if container.items is None:
-            return Unknown()
+            return Unknown(select_match(container.outputs, key.value))
         if not 0 <= (index := int(key.value)) < len(container.items):
             raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")
         return container.items[index]
+
+    def _index_map(self, value: Value.Map) -> _MapIndex:
+        """miniwdl searches a map linearly, which would make `map[key]` in a scatter quadratic."""
+        if id(value) not in self._map_indexes:
+            self._map_indexes[id(value)] = value, {(type(key), str(key)): item for key, item in value.value}
+        return self._map_indexes[id(value)][1]
+
+    def _is_defined(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
+        value = self.evaluate(expression.arguments[0], scope)
+        if isinstance(value, Unknown) and value.items is None and not value.members:
+            return Unknown()
+        return Value.Boolean(not isinstance(value, Value.Null))
 
     def _get_length(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         value = self.evaluate(expression.arguments[0], scope)
@@ -233,6 +292,17 @@ class Evaluator:
         return scope.call_output_function(expression.function_name, *arguments)
 
 
+def _get_member(value: PartialValue, member: str | None) -> PartialValue:
+    if member is None:
+        return value
+    if isinstance(value, Unknown):
+        return value.members.get(member, Unknown())
+    if isinstance(value, Value.Null):
+        raise Error.RuntimeError(f"cannot take the member {member!r} of an undefined value")
+    result: Value.Base = value.value[member == "right"] if isinstance(value, Value.Pair) else value.value[member]
+    return result
+
+
 def list_items(value: PartialValue) -> list[PartialValue] | None:
     """Return the items of an array, unless its length is unknown."""
     if isinstance(value, Unknown):
@@ -241,14 +311,10 @@ def list_items(value: PartialValue) -> list[PartialValue] | None:
 
 
 def coerce_value(value: PartialValue, value_type: Type.Base) -> PartialValue:
-    if not isinstance(value, Unknown):
-        return value.coerce(value_type)
-    if value.items is not None and isinstance(value_type, Type.Array):
-        return Unknown(items=[coerce_value(item, value_type.item_type) for item in value.items])
-    return Unknown(iterate_outputs(value) if has_paths(value_type) else ())
+    return convert_parts(value, value_type, coerce_value) if isinstance(value, Unknown) else value.coerce(value_type)
 
 
 def _create_pair(left: PartialValue, right: PartialValue) -> PartialValue:
     if isinstance(left, Unknown) or isinstance(right, Unknown):
-        return Unknown(chain(iterate_outputs(left), iterate_outputs(right)))
+        return Unknown(members={"left": left, "right": right})
     return Value.Pair(left.type, right.type, (left, right))

@@ -1,5 +1,6 @@
 """Expands a workflow into the calls whose commands are known, given the results of one job."""
 
+import os
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple, TypeVar
 
@@ -7,14 +8,16 @@ from WDL import Error, Tree, Type, Value
 
 from forerun.wdl.calls import CallOptions, TaskCall, TaskLine
 from forerun.wdl.document import describe_error
-from forerun.wdl.evaluation import Evaluator, Scope, coerce_value, list_items
+from forerun.wdl.evaluation import Evaluator, Scope, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, format_segment
 from forerun.wdl.paths import resolve_host_path
+from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    convert_parts,
     create_array,
     has_paths,
     iterate_paths,
@@ -135,7 +138,10 @@ class _WorkflowScope(Scope):
         variables: Values | None = None,
     ) -> None:
         self.wdl_version = workflow.effective_wdl_version
-        self.directory = parent.directory if parent is not None else workflow.source_dir
+        if parent is not None:
+            self.directory = parent.directory
+        else:
+            self.directory = workflow.source_dir if has_source_relative_paths(self.wdl_version) else os.getcwd()
         self._expansion, self._workflow, self._block = expansion, workflow, block
         self._inputs, self._position, self._parent = inputs, position, parent
         self._producers = expansion.get_producers(block)
@@ -186,10 +192,10 @@ class _WorkflowScope(Scope):
 
     def _convert_value(self, value: PartialValue, value_type: Type.Base) -> PartialValue:
         """Coerce value, and check and resolve its paths."""
-        if isinstance(value, Unknown) and value.items is not None and isinstance(value_type, Type.Array):
-            return Unknown(items=[self._convert_value(item, value_type.item_type) for item in value.items])
-        value = coerce_value(value, value_type)
-        if isinstance(value, Unknown) or not has_paths(value_type):
+        if isinstance(value, Unknown):
+            return convert_parts(value, value_type, self._convert_value)
+        value = value.coerce(value_type)
+        if not has_paths(value_type):
             return value
         value = self._expansion.evaluator.check_paths(value, value_type, self)
         if all(path.value.startswith("/") for path in iterate_paths(value)):

@@ -1,7 +1,7 @@
 """The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
 
 import os
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from hashlib import sha256
@@ -12,6 +12,7 @@ from WDL._util import pathsize
 
 from forerun.atomic import open_atomically
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
+from forerun.wdl.host_paths import HostPaths
 from forerun.wdl.paths import CallOutput, is_uri, list_ancestors, parse_output_path
 from forerun.wdl.values import PendingError
 
@@ -29,10 +30,10 @@ class JobResults:
 class RunFiles:
     """Serves one expansion. A question about an uncommitted output raises PendingError."""
 
-    def __init__(self, directory: Path, host_paths: Collection[str], results: JobResults) -> None:
-        """host_paths are the files and directories of this host that the workflow may use."""
+    def __init__(self, directory: Path, host_paths: HostPaths, results: JobResults) -> None:
         self._directory = directory
-        self._host_paths = {*host_paths, str(directory)}
+        self._host_paths = host_paths
+        host_paths.add_path(str(directory))
         self._results = results
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
         self._expected_outputs: set[CallOutput] = set()
@@ -95,7 +96,7 @@ class RunFiles:
                 return True
             return bool(entries) and is_directory == (entries[0].path != output.path)
         if is_uri(path) or (os.path.isdir(path) if is_directory else os.path.isfile(path)):
-            return bool(self._check_host_path(path))
+            return bool(self._host_paths.check_path(path))
         return False
 
     def measure_size(self, path: str) -> int:
@@ -107,7 +108,7 @@ class RunFiles:
     def fetch_file(self, path: str) -> str:
         """Return a path of this host that has the file's content."""
         if not (output := parse_output_path(path)):
-            return self._check_host_path(path)
+            return self._host_paths.check_path(path)
         self._missed_reads[output] = None
         files = [file for file in self.list_entries(output) if file.path == output.path]
         if not files:
@@ -136,11 +137,3 @@ class RunFiles:
                 for path in list_ancestors(file.path.rstrip("/")):
                     listing.setdefault(path, []).append(file)
         return self._listings[task_id]
-
-    def _check_host_path(self, path: str) -> str:
-        if is_uri(path):
-            raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
-        # Otherwise the text that a command prints could name any file of this host.
-        if self._host_paths.isdisjoint(list_ancestors(path)):
-            raise Error.InputError(f"{path!r} is neither among the workflow's inputs nor an output of a call")
-        return path

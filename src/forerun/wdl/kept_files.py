@@ -6,7 +6,7 @@ Only those are kept and audited, so that a log with a date in it fails no audit.
 from WDL import Error, Expr, Type
 
 from forerun.wdl.evaluation import Evaluator, iterate_applications
-from forerun.wdl.paths import WORK_DIRECTORY, CallOutput
+from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
 from forerun.wdl.values import PartialValue, Unknown, has_paths, has_type, iterate_paths
 
@@ -32,6 +32,11 @@ def list_named_outputs(
             return list(filter(None, [scope.find_own_output(pattern.value, is_pattern=True)]))
         case Expr.IfThenElse(), _:
             parts = [(expression.consequent, value_type), (expression.alternative, value_type)]
+            if not isinstance(condition := evaluator.evaluate(expression.condition, scope), Unknown):
+                del parts[condition.value]
+        case Expr.Apply(function_name="_at", arguments=[Expr.Apply(function_name="glob") as matches, key]), _:
+            outputs = list_named_outputs(evaluator, scope, matches, matches.type)
+            return select_match(outputs, key.literal and key.literal.value) or outputs
         case Expr.Apply(function_name="select_first" | "_at", arguments=[array, *rest]), _ if isinstance(
             array.type, Type.Array
         ):

@@ -12,6 +12,7 @@ SANDBOX_DIRECTORY = "/forerun/work"
 INPUT_PREFIX = f"{SANDBOX_DIRECTORY}/inputs/"
 # Relative to SANDBOX_DIRECTORY. No segment of a task id starts with "@".
 WORK_DIRECTORY = "@work"
+SANDBOX_LINK = "@sandbox"  # To SANDBOX_DIRECTORY, for the files that a command creates beside its inputs.
 STDOUT_PATH = "@streams/stdout.txt"
 STDERR_PATH = "@streams/stderr.txt"
 STATUS_PATH = "@streams/status.txt"
@@ -25,9 +26,18 @@ class CallOutput(NamedTuple):
     task_id: str
     path: str
     is_pattern: bool = False
+    match_index: int | None = None  # Restricts a pattern to one of its sorted matches.
 
     def format_path(self) -> str:
         return f"{INPUT_PREFIX}{self.task_id}/{self.path}"
+
+
+def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:
+    """Return the item at index of an array that consists of outputs, if they are one pattern. Otherwise return []."""
+    match outputs, index:
+        case [CallOutput(is_pattern=True, match_index=None) as pattern], int(match_index):
+            return [pattern._replace(match_index=match_index)]
+    return []
 
 
 def parse_output_path(path: str) -> CallOutput | None:

@@ -30,7 +30,9 @@ LOCAL_WORKER_COUNT = 2  # The fewest that can audit, so that each is as large as
 MAX_REPORTED_ERRORS = 10
 
 _NETWORK_ERROR = re.compile(
-    "network is unreachable|resolve host|name resolution|name or service not known|bad address '", re.IGNORECASE
+    "network is unreachable|resolve host|name resolution|name or service not known|bad address '|failed to connect"
+    "|connection refused|unknownhostexception|failure resolving|dial (tcp|udp)",
+    re.IGNORECASE,
 )
 
 
@@ -50,6 +52,7 @@ def run_wdl(
     task: str | None = None,
     images: bool = True,
     in_place: bool = False,
+    allowed_paths: Sequence[StrPath] = (),
     postprocess: Mapping[str, str] | None = None,
     reuse: str | Sequence[str] = (),
     priority: int = 0,
@@ -61,6 +64,8 @@ def run_wdl(
     or an expression failed. Repeating a failed or interrupted call continues its run.
     """
     invocation = Invocation(Path(path), inputs or {}, task)
+    for allowed_path in allowed_paths:
+        invocation.host_paths.add_path(os.path.abspath(allowed_path))
     reuse = [reuse] if isinstance(reuse, str) else reuse
     if reuse and not client:
         raise InvalidInputError(f"reuse={list(reuse)} needs the cluster that holds those jobs")
@@ -69,7 +74,7 @@ def run_wdl(
     name = invocation.target.name
     key = [os.path.abspath(path), name, {name: value.json for name, value in invocation.inputs.items()}]
     local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
-    with open_run_directory(Path(directory).absolute(), name, key) as run, ExitStack() as stack:
+    with open_run_directory(Path(directory).resolve(), name, key) as run, ExitStack() as stack:
         options = CallOptions(
             fetch_image=ImageTable(run.path / "images.json").fetch_image if images else None,
             postprocess=postprocess or {},

@@ -7,9 +7,10 @@ from typing import NamedTuple
 from WDL import Error, Type, Value
 from WDL._util import parse_byte_size
 
+IMAGE_KEYS = {"docker", "container"}
 UNSUPPORTED_KEYS = ("gpu", "gpuCount", "fpga", "inlineDockerfile")
 # Other keys are never evaluated, so a `disks` that depends on the size of an input costs no further job.
-USED_KEYS = {"cpu", "memory", "docker", "container", "returnCodes", "return_codes", *UNSUPPORTED_KEYS}
+USED_KEYS = {"cpu", "memory", "returnCodes", "return_codes", *IMAGE_KEYS, *UNSUPPORTED_KEYS}
 
 
 class Runtime(NamedTuple):

@@ -1,24 +1,29 @@
 """The bash script that runs a WDL command as WDL specifies: in an empty directory, and without shell options."""
 
 import posixpath
+import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator
 from itertools import product
 from shlex import quote
 
-from forerun.wdl.paths import STATUS_PATH, STDERR_PATH, STDOUT_PATH, WORK_DIRECTORY
+from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, STDERR_PATH, STDOUT_PATH, WORK_DIRECTORY, CallOutput
 
 # More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
 MAX_COMPANION_DIRECTORIES = 8
+
+_PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
 
 
 def render_script(
     command: str,
     input_paths: Collection[str],
-    kept_paths: Collection[str],
+    kept: Collection[CallOutput],
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
+    kept_paths = {output.path for output in kept}
+    final_lines = [*([f"(eval {quote(postprocess)})"] if postprocess else []), *iterate_glob_filters(kept, "../")]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
         STDERR_PATH in streams
@@ -26,11 +31,12 @@ def render_script(
     accepted = "|".join(map(str, return_codes)) if return_codes else "*"
     show_stderr = f"tail -c 4096 ../{STDERR_PATH} >&2; " * (STDERR_PATH in streams)
     lines = [
-        *_link_companions(input_paths),
+        *_link_companions(list(map(posixpath.split, input_paths))),
+        *[f"ln -s . {SANDBOX_LINK}"] * any(path.startswith(SANDBOX_LINK) for path in kept_paths),
         f"printf %s {quote(command)} >command",
         f"mkdir {' '.join([WORK_DIRECTORY, *map(posixpath.dirname, streams[:1])])}; cd {WORK_DIRECTORY}",
     ]
-    if return_codes == [0] and not (postprocess or show_stderr or STATUS_PATH in streams):
+    if return_codes == [0] and not (final_lines or show_stderr or STATUS_PATH in streams):
         return "\n".join([*lines, f'exec "$BASH" ../command{redirections}'])
     lines += [
         f'status=0; "$BASH" ../command{redirections} || status=$?',
@@ -38,18 +44,46 @@ def render_script(
     ]
     if STATUS_PATH in streams:
         lines.append(f"echo $status >../{STATUS_PATH}")
-    return "\n".join(lines + ([postprocess] if postprocess else []))
+    return "\n".join(lines + final_lines)
 
 
-def _link_companions(input_paths: Collection[str]) -> Iterator[str]:
-    """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them."""
+def iterate_glob_filters(outputs: Collection[CallOutput], prefix: str = "") -> Iterator[str]:
+    """Yield lines that delete each match of a pattern that is no file, unless another of outputs can overlap it.
+
+    WDL's glob matches only files, whereas a pattern in a job file also keeps directories and fails on a broken link.
+    prefix leads from the script's current directory to the sandbox's.
+    """
+    for pattern in (each for each in outputs if each.is_pattern):
+        depth = pattern.path.count("/") + 1
+        others = [each for each in outputs if not each.is_pattern or each.path.count("/") >= depth]
+        ancestors = (each._replace(path="/".join(each.path.split("/")[:depth])) for each in others)
+        cases = "".join(f"{prefix}{word}/*) ;; " for word in dict.fromkeys(map(format_word, ancestors)))
+        yield (
+            f'for match in {prefix}{format_word(pattern)}; do case "$match/" in {cases}*) '
+            'if [[ ! -f $match && (-e $match || -L $match) ]]; then rm -rf "$match" || :; fi;; esac; done'
+        )
+
+
+def format_word(output: CallOutput) -> str:
+    """Quote the path of output for bash, except for the wildcards of a pattern."""
+    return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
+
+
+def _link_companions(inputs: list[tuple[str, str]], prefix_length: int = 1) -> Iterator[str]:
+    """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them.
+
+    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names.
+    """
     groups = defaultdict(list)
-    for directory, name in map(posixpath.split, input_paths):
-        groups[name.partition(".")[0]].append((directory, name))
-    for files in groups.values():
+    for directory, name in inputs:
+        groups[tuple(name.split(".")[:prefix_length])].append((directory, name))
+    for prefix, files in groups.items():
         directories = dict.fromkeys(directory for directory, _ in files)
-        name_counts = Counter(name for _, name in files)
-        if 1 < len(directories) <= MAX_COMPANION_DIRECTORIES:
+        if len(directories) > MAX_COMPANION_DIRECTORIES:
+            if len(prefix) == prefix_length:
+                yield from _link_companions(files, prefix_length + 1)
+        elif len(directories) > 1:
+            name_counts = Counter(name for _, name in files)
             for (directory, name), other in product(files, directories):
                 if other != directory and name_counts[name] == 1:
                     link = quote(f"{other}/{name}")

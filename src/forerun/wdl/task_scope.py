@@ -10,11 +10,14 @@ from WDL import Error, Tree, Type, Value
 from forerun.job.format.patterns import PathPattern
 from forerun.wdl.evaluation import Evaluator, Scope, coerce_value
 from forerun.wdl.paths import (
+    INPUT_PREFIX,
     SANDBOX_DIRECTORY,
+    SANDBOX_LINK,
     STDERR_PATH,
     STDOUT_PATH,
     WORK_DIRECTORY,
     CallOutput,
+    list_ancestors,
     parse_output_path,
 )
 from forerun.wdl.values import (
@@ -84,6 +87,12 @@ class TaskScope(Scope):
         if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
             return os.path.normpath(os.path.join(self._task.source_dir, path))
         path = posixpath.normpath(posixpath.join(self.directory, path))
+        if (
+            self._is_after_command
+            and path.startswith((INPUT_PREFIX, _FILE_PREFIX))
+            and not any(each in self.input_paths for each in list_ancestors(path))
+        ):
+            return CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY)).format_path()
         if parse_output_path(path):
             return path
         if path.startswith(f"{SANDBOX_DIRECTORY}/@"):
@@ -106,7 +115,7 @@ class TaskScope(Scope):
         if not (output := self.find_own_output(argument, is_pattern=True)):
             raise Error.InputError(f"the pattern {argument!r} leaves the working directory")
         pattern = PathPattern(output.path)
-        entries = self._evaluator.files.list_entries(CallOutput(self.task_id, WORK_DIRECTORY))
+        entries = self._evaluator.files.list_entries(CallOutput(self.task_id, output.path.partition("/")[0]))
         paths = sorted(entry.path for entry in entries if not entry.is_directory and pattern.matches(entry.path))
         return Value.Array(Type.File(), [Value.File(f"{SANDBOX_DIRECTORY}/{path}") for path in paths])
 

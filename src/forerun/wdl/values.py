@@ -1,6 +1,6 @@
 """Values that may depend on results which are not committed yet."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 from WDL import Error, Type, Value
 
@@ -12,9 +12,15 @@ PathValue = Value.File | Value.Directory
 class Unknown:
     """A value that a later expansion may know. It is no miniwdl value, so no function can mistake it for one."""
 
-    def __init__(self, outputs: Iterable[CallOutput] = (), items: "Sequence[PartialValue] | None" = None) -> None:
+    def __init__(
+        self,
+        outputs: Iterable[CallOutput] = (),
+        items: "Sequence[PartialValue] | None" = None,
+        members: "Mapping[str, PartialValue] | None" = None,
+    ) -> None:
         self.outputs = list(outputs)  # What it may contain. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
+        self.members = members or {}  # Of a struct or a pair.
 
 
 PartialValue = Value.Base | Unknown
@@ -38,6 +44,21 @@ def create_array(items: Sequence[PartialValue]) -> PartialValue:
     if len(known) < len(items):
         return Unknown(items=items)
     return Value.Array(known[0].type if known else Type.Any(), known)
+
+
+def convert_parts(
+    value: Unknown, value_type: Type.Base, convert: Callable[[PartialValue, Type.Base], PartialValue]
+) -> Unknown:
+    """Apply convert to each item or member of value, with its type in value_type."""
+    if value.items is not None and isinstance(value_type, Type.Array):
+        return Unknown(items=[convert(item, value_type.item_type) for item in value.items])
+    types = value_type.members if isinstance(value_type, Type.StructInstance) else None
+    if isinstance(value_type, Type.Pair):
+        types = {"left": value_type.left_type, "right": value_type.right_type}
+    if value.members and types:
+        members = {name: convert(each, types[name]) for name, each in value.members.items() if name in types}
+        return Unknown(members=members)
+    return Unknown(iterate_outputs(value) if has_paths(value_type) else ())
 
 
 def has_type(value_type: Type.Base, classes: tuple[type[Type.Base], ...]) -> bool:
@@ -75,7 +96,7 @@ def iterate_outputs(value: PartialValue) -> Iterator[CallOutput]:
     """Yield the outputs of calls that value contains or may contain."""
     if isinstance(value, Unknown):
         yield from value.outputs
-        for item in value.items or ():
+        for item in (*(value.items or ()), *value.members.values()):
             yield from iterate_outputs(item)
     else:
         yield from filter(None, (parse_output_path(each.value) for each in iterate_paths(value)))

@@ -1,0 +1,63 @@
+"""The files of the client's host that a workflow may use. Otherwise the text that a command prints could name any."""
+
+import os
+import re
+from collections.abc import Iterable, Iterator
+
+from WDL import Error
+
+from forerun.wdl.paths import is_uri, list_ancestors, resolve_host_path
+
+MAX_SAMPLE_SHEET_BYTES = 64 << 20
+
+_FIELD_PATTERNS = [re.compile(r"""[^,;"'\t\r\n]+"""), re.compile(r"""[^,;"'\s\[\]{}]+""")]  # With and without spaces.
+
+
+class HostPaths:
+    """Allows a path that was added or lies below one, and a file that an added string or text file names."""
+
+    def __init__(self) -> None:
+        self._roots: set[str] = set()
+        self._named_paths: set[str] = set()
+        self._unread_files: list[str] = []
+        self._is_sorted = False
+
+    def add_path(self, path: str) -> None:
+        if path not in self._roots and os.path.isfile(path):
+            self._unread_files.append(path)
+        self._roots.add(path.rstrip("/"))
+
+    def add_strings(self, strings: Iterable[str]) -> None:
+        directory = os.getcwd()
+        self._named_paths.update(resolve_host_path(directory, string) for string in strings)
+
+    def check_path(self, path: str) -> str:
+        """Return path, or raise miniwdl's InputError."""
+        if is_uri(path):
+            raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
+        if self._roots.isdisjoint(list_ancestors(path)) and not (os.path.isfile(path) and self._is_named(path)):
+            raise Error.InputError(
+                f"{path!r} is neither among the workflow's inputs nor an output of a call; --allow-path permits it"
+            )
+        return path
+
+    def _is_named(self, path: str) -> bool:
+        """Reads the smallest files first, so that finding a sample sheet reads no reference genome."""
+        if not self._is_sorted:
+            self._unread_files.sort(key=os.path.getsize, reverse=True)
+            self._is_sorted = True
+        while path not in self._named_paths and self._unread_files:
+            self.add_strings(_iterate_fields(self._unread_files.pop()))
+        return path in self._named_paths
+
+
+def _iterate_fields(path: str) -> Iterator[str]:
+    """Yield the fields of a CSV, TSV, JSON or YAML file, and nothing for a binary one."""
+    if os.path.getsize(path) > MAX_SAMPLE_SHEET_BYTES:
+        return
+    try:
+        with open(path, encoding="utf-8-sig") as file:
+            for line in file:
+                yield from {field.strip() for pattern in _FIELD_PATTERNS for field in pattern.findall(line)}
+    except UnicodeDecodeError:
+        return
