@@ -6,6 +6,7 @@ python -m experiments.contention FIRST_SEED [--count N] [--trace]. See journal/p
 from math import inf
 from random import Random
 
+from forerun.placement.waiting import NEW
 from tests.simulation import __main__ as runner
 from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.faults import RandomFaults, find_largest_pair
@@ -14,6 +15,7 @@ from tests.simulation.violations import require
 from tests.simulation.worker import WorkerOptions
 
 MAX_DURATION_S = 20
+MAX_IDLE_S = 8
 BEHAVIORS = Behavior.SUCCEEDS, Behavior.HANGS_ON_CORRUPT_INPUT, Behavior.CRASHES_ON_CORRUPT_INPUT
 
 
@@ -31,6 +33,30 @@ def draw_job(rng, max_cpus):
         previous = task_ids
     partitions = rng.choice([None, [index % 2 for index in range(len(lines))]])
     return Job(lines, priority=rng.choice([-1, 0, 1]), partitions=partitions, hub_reach=rng.choice([3, 1000]))
+
+
+def iterate_wasted_workers(cluster):
+    """Yield the workers that run nothing and hold no capacity, although an execution waits that they could run."""
+    for scheduler in cluster.list_schedulers():
+        tables = scheduler.core.tables
+        for key in tables.executions.waiting.list_keys():
+            if key.stage == NEW:
+                continue  # It waits on purpose while a domain has a backlog of audits.
+            if any(attempt.awaits_result(key.role) for attempt in tables.executions.waiting.get_group(key)):
+                candidates = tables.selector.find_candidates(
+                    key.partition_key, key.size, key.excluded_domain, key.avoided
+                )
+                for name in [load.worker.name for load in candidates.list_loads()] if candidates else ():
+                    slots = cluster.nodes[name].slots
+                    if cluster.nodes[name].is_alive and not (slots._running or slots._grants._holds):
+                        yield name
+
+
+def check_idle_workers(cluster, idle_since):
+    now = cluster.loop.now
+    idle_since = {name: idle_since.get(name, now) for name in iterate_wasted_workers(cluster)}
+    require(now - min(idle_since.values(), default=now) < MAX_IDLE_S, "idle worker", "idle since {}", idle_since)
+    cluster.loop.call_later(0.37, check_idle_workers, cluster, idle_since)
 
 
 def run_seed(seed, is_tracing=False):
@@ -59,6 +85,7 @@ def run_seed(seed, is_tracing=False):
         faults.schedule_turnover(rng, interval_s)
     cluster.run_for(interval_s)
     cluster.run_for(max(faults.ends_at - cluster.loop.now, 0) + 0.001)
+    check_idle_workers(cluster, {})
     cluster.wait_for_jobs()
     for job in jobs:
         if job.record.state == "failed":  # Two damaged workers can fail a task.
