@@ -3,11 +3,13 @@
 python -m experiments.contention FIRST_SEED [--count N] [--trace]. See journal/promise-check-scheduler.md.
 """
 
+from itertools import product
 from math import inf
 from random import Random
 
 from forerun.placement.waiting import NEW
 from tests.simulation import __main__ as runner
+from tests.simulation import internals
 from tests.simulation.cluster import Cluster, ClusterOptions
 from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command
@@ -16,6 +18,7 @@ from tests.simulation.worker import WorkerOptions
 
 MAX_DURATION_S = 20
 MAX_IDLE_S = 8
+MAX_CUT_S = 12
 BEHAVIORS = Behavior.SUCCEEDS, Behavior.HANGS_ON_CORRUPT_INPUT, Behavior.CRASHES_ON_CORRUPT_INPUT
 
 
@@ -59,7 +62,19 @@ def check_idle_workers(cluster, idle_since):
     cluster.loop.call_later(0.37, check_idle_workers, cluster, idle_since)
 
 
+def replace_owner_without_some_workers(cluster, rng):
+    workers = rng.sample(list(cluster.worker_options), rng.randint(1, max(len(cluster.worker_options) - 2, 1)))
+    schedulers = rng.choice([cluster.scheduler_names, [rng.choice(cluster.scheduler_names)]])
+    cluster.network.cut_links([*product(workers, schedulers), *product(schedulers, workers)], rng.uniform(2, MAX_CUT_S))
+    cluster.restart_node(rng.choice(cluster.scheduler_names))
+
+
 def run_seed(seed, is_tracing=False):
+    with internals.reduce_limits(["MAX_DEMAND_COUNT"] * (seed % 3 == 0)):
+        return run_cluster(seed, is_tracing)
+
+
+def run_cluster(seed, is_tracing):
     rng = Random(seed)
     slot_counts, blob_count = rng.choice([[1], [2], [1, 2, 4]]), rng.choice([inf, inf, 3, 8])
     options = ClusterOptions(
@@ -83,6 +98,9 @@ def run_seed(seed, is_tracing=False):
     faults.schedule_faults(rng.choice([2, 8, 24]), interval_s)
     if rng.random() < 0.5:
         faults.schedule_turnover(rng, interval_s)
+    for _ in range(seed % 2 * 8):
+        cluster.loop.call_later(rng.uniform(0, 60), replace_owner_without_some_workers, cluster, rng)
+        faults.ends_at = max(faults.ends_at, 60 + MAX_CUT_S)
     cluster.run_for(interval_s)
     cluster.run_for(max(faults.ends_at - cluster.loop.now, 0) + 0.001)
     check_idle_workers(cluster, {})

@@ -117,7 +117,9 @@ def make_samples(count):
     return [*samples, make_synthetic("cohort", [each["id"] for each in samples], max_failed_inputs=count)]
 
 
-@pytest.mark.parametrize(("worker_count", "faulty_count", "sample_count"), [(4, 2, 1), (7, 5, 1), (14, 12, 8)])
+@pytest.mark.parametrize(
+    ("worker_count", "faulty_count", "sample_count"), [(4, 2, 1), (7, 5, 1), (14, 12, 1), (14, 12, 8)]
+)
 def test_sample_runs_on_the_few_hosts_that_have_its_library(worker_count, faulty_count, sample_count):
     cluster = start_cluster_without_library(worker_count, faulty_count)
 
