@@ -104,12 +104,17 @@ def test_drain_of_every_worker_loses_nothing(is_split, restarts_schedulers):
     assert sum_counter(job, "checkpointed_bytes") == 6 * BLOB_BYTES
 
 
-@pytest.mark.parametrize("fault", ["stores", "owner"])
+@pytest.mark.parametrize("fault", ["stores", "owner", "schedulers"])
 def test_drain_outlasts_an_outage(fault):
     cluster = start_cluster(scheduler_count=2)
     job = submit_waiting_join(cluster)
     if fault == "owner":
         cluster.kill_node(get_owner_name(job, "join"))
+        cluster.run_for(0.01)
+    elif fault == "schedulers":
+        for name in cluster.scheduler_names:
+            cluster.kill_node(name)
+            cluster.loop.call_later(5, cluster.start_node, name)
         cluster.run_for(0.01)
     else:
         cluster.sink.is_available = False

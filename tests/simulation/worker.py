@@ -126,11 +126,7 @@ class WorkerProcess(Process):
         while not self.slots.is_idle:
             yield DRAIN_POLL_INTERVAL_S
         self._handover.extend_deadline(self.loop.now)
-        while (
-            self.executor.pins
-            and self._endpoints
-            and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now)
-        ):
+        while self.executor.pins and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now):
             yield DRAIN_POLL_INTERVAL_S
         on_drained()
 

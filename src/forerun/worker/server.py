@@ -238,10 +238,8 @@ class WorkerServer:
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         self._handover.extend_deadline(time.monotonic())
-        while (
-            self._executor.list_job_keys()
-            and self._connections
-            and not self._handover.has_ended(self._slots.list_partition_keys(), time.monotonic())
+        while self._executor.list_job_keys() and not self._handover.has_ended(
+            self._slots.list_partition_keys(), time.monotonic()
         ):
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
 
