@@ -16,6 +16,7 @@ There have been four checks. The [first](#first-check) used random faults only, 
 results. The [second](#second-check) followed the rewrite of the scheduler and the sink, and began by reading the code.
 The [third](#third-check) covered reuse, omitted inputs, images, group exports and the new file handling of the workers.
 The [fourth](#fourth-check) covered early starts, probes, pins of large mounted files, inline limits and the batched fast paths.
+Grants, preemption, adoption and checkpoints have [a check of their own](promise-check-scheduler.md).
 
 ## Promises
 

@@ -95,9 +95,16 @@ def run_cluster(seed, is_tracing):
     interval_s, faults = rng.choice([10, 40]), RandomFaults(cluster)
     for job in jobs:
         cluster.loop.call_later(rng.uniform(0, 5), cluster.sink.submit_job, job)
-    faults.schedule_faults(rng.choice([2, 8, 24]), interval_s)
-    if rng.random() < 0.5:
-        faults.schedule_turnover(rng, interval_s)
+    if seed % 10 == 0:  # No worker fails, so no attempt may lose its output.
+        cluster.counts["faults"] += 4
+        for _ in range(4):
+            cluster.loop.call_later(
+                rng.uniform(0, interval_s), cluster.restart_node, rng.choice(cluster.scheduler_names)
+            )
+    else:
+        faults.schedule_faults(rng.choice([2, 8, 24]), interval_s)
+        if rng.random() < 0.5:
+            faults.schedule_turnover(rng, interval_s)
     for _ in range(seed % 2 * 8):
         cluster.loop.call_later(rng.uniform(0, 60), replace_owner_without_some_workers, cluster, rng)
         faults.ends_at = max(faults.ends_at, 60 + MAX_CUT_S)

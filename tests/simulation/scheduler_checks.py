@@ -41,7 +41,10 @@ class SchedulerChecker:
 
     def may_have_lost_blobs(self, name):
         if name in self._cluster.workers_with_full_disks:  # Its second copies may have been released.
-            return True
+            return any(map(self._is_damaged_or_absent, self._cluster.worker_options))
+        return self._is_damaged_or_absent(name)
+
+    def _is_damaged_or_absent(self, name):
         return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
 
     def has_seen_drain(self):

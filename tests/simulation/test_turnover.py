@@ -322,3 +322,23 @@ def test_job_runs_on_disks_that_the_inputs_of_a_task_without_workers_have_filled
     assert all(worker.get_disk_usage() > 0.8 for worker in cluster.list_workers())
     job = cluster.submit_job([make_step("a")])
     cluster.run_until(lambda: job.record.state == "succeeded")
+
+
+@pytest.mark.parametrize("audit_delay_ms", [0, 10_000], ids=["result in the inventory", "result after the inventory"])
+def test_failover_on_full_disks_releases_no_last_copy(audit_delay_ms):
+    """A worker still reports its result after its copy of the output was released."""
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.25)
+    lines = [make_step("slow", output_bytes=32, audit_delay_ms=30_000)]
+    lines += [make_step("a", ["slow"], audit_delay_ms=audit_delay_ms), make_step("b", ["a"], cpus=WIDE_CPUS)]
+    job = cluster.submit_job(lines)
+    worker, auditor = map(cluster.nodes.get, wait_for_dispatch(cluster, job["a"]))
+    auditor.get_disk_usage = lambda: 1
+    cluster.run_for(5)
+    cluster.restart_node("scheduler-0")
+    cluster.run_for(4 if audit_delay_ms else 0)
+    worker.get_disk_usage, auditor.get_disk_usage = auditor.get_disk_usage, worker.get_disk_usage
+    cluster.run_for(15)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    assert set(count_attempts(job).values()) == {1}
+    assert cluster.counts["recomputations"] == 0

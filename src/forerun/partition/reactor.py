@@ -130,9 +130,17 @@ class PartitionReactor:
     # Reports
 
     def accept_results(
-        self, site: Site, executions: Sequence[EndedExecution | None], results: list[Result], now: float
+        self,
+        site: Site,
+        executions: Sequence[EndedExecution | None],
+        results: list[Result],
+        now: float,
+        are_retained: bool = False,
     ) -> list[int]:
-        """Apply a worker's results, given the current execution of each. Returns the refused execution ids."""
+        """Apply a worker's results, given the current execution of each. Returns the refused execution ids.
+
+        are_retained says that they come from an inventory, and so do not show that the worker still holds their blobs.
+        """
         parts = self.parts
         valid_executions = parts.tools.remove_void_executions(site, executions, results)
         produced, outputs, compared, unrecorded = parts.attempts.record_results(
@@ -142,7 +150,7 @@ class PartitionReactor:
             outputs = list(map(self._name_output, produced, outputs))
         vertices = [attempt.vertex for attempt in produced]
         parts.outputs.store_outputs(vertices, outputs)
-        if has_file_sets or parts.outputs.has_blobs:
+        if (has_file_sets or parts.outputs.has_blobs) and not are_retained:
             self._add_pins(site.worker, executions, results)
         refused = []
         for execution, result in unrecorded:

@@ -47,11 +47,17 @@ class DiskPressure:
         return not (has_commits or any(self._tables.executions.by_worker.values()))
 
     def _list_unused_outputs(self, partition: Partition, load: WorkerLoad) -> Iterator[BlobOutput]:
-        """Yield the outputs that the worker has pinned and that none of its executions reads."""
+        """Yield the outputs that the worker has pinned and that none of its unreported executions reads or writes.
+
+        The report of such an execution would make the worker count as a holder again.
+        """
         reactor, replicas = partition
-        attempts = [each.attempt for each in self._tables.executions.list_running(load.worker.name)]
+        attempts = [each.attempt for each in self._tables.executions.by_worker.get(load.worker.name, {}).values()]
         used = {
-            blob for each in attempts if each.partition_key == reactor.key for blob in reactor.list_blob_inputs(each)
+            blob
+            for each in attempts
+            if each.partition_key == reactor.key
+            for blob in (*reactor.list_blob_inputs(each), reactor.parts.outputs.find_blob(each.vertex))
         }
         for task, digest in replicas.list_pins(load.worker.name):
             blob = reactor.parts.outputs.find_blob(reactor.parts.tasks.get_vertex(task))

@@ -9,7 +9,14 @@ from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.takeover import Takeover
 
 
-def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, report: Report, now: float) -> int:
+def apply_report(
+    tables: PlacementTables,
+    partition: Partition,
+    worker: Worker,
+    report: Report,
+    now: float,
+    is_inventory: bool = False,
+) -> int:
     """Returns the number of results and errors that were refused as superseded."""
     executions, reactor, name = tables.executions, partition.reactor, worker.name
     stale_count = 0
@@ -23,7 +30,7 @@ def apply_report(tables: PlacementTables, partition: Partition, worker: Worker, 
         sample, duration_s = ended[-1], report.results[-1].duration_s
         if sample and sample.role == AUDIT and duration_s and sample.attempt.duration_s:
             tables.speeds.record_durations(name, duration_s, sample.attempt.duration_s)
-        if refused := reactor.accept_results(worker.site, ended, report.results, now):
+        if refused := reactor.accept_results(worker.site, ended, report.results, now, is_inventory):
             tables.outbox.discard_executions(name, refused)
             stale_count = len(refused)
     for failure in report.failures:
@@ -83,7 +90,9 @@ def apply_inventory(
     for task, digest, is_complete in inventory.replicas:
         reactor.add_replica(task, digest, name, is_complete)
     reactor.count_executions(inventory.started_count, stale_count)
-    return stale_count + apply_report(tables, partition, worker, Report(reactor.key, results=results), now)
+    return stale_count + apply_report(
+        tables, partition, worker, Report(reactor.key, results=results), now, is_inventory=True
+    )
 
 
 def apply_takeover(tables: PlacementTables, takeover: Takeover, now: float) -> int:
