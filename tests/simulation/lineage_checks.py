@@ -41,6 +41,7 @@ class Progress:
         self.executions = {}  # ObservedExecution by role.
         self.digests = {}  # By role.
         self._contents = {}  # What the audit compares, by role.
+        self.primary_output = None
         self.tool_versions = []  # Of both roles.
 
     def accept_result(self, execution, result):
@@ -55,6 +56,8 @@ class Progress:
         self.executions[execution.role] = execution
         self.digests[execution.role] = compute_output_digest(output)
         self._contents[execution.role] = input_digest, output.files if isinstance(output, FileSet) else output
+        if execution.role == PRIMARY:
+            _, self.primary_output = self._contents[PRIMARY]
         return True
 
     def accept_reused(self, digest):
@@ -124,6 +127,12 @@ class ObservedAttempt:
     def primary_digests(self):
         """The outputs that its owners have accepted. They differ only if a duplicate of the primary was corrupt."""
         return {each.digests[PRIMARY] for each in self.progress.values() if PRIMARY in each.digests}
+
+    @property
+    def has_changed_output(self):
+        """Whether two owners have accepted different outputs, if only in a misreported size."""
+        outputs = [each.primary_output for each in self.progress.values() if each.primary_output is not None]
+        return any(each != outputs[0] for each in outputs)
 
     def check_tag(self, hubs, aliases):
         size = len(msgpack.encode(self.id) + msgpack.encode(hubs))
@@ -288,7 +297,7 @@ class LineageChecker:
                 self._check_failure(attempt.task)
             elif self._is_own(attempt.task):
                 is_root = self.get_progress(attempt).has_mismatch or attempt.has_error or self._is_lost(attempt)
-                is_root = is_root or any(len(parent.primary_digests) > 1 for parent in attempt.parents)
+                is_root = is_root or any(parent.has_changed_output for parent in attempt.parents)
                 is_root = is_root or has_other_version(self.get_progress(attempt).tool_versions, self.job.pins)
                 is_affected = is_root or not self._has_current_inputs(attempt)
                 require(
@@ -337,7 +346,7 @@ class LineageChecker:
         while self.dropped_remote_attempts:
             attempt = self.dropped_remote_attempts.pop()
             producer_epoch = self._probe.get_producer_epoch(attempt.task.partition)
-            is_obsolete = producer_epoch not in attempt.current_epochs or len(attempt.primary_digests) > 1
+            is_obsolete = producer_epoch not in attempt.current_epochs or attempt.has_changed_output
             require(is_obsolete, "needless rollback", "partition {} drops the live {}", self._claim.partition, attempt)
 
     def _check_failure(self, task):

@@ -362,3 +362,18 @@ def test_errors_from_before_the_repair_of_a_tool_do_not_omit_a_sample(partitions
         worker.executor.missing_versions = set()
 
     finish_job(cluster, job)
+
+
+def test_error_of_a_slow_qualified_host_counts_although_quicker_ones_end_the_attempt():
+    fast, slow, unqualified = make_workers(3)
+    cluster = start_cluster([fast, replace(slow, slowdown=3)], tick_interval_s=0.1)
+    bad = make_command("s1/call", ["s0/call"], Program(Behavior.ALWAYS_FAILS, duration_s=1))
+    lines = [make_command("s0/call", [], Program(duration_s=1)), bad]
+    job = cluster.submit_job([*lines, make_synthetic("cohort", ["s1/call"], max_failed_inputs=1)], speculation=False)
+    wait_for_dispatch(cluster, job["s0/call"])
+    cluster.add_worker(unqualified)
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures().keys() == {"s1/call"}
+    assert count_attempts(job)["s1/call"] == 3

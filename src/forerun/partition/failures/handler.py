@@ -184,7 +184,13 @@ class FailureHandler:
 
     def apply_held_errors(self, attempts: list[Attempt]) -> None:
         for attempt in attempts:
-            for error in self.held.take_due_errors(attempt):
+            errors = self.held.take_due_errors(attempt)
+            for _, role, site, failure, _ in errors:  # Each is evidence, even if an earlier one ends the attempt.
+                if attempt.awaits_result(role) and not self._is_speculative(attempt):
+                    is_qualified = site.domain in self._steps.get_step(attempt.vertex).verified_domains
+                    history = self._attempts.get_history(attempt.vertex)
+                    history.record_failed_domain(site.domain, not failure.is_inconclusive, is_qualified)
+            for error in errors:
                 if attempt.awaits_result(error.role):
                     self._apply_error(*error)
 
@@ -200,9 +206,6 @@ class FailureHandler:
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
-        if kind is ErrorKind.TASK_FAILED and not is_speculative:
-            is_qualified = site.domain in self._steps.get_step(vertex).verified_domains
-            history.record_failed_domain(site.domain, not failure.is_inconclusive, is_qualified)
         is_repeated = history.record_error(attempt.id, role, site, kind, was_speculative)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:
