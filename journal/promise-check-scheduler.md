@@ -3,7 +3,7 @@
 These mechanisms replaced most of placement and recovery after 903259a. The check began with the code and the manual, listed the
 windows in which a promise could break, and aimed faults at each. [promise-check.md](promise-check.md) describes the recorded runs.
 
-No run gave a wrong or lost result. Two faults stalled a job for ever, and six wasted work or misjudged a failure.
+No run gave a wrong or lost result. Two faults stalled a job for ever, six wasted work or misjudged a failure, and one kept a scheduler from stopping.
 
 ## Promises and windows
 
@@ -37,6 +37,7 @@ Each has a test that failed before its fix.
 | 6 | After a failover, a retained result made its worker count as the holder of an output that it had released. The last copy was then released as a second one. With small disks and no fault but restarts of schedulers, 41 of 200 runs lost an output; now none does. | Only an inventory's list of replicas says what the worker holds, and nothing is released from under an unreported execution. |
 | 7 | A draining worker without a connection exited at once. | It waits 60 s, as for any silent owner. So does a worker that gets SIGTERM after the schedulers of a running job have stopped. |
 | 8 | Two quick errors ended each attempt before the held error of a slow host was recorded. A bad sample used 12 attempts and was not omitted. | All due errors are recorded before any is applied. |
+| 9 | A scheduler got SIGTERM just as a peer closed its connection. Announcing its departure raised an error, and it restarted instead of exiting. | A message to a closed connection is dropped. |
 
 Reading found faults 2, 4 and 7. Fault 2 took three tries to reproduce, because the first full worker releases all its second copies.
 Only outputs from two different pairs of workers fill every disk.
@@ -74,7 +75,9 @@ All ran on one shared 32-core machine under heavy load.
 | `python -m tests.simulation 7100000 --count 1500` | 9c8c91c | 14,278 faults | No violation |
 | `python -m tests.simulation 7200000 --count 2000` | 40cdf95 | 19,195 faults | Fault 8 in 3 seeds; none after its fix |
 | `python -m experiments.contention`, 3,100 seeds between the fixes | | Over 600 preemptions and 20,000 adopted attempts | Fault 1. The checker also missed a misreported size as the cause of one rollback. |
-| `python -m experiments.promise_check`, seeds 501 to 503 | Before the last three fixes | 47 jobs, 52,564 commits, 39 replacements of every worker, 25 other faults | No violation |
+| `python -m experiments.promise_check`, seeds 501 to 503 | Before the fixes of faults 6 to 9 | 47 jobs, 52,564 commits, 39 replacements of every worker, 25 other faults | No violation |
+| The same, seeds 504 and 505 | 40cdf95 | 37 jobs, 114,129 commits, 19 replacements, 31 other faults | Fault 9 |
+| The same, seed 506 | 743c6da | 18 jobs, 69,505 commits, 5 replacements, 11 other faults | No violation |
 | `benchmarks/run.py mixed --output-bytes 8192 --schedulers 4 --turnover drain --seed 77`, sleeping tasks | 254ed68 | Six drains of every worker | 182 s, a correct ledger, nothing recomputed |
 
 ## Left

@@ -218,8 +218,9 @@ class SchedulerServer:
         return worker in self._workers.by_name and self._workers.by_name[worker].is_sending
 
     def send_to_peer(self, scheduler: str, messages: Sequence[PeerMessage]) -> None:
-        for frame in split_frames(messages):
-            self._peers.by_name[scheduler].send(frame)
+        if connection := self._peers.by_name.get(scheduler):  # A stopping core is not told of closed connections.
+            for frame in split_frames(messages):
+                connection.send(frame)
 
     def claim_partition(self, expected: Claim) -> None:
         self._tasks.create_task(self._claim_partition(expected))

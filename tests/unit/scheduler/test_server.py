@@ -10,6 +10,7 @@ from forerun.cluster.local import LocalCluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.readiness import wait_for_schedulers
 from forerun.config import NodeConfig, load_cluster_config
+from forerun.messages.peer import Leaving
 from forerun.net.tls import Role
 from forerun.scheduler import server
 from forerun.scheduler.core import Scheduler
@@ -66,3 +67,17 @@ def test_two_workers_with_one_name_are_reported(cluster, caplog):
 
     uvloop.run(wait_for_warnings())
     assert {record.levelname for record in caplog.records} == {"WARNING"}
+
+
+def test_scheduler_stops_although_a_peer_has_closed_since_its_last_event(cluster, monkeypatch):
+    def announce_once(scheduler):
+        monkeypatch.setattr(Scheduler, "announce_departure", lambda _: None)
+        scheduler.effects.send_to_peer("scheduler-1", [Leaving(1)])
+
+    async def stop_nodes():
+        async with run_nodes(cluster, ["a", "b"]):
+            await wait_for_schedulers(load_cluster_config(cluster.directory), 2, lambda reason: None)
+
+    monkeypatch.setattr(Scheduler, "announce_departure", announce_once)
+    monkeypatch.setattr(server.logger, "critical", lambda message, **_: pytest.fail(message))
+    uvloop.run(stop_nodes())
