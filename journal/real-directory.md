@@ -77,15 +77,28 @@ Three alternating runs on a dedicated 32-core machine. The first run of 903259a 
 | Slot time per command beyond bash, ms | 3.9, 3.9, 3.6 | 2.4, 2.3, 2.7 |
 | `run.py lab --samples 160 --seed 3 --workers 24 --slots 1`, s | 89.2, 82.2, 83.0 | 95.5, 97.3, 95.5 |
 
-The loss is not explained. 7132b1f also has new grants, launch order, tool pins and measurements of slow workers. On 4 workers, side by
+7132b1f also has new grants, launch order, tool pins and measurements of slow workers. On 4 workers, side by
 side under load, 0e83d98 took 103.2 s and its parent, without the new staging, 102.2 s. That does not clear the staging, because 24
 workers load their one disk far more.
 
 One suspect is the number of directories. An execution of `lab` now creates and deletes about 11 instead of 4, and 4 of them are the
 overlay's own. This machine's ext4 has `discard` and no journal, so freeing each directory's block waits for the disk. In a run on 10
 workers, that was 932 of about 1,080 samples of processes in uninterruptible sleep. Those supervisors had already reported; only 16
-samples were of one that waited for a directory's lock. The next step is to compare the two commits with 24 workers, on this
-filesystem and on one without `discard`.
+samples were of one that waited for a directory's lock.
+
+Single runs at f479ffa on the dedicated machine then placed the loss in the filesystem:
+
+| | Time | Workers' CPU | Written | Discards |
+| --- | --- | --- | --- | --- |
+| 49122b2, which behaves as 903259a | 88.1 s | 305 s | 14 GB | 116,000 |
+| f479ffa | 97.9 s | 342 s | 28 GB | 233,000 |
+| The same with the cluster on a tmpfs | 81.3 s | 228 s | | |
+| The same on ext4, without spreading directories over block groups | 97.9 s | 448 s | 28 GB | 234,000 |
+
+So neither grants, the launch order nor pins cost the time. On ext4 the rate equals the tmpfs's except in two or three stalls of 3 to 12 s,
+in which all 24 workers slow down together. The guess, not yet traced, is that they wait for one of the filesystem's locks while its holder
+waits behind writeback. Mounting an overlay and moving an output both take the one rename lock. Fewer directories per execution, or
+reusing them as 903259a did, is the next design to try.
 
 ## Interrupted calls
 

@@ -1,0 +1,113 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed.
+
+## Method and measurements
+
+- [Prior art: what the design takes and what it rejects](prior-art.md)
+- [The baseline](baseline.md)
+- [The roofline, and the way to it](roofline.md)
+- [Peers: a fair comparison with Ray and Dask](peers.md)
+- [Looking for cliffs](cliffs.md)
+- [The soak run](soak.md)
+
+## Speculation and rollback
+
+- [Tags: what travels with an output](tags.md)
+- [Where the exact record lives](lineage-records.md)
+- [Containing a rollback](rollback.md)
+- [Speculation policy](speculation-policy.md)
+- [Launch order for unequal steps](launch-order.md)
+- [The table of step costs](step-costs.md)
+- [Quarantine and stragglers](quarantine.md)
+- [Telling a machine's fault from a task's](machine-faults.md)
+- [Omitting failed inputs](omissions.md)
+- [Tools that write dates](unreproducible-steps.md)
+
+## Schedulers and placement
+
+- [One owner for each piece of scheduler state](scheduler-state.md)
+- [Partitioning a job and choosing its hubs](partitioning.md)
+- [Edges between partitions](crossing-edges.md)
+- [Work that survives faults](adoption.md)
+- [Workers grant their capacity](slot-grants.md)
+- [Sharing workers among schedulers](worker-sharing.md)
+- [When an audit may stop a speculative execution](preemption.md)
+- [Slow machines](slow-machines.md)
+- [Placement for files](locality.md)
+- [Starting a job before its acknowledgement](early-start.md)
+- [Transport: TLS for small frames](transport.md)
+
+## Files on workers
+
+- [Keeping progress when workers leave](checkpoints.md)
+- [How long to wait for absent holders](absent-holders.md)
+- [A worker cache that survives restarts](worker-cache.md)
+- [Files on a worker](worker-files.md)
+- [Outputs just above the inline limit](small-outputs.md)
+- [Blob transfer](blob-transfer.md)
+- [Spreading a large blob](broadcast.md)
+- [The worker's disk budget](disk-budget.md)
+- [Disk as a scheduled resource](disk-pressure.md)
+
+## Commands
+
+- [A real directory for each command](real-directory.md)
+- [Times as in a plain run](input-times.md)
+- [One table of pins per job](tool-pins.md)
+- [Unpacking images](images.md)
+- [A fingerprint of the host's programs](host-programs.md)
+- [Mount fingerprints](mount-fingerprints.md)
+- [Confining and killing commands](command-confinement.md)
+- [Waiting for a command's processes](command-processes.md)
+- [Staging files like a plain directory](command-staging.md)
+- [Intercepting a command's system calls](command-interception.md)
+- [The modification times of staged files](command-timestamps.md)
+- [Where a short command's CPU time goes](sandbox-cpu.md)
+- [A slot only executes](slot-pipeline.md)
+- [A one-slot worker's cost per execution](worker-overhead.md)
+- [One worker on a large machine](large-worker.md)
+- [Inputs for a debugging shell](debug-shell.md)
+
+## The sink
+
+- [Commit batching](commit-batching.md)
+- [The commit path and garbage collection](commit-and-collection.md)
+- [Publication and overload](publication.md)
+- [Packs, groups and their index](blob-packs.md)
+- [Each store keeps its own copy of the records](record-copies.md)
+- [Cold starts with generations](cold-start.md)
+- [Starting etcd on disks that may be old or empty](etcd-start-up.md)
+- [Forked histories, empty majorities and stalled disks](forked-histories.md)
+- [Stores on full disks](full-disks.md)
+- [Restoring into a cluster that holds jobs](restore.md)
+- [Slow links](slow-links.md)
+- [Certificate renewal](certificate-renewal.md)
+- [Idle stores with many jobs](idle-stores.md)
+
+## Jobs and clients
+
+- [Compiling 2M tasks in Python](job-compiler.md)
+- [Assigning steps](steps.md)
+- [External files: directory manifests and the upload](external-files.md)
+- [Where the builder stages external files](builder-files.md)
+- [Reading sample sheets](sample-sheets.md)
+- [WDL as a series of jobs](wdl.md)
+- [Reusing the results of earlier jobs](reuse.md)
+- [Provenance in the ledger, and the export of one sample](provenance.md)
+- [Exporting results: ledger format, order, resumption and speed](result-export.md)
+- [Client behaviour: waiting, progress, and what `run` keeps](client-behaviour.md)
+- [Local launcher: no lost process and no wrong signal](local-launcher.md)
+- [The dashboard](dashboard.md)
+- [A job's history](job-history.md)
+- [The time left](time-left.md)
+
+## Testing
+
+- [A deterministic simulator for the state machines](simulator.md)
+- [Fault tests on real processes](fault-testing.md)
+- [The differential test](differential-test.md)
+- [The independent promise check](promise-check.md)
+- [Independent check of the sink](promise-check-sink.md)
+- [Independent check of command tasks](promise-check-commands.md)
+- [The promise check of grants, preemption, adoption and checkpoints](promise-check-scheduler.md)
