@@ -76,7 +76,9 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
         assignments = await scheduler.watch_assignments(0)
         assert (assignments.worker_records, assignments.resumable_keys) == ({"a": b"3", "c": b""}, [])
         await cluster.restart_stores(*cluster.stores)
-        assert await scheduler.watch_assignments(0) == assignments
+        restarted = await scheduler.watch_assignments(0)
+        assert restarted.generation >= assignments.generation  # A cold start begins another.
+        assert replace(restarted, generation=assignments.generation) == assignments
 
 
 @run_async
