@@ -98,3 +98,19 @@ The workers are no limit: each sends 1.3 GB. A store pulls in its one process, a
 
 They need not. With every sample at the end of refinement, recomputing all 0.8 TB takes 40,000 x 14.4 / 600 s, or 16 minutes. Outputs go in order of work per byte, so the
 expensive ones are saved first. Pulling in the stores' fetcher processes would raise the rate, if a pipeline has both large and expensive outputs.
+
+## Under a real Slurm
+
+`python -m benchmarks.slurm --workers 3 --slots 2 --samples 50` submits the manual's recipe to Debian's Slurm 22.05 with a time limit of
+two minutes. All three array tasks drained once, and Slurm recorded them as completed. One run each, on a loaded machine:
+
+| | Time | Recomputed, of 2,533 | Checkpointed |
+| --- | --- | --- | --- |
+| Before checkpoints | 159.7 s | 1,981 | |
+| 484def2 | 121.2 s | 0 | 99 MB |
+
+## A regression that was not one
+
+At 40cdf95, `mixed` with workers killed in turn took 158 to 194 s on 8-core VMs, against 129 to 137 s at 92dfff6. Six commits with three
+seeds each, on 18 such VMs, showed no step: 92dfff6 itself took 142 to 198 s. The time followed the schedulers' CPU time for the same
+work, from 122 s at 166 CPU-seconds to 204 s at 364. With the whole cluster on 8 cores, this benchmark measures the VM.

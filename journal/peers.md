@@ -101,6 +101,12 @@ With `--seed 3`, ray-actors took 164.0 s in one run at a load average of about 4
 another peer that waits for audits could gain about 5%. HyperQueue 0.27 installs from PyPI, but for that reason got no driver.
 ray-tasks took 268 s while the load average rose to 195, which says nothing about Ray.
 
+## Unequal machines
+
+For `mixed`, one threaded Ray actor stands for each machine, and the coordinator packs `cpus` and `memory_mb` as the model does
+(`benchmarks/peers/packing.py`). Ray's own scheduler with 26 nodes was not tried, because the actor form had won every other case. It took
+190.8 to 195.9 s against 185 s for ideal waiting, so a better peer could gain about 5%.
+
 ## Open doubts
 
 - The design study reached 2,061-2,365 tasks/s with Ray tasks (12 workers, four submitter actors) and 1,203-1,238 with Dask tasks. A
