@@ -34,8 +34,9 @@ EXPECTED_JOBS = [
 def released_stores(tmp_path):
     """Unpacks the archive into tmp_path. By default the stores then get other ports than its etcd members had."""
     with tarfile.open(Path(__file__).with_name("fixtures") / "released-stores.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
         for member in archive:
-            archive.extract(member, tmp_path / "data" if member.name.startswith("store-") else tmp_path, filter="data")
+            archive.extract(member, tmp_path / "data" if member.name.startswith("store-") else tmp_path)
 
 
 @pytest.fixture(params=["new ports", "unchanged ports"])

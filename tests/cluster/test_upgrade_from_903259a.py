@@ -27,7 +27,8 @@ REPORT_FIELDS += [f"{name}_count" for name in ("task", "committed", "failed", "b
 
 def extract_archive(directory):
     with tarfile.open(Path(__file__).with_name("fixtures") / "903259a-stores.tar.xz") as archive:
-        archive.extractall(directory, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Absent before Python 3.11.4.
+        archive.extractall(directory)
 
 
 def project_fields(actual, expected):
