@@ -50,3 +50,18 @@ partition had written its last log entry, so the recomputations were not counted
 
 Asking the workers whether any scheduler uses them would only narrow the window. Instead, eviction first moves outputs to the stores, which
 loses nothing, and never deletes the last copy of an exported output. A settled partition appends an entry when its counters change.
+
+## On separate machines
+
+`lab --samples 400 --seed 32` on 60 one-core VMs at be67c78, with the fault about 55 s into a night of about 104 s. One run each, and both
+ledgers were correct.
+
+| Fault | Time | Recomputed | At 903259a |
+| --- | --- | --- | --- |
+| Half of the workers cut off for 40 s | 130 s | 260 | 2,397 |
+| Power loss on every node, with workers returning over 30 s | 164 s | 10,417 of 10,484 committed | 8,812 of 8,543 |
+
+The power cut is not improved, although its simulation is. We had blamed the waiting, but the bytes were gone: a worker flushes only the
+outputs of executions that took 5 s, and the one whose log we read was deleting corrupt blobs after its return. Every
+output in a chain of short tasks is recent, so the whole chain is lost however long the night has run. The flush must follow the cost of
+recomputing from durable ancestors, as checkpoints do, and the simulator must lose unflushed outputs. Neither is built.
