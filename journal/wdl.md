@@ -51,8 +51,8 @@ Names are evaluated on first use, so nothing is sorted, and an unknown that noth
 
 - The test workflow `dynamic.wdl` was expected to take three jobs, and takes four. It reads a file inside a scatter of unknown length, so
   the first expansion never sees that read. Files within the inline limit do not have this cost.
-- The garbage collector was suspected in the expansion. Disabling it gave 15.2 s against 15.9 s for 30,000 calls on a loaded machine, so
-  it stays on. Over half of the time is in miniwdl's evaluation.
+- The garbage collector first seemed harmless in the expansion: 15.2 s without it against 15.9 s for 30,000 calls, on a loaded machine. On
+  an idle one, 20,000 calls took 9.5 s against 11.8 s, so it is now paused.
 
 ## Checks
 
