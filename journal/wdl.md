@@ -52,7 +52,8 @@ Names are evaluated on first use, so nothing is sorted, and an unknown that noth
 - The test workflow `dynamic.wdl` was expected to take three jobs, and takes four. It reads a file inside a scatter of unknown length, so
   the first expansion never sees that read. Files within the inline limit do not have this cost.
 - The garbage collector first seemed harmless in the expansion: 15.2 s without it against 15.9 s for 30,000 calls, on a loaded machine. On
-  an idle one, 20,000 calls took 9.5 s against 11.8 s, so it is now paused.
+  an idle one, 20,000 calls took 9.5 s against 11.8 s, so d75361e paused it. Three alternating runs of 100,000 calls on a dedicated
+  machine then gave 63.9, 67.0 and over 70 s, against 61.4 to 67.7 s with it. The pause is reverted.
 
 ## Checks
 

@@ -4,10 +4,8 @@ An expansion sees the results of the latest job alone. So when the series ends, 
 job comes from a result that this job committed, whether it was reused or executed again.
 """
 
-import gc
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from hashlib import sha256
 from itertools import chain
 
@@ -57,8 +55,7 @@ class JobSeries:
     def _expand_workflow(self, results: JobResults) -> None:
         invocation = self._invocation
         files = RunFiles(self._directory.path / "files", invocation.host_paths, results)
-        with _pause_garbage_collection():
-            self.expansion = Expansion(invocation.target, invocation.inputs, files, self._options, self._labels)
+        self.expansion = Expansion(invocation.target, invocation.inputs, files, self._options, self._labels)
         outputs = chain(files.unavailable_outputs, *map(iterate_outputs, self.expansion.outputs.values()))
         self._publications.add_outputs(output for output in outputs if not files.is_published(output))
 
@@ -93,18 +90,6 @@ class JobSeries:
                     f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
                     "commands that depend on its values keep changing; make its output reproducible"
                 )
-
-
-@contextmanager
-def _pause_garbage_collection() -> Iterator[None]:
-    """Nearly all of an expansion's cycles stay alive until it ends, so a collection would only traverse them."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()
 
 
 def _has_job(client: Client, job_id: str) -> bool:
