@@ -1,7 +1,7 @@
 """Measure one worker's executor, without a scheduler. Run from the repository root.
 
 python -m benchmarks.executor inputs    # per execution: a 100 MB input, and chains of 16 KiB outputs
-python -m benchmarks.executor restart   # a restart with 50,000 pinned outputs
+python -m benchmarks.executor restart   # a restart with 50,000 held outputs
 python -m benchmarks.executor mounts    # fingerprints of 100,000 small files and of a sparse terabyte
 python -m benchmarks.executor slot      # commands like those of `lab` back to back, on one slot and one core
 """

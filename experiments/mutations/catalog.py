@@ -120,7 +120,7 @@ MUTATIONS = {
         "partition/takeover/adoption", "self._instructions.request_executions(attempts, role)", "pass"
     ),
     "ignore-logged-launches": edit_source("partition/takeover/adoption", "self._add_pending(candidates)", "pass"),
-    "ignore-inventoried-pins": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
+    "ignore-inventoried-holds": edit_source("scheduler/reports", "in inventory.replicas:", "in ():"),
     "never-discard-results": edit_source("partition/commit/pipeline", "self._instructions.discard_results(", "len("),
     "trust-recomputed-sizes": edit_source(
         "partition/state/outputs", "return not isinstance(output, FileSet) or", "return True or"

@@ -60,10 +60,10 @@ class TaskWithoutAncestors(jobs.Task):
         super().__init__(*arguments, inputs=[], **options)
 
 
-def release_pins(executor, keys):
+def release_holds(executor, keys):
     """Keeps released blobs, as a real worker with free space does."""
     for key in keys:
-        executor.pins.pop(key, None)
+        executor.holds.pop(key, None)
 
 
 class Links:
@@ -101,7 +101,7 @@ def add_third_copies(cluster, committed):
                 if 0 < len(holders) < 3 and (others := [name for name in targets if name not in holders]):
                     target = cluster.loop.rng.choice(others)
                     files = replace(blob.decode_files(), sources=replicas.list_sources(blob.task, blob.digest))
-                    replicas.add_pin(blob.task, blob.digest, target, is_complete=False)
+                    replicas.add_hold(blob.task, blob.digest, target, is_complete=False)
                     core.tables.outbox.define_partition(target, reactor.get_definition())
                     core.tables.outbox.queue_message(target, Replicate(key, [blob.task], [files]))
                     byte_count += blob.size
@@ -133,7 +133,7 @@ def run_night(arguments, variant, mode, seed):
             (sink, "check_append", skip_call),
             (sink, "check_outcome", skip_call),
             (jobs, "Task", TaskWithoutAncestors),
-            (Executor, "release_pins", release_pins),
+            (Executor, "release_holds", release_holds),
             (Executor, "hold_inputs", links.delay_routine(Executor.hold_inputs, lambda each: each.inputs)),
             (Executor, "replicate_outputs", links.delay_routine(Executor.replicate_outputs, lambda each: each.outputs)),
             (RedoCosts, "record_commits", observe_commits),

@@ -9,7 +9,7 @@ import pytest
 from forerun import Client, File, InvalidInputError, Job
 from forerun.config import load_cluster_config
 from forerun.net.tls import Role
-from forerun.worker.cache.pin_log import PinLog
+from forerun.worker.cache.hold_log import HoldLog
 from forerun.worker.synthetic.outputs import compute_output
 from tests.harness.support import TIMEOUT_S, run_forerun, wait_until
 from tests.unit.executor.harness import count_processes, create_sleep_command
@@ -56,13 +56,13 @@ def wait_for_commit(client, job_id, task_id):
 
 
 def list_worker_files(cluster):
-    """Return the names of the workers' files, apart from blobs that no pin protects from eviction."""
+    """Return the names of the workers' files, apart from blobs that no hold protects from eviction."""
     nodes, config = cluster.list_nodes("worker"), load_cluster_config(cluster.directory, Role.WORKER)
-    logs = [PinLog(node.data_dir / "executor" / "pins.log", config.cluster_id) for node in nodes]
-    pins = {(log, record.key): record.blobs for log in logs for record in log.read_records()}
-    pinned = {digest.hex() for blobs in pins.values() for digest in blobs}
+    logs = [HoldLog(node.data_dir / "executor" / "pins.log", config.cluster_id) for node in nodes]
+    holds = {(log, entry.key): entry.blobs for log in logs for entry in log.read_entries()}
+    held = {digest.hex() for blobs in holds.values() for digest in blobs}
     names = {name for node in nodes for _, _, names in os.walk(node.data_dir) for name in names} - {"node.lock"}
-    return {name for name in names if name in pinned or len(name) != 64}
+    return {name for name in names if name in held or len(name) != 64}
 
 
 def test_commands_and_synthetic_tasks_consume_each_other(client, job):

@@ -94,7 +94,7 @@ class Cluster:
             address = previous.hello.blob_address if previous and reuse_address else f"{name}:{len(self._blob_servers)}"
             worker = WorkerProcess(self, name, self.worker_options[name], address)
             if previous and keeps_cache:
-                worker.executor.pins, worker.executor.blobs = previous.executor.pins, previous.executor.blobs
+                worker.executor.holds, worker.executor.blobs = previous.executor.holds, previous.executor.blobs
             elif previous:
                 self.workers_with_lost_blobs.add(name)
             self.nodes[name] = self._blob_servers[address] = worker
@@ -182,10 +182,10 @@ class Cluster:
             yield scheduler.name, internals.find_scheduler_leaks(scheduler.core, live_workers)
         for worker in self.list_workers():
             yield worker.name, internals.find_worker_leaks(worker.slots, worker.hello)
-            yield f"pins of {worker.name}", [pin for pin in worker.executor.pins if not self._awaits_retry(pin)]
+            yield f"holds of {worker.name}", [hold for hold in worker.executor.holds if not self._awaits_retry(hold)]
 
-    def _awaits_retry(self, pin):
+    def _awaits_retry(self, hold):
         """A failed job's outputs stay for its retry. Those of its uncommitted tasks go unless a fault intervenes."""
-        if (job := self.sink.jobs.get(pin[0])) is None:
+        if (job := self.sink.jobs.get(hold[0])) is None:
             return False
-        return job.record.state != "succeeded" and (job.tasks[pin[2]].committed_attempt or self.counts["faults"])
+        return job.record.state != "succeeded" and (job.tasks[hold[2]].committed_attempt or self.counts["faults"])

@@ -23,11 +23,11 @@ def list_input_blobs(request):
 
 
 class Executor:
-    """Keeps a blob for exactly as long as a pin or a running execution refers to it."""
+    """Keeps a blob for exactly as long as a hold or a running execution refers to it."""
 
     def __init__(self, cluster, worker_name, address):
         self.blobs = set()
-        self.pins = {}  # (job key, partition, task index, output digest) -> blob digests
+        self.holds = {}  # (job key, partition, task index, output digest) -> blob digests
         self.is_disk_full = False
         self.is_unreachable = False  # Its blob port.
         self.reaches_stores = True  # Otherwise it cannot read checkpoints.
@@ -42,22 +42,22 @@ class Executor:
         self._address = address
         self._held_inputs = []  # The digests that each running execution reads.
 
-    def release_pins(self, keys):
+    def release_holds(self, keys):
         for key in keys:
-            self.pins.pop(key, None)
-        self.blobs &= set().union(*self.pins.values(), *self._held_inputs)
+            self.holds.pop(key, None)
+        self.blobs &= set().union(*self.holds.values(), *self._held_inputs)
 
-    def pin_output(self, job_key, partition, task, output):
+    def hold_output(self, job_key, partition, task, output):
         if digests := list_blobs(output):
-            self.pins[job_key, partition, task, compute_output_digest(output)] = set(digests)
+            self.holds[job_key, partition, task, compute_output_digest(output)] = set(digests)
 
     def list_replicas(self, key):
-        return [(*pin[2:], digests <= self.blobs) for pin, digests in self.pins.items() if pin[:2] == key]
+        return [(*hold[2:], digests <= self.blobs) for hold, digests in self.holds.items() if hold[:2] == key]
 
     def replicate_outputs(self, request):
         """A routine that returns Replicated.replicas."""
         for task, output in zip(request.tasks, request.outputs, strict=True):
-            self.pin_output(*request.partition_key, task, output)
+            self.hold_output(*request.partition_key, task, output)
         yield 2 * self._cluster.network.draw_delay()
         try:
             self._fetch_inputs(request.partition_key.job_key, request.outputs)
@@ -69,7 +69,7 @@ class Executor:
     def hold_inputs(self, request):
         """A routine that may raise ExecutionError. release_inputs must follow its first step."""
         for input_task, value in zip(request.input_tasks, request.inputs, strict=False):
-            self.pin_output(request.job_key, request.partition, input_task, value)
+            self.hold_output(request.job_key, request.partition, input_task, value)
         self._held_inputs.append(input_blobs := list_input_blobs(request))
         if not self.blobs.issuperset(input_blobs):
             yield 2 * self._cluster.network.draw_delay()
@@ -77,7 +77,7 @@ class Executor:
 
     def release_inputs(self, request):
         self._held_inputs.remove(list_input_blobs(request))
-        self.release_pins([])
+        self.release_holds([])
 
     def run_request(self, request, role, slowdown):
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
@@ -117,7 +117,7 @@ class Executor:
         output = task.program.compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)
-            self.pin_output(request.job_key, request.partition, request.task, output)
+            self.hold_output(request.job_key, request.partition, request.task, output)
             output = replace(output, sources=[self._address])
         if self.misreports_files and isinstance(output, FileSet):
             output = self._misreport_files(output)

@@ -184,4 +184,7 @@ def _find_partition_leaks(cluster):
                     yield f"partition {key}", internals.find_partition_leaks(lineage.partition)
         for worker in cluster.list_workers():
             yield f"results of job {job_key} on {worker.name}", internals.list_retained_results(worker.slots, job_key)
-            yield f"pins of job {job_key} on {worker.name}", [key for key in worker.executor.pins if key[0] == job_key]
+            yield (
+                f"holds of job {job_key} on {worker.name}",
+                [key for key in worker.executor.holds if key[0] == job_key],
+            )

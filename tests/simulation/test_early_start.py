@@ -61,7 +61,7 @@ def test_an_abandoned_submission_leaves_nothing(compile_s):
     cluster = start_cluster()
     start_sources(cluster, make_job(SOURCES["command"]), "night", compile_s)
     cluster.run_for(compile_s)
-    assert count_running_executions(cluster) + sum(len(each.executor.pins) for each in cluster.list_workers()) == 2
+    assert count_running_executions(cluster) + sum(len(each.executor.holds) for each in cluster.list_workers()) == 2
     cluster.run_for(LEASE_S)
     assert not count_running_executions(cluster) and not any(each.executor.blobs for each in cluster.list_workers())
     cluster.finish_jobs()

@@ -113,7 +113,7 @@ class WorkerProcess(Process):
         """Asks the schedulers in turn and not at random, so that the time to reach a live one is bounded."""
         for query_index in count():
             yield JOB_QUERY_INTERVAL_S
-            job_keys = sorted({key[0] for key in self.executor.pins} | self.slots.list_job_keys())
+            job_keys = sorted({key[0] for key in self.executor.holds} | self.slots.list_job_keys())
             if job_keys and self._endpoints:
                 list(self._endpoints.values())[query_index % len(self._endpoints)].send_frame([RetainedJobs(job_keys)])
 
@@ -126,7 +126,7 @@ class WorkerProcess(Process):
         while not self.slots.is_idle:
             yield DRAIN_POLL_INTERVAL_S
         self._handover.extend_deadline(self.loop.now)
-        while self.executor.pins and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now):
+        while self.executor.holds and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now):
             yield DRAIN_POLL_INTERVAL_S
         on_drained()
 
@@ -193,8 +193,8 @@ class WorkerProcess(Process):
         self._release_inputs(execution)
         return True
 
-    def pin_output(self, key, task, output):
-        self.executor.pin_output(*key, task, output)
+    def hold_output(self, key, task, output):
+        self.executor.hold_output(*key, task, output)
 
     def list_replicas(self, key):
         return self.executor.list_replicas(key)
@@ -213,9 +213,9 @@ class WorkerProcess(Process):
     def handle_cache_message(self, scheduler, message):
         match message:
             case Release(key, replicas):
-                self.executor.release_pins([(*key, *replica) for replica in replicas])
+                self.executor.release_holds([(*key, *replica) for replica in replicas])
             case EndedJobs(job_keys):
-                self.executor.release_pins([key for key in self.executor.pins if key[0] in job_keys])
+                self.executor.release_holds([key for key in self.executor.holds if key[0] in job_keys])
             case DrainProgress():
                 self._handover.record_progress(scheduler, message, self.loop.now)
             case GetToolVersions(job_key, tools):

@@ -225,14 +225,14 @@ class Discard(Message):
 
 
 class Release(Message):
-    """Unpins outputs."""
+    """Releases outputs."""
 
     partition_key: PartitionKey
     replicas: list[tuple[int, bytes]]  # (task index, output digest)
 
 
 class Replicate(Message):
-    """Asks the worker to fetch and pin outputs, without using a slot. Answered by Replicated."""
+    """Asks the worker to fetch and hold outputs, without using a slot. Answered by Replicated."""
 
     partition_key: PartitionKey
     tasks: list[int]
@@ -291,7 +291,7 @@ class Result(Struct, array_like=True, gc=False):
 
 
 def list_replicas(results: Iterable[Result]) -> list[tuple[int, bytes]]:
-    """Return the (task index, output digest) under which the worker has pinned each result that has files."""
+    """Return the (task index, output digest) under which the worker holds each result that has files."""
     return [
         (each.attempt_id & TASK_MASK, compute_output_digest(each.output))
         for each in results

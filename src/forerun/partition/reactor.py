@@ -151,7 +151,7 @@ class PartitionReactor:
         vertices = [attempt.vertex for attempt in produced]
         parts.outputs.store_outputs(vertices, outputs)
         if (has_file_sets or parts.outputs.has_blobs) and not are_retained:
-            self._add_pins(site.worker, executions, results)
+            self._add_holds(site.worker, executions, results)
         refused = []
         for execution, result in unrecorded:
             if execution and execution.role > AUDIT:
@@ -172,7 +172,7 @@ class PartitionReactor:
             parts.failures.apply_held_errors([each.attempt for each in executions if each])
         return refused
 
-    def _add_pins(self, worker: str, executions: Sequence[EndedExecution | None], results: list[Result]) -> None:
+    def _add_holds(self, worker: str, executions: Sequence[EndedExecution | None], results: list[Result]) -> None:
         """Record the blobs that worker has written and read."""
         for execution, result in zip(executions, results, strict=True):
             output = result.output
@@ -180,7 +180,7 @@ class PartitionReactor:
                 self.add_replica(result.attempt_id & TASK_MASK, compute_output_digest(output), worker, True)
             for blob in self.list_blob_inputs(execution.attempt) if execution else ():
                 task, digest, _ = blob.unpack_fields()
-                self.parts.replicas.add_pin(task, digest, worker, is_complete=True)
+                self.parts.replicas.add_hold(task, digest, worker, is_complete=True)
 
     def _name_output(self, attempt: Attempt, output: Output) -> Output:
         """Return output with every field that the audit does not compare taken from the job."""
@@ -302,12 +302,12 @@ class PartitionReactor:
         return COMMITTED if tasks.states[vertex] == COMMITTED else SUPERSEDED
 
     def add_replica(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
-        """Record a pin, even that of a refused result, and release it at once if nothing can need it."""
+        """Record a hold, even that of a refused result, and release it at once if nothing can need it."""
         tasks = self.parts.tasks
         if tasks.has_task(task):
-            self.parts.replicas.add_pin(task, digest, worker, is_complete)
+            self.parts.replicas.add_hold(task, digest, worker, is_complete)
             if not self.parts.outputs.reference_counts[tasks.get_vertex(task)]:
-                self.parts.replicas.release_pins([task])
+                self.parts.replicas.release_holds([task])
 
     # Other partitions and the sink
 

@@ -39,7 +39,7 @@ class DiskPressure:
                 evicted = [blob for blob in unused if _count_copies(partition, blob) >= min_holder_count]
                 if not evicted and is_stalled and load.is_disk_full:
                     evicted = _spill_outputs(partition, _select_needed_last(partition, unused))
-                partition.replicas.release_worker_pins(load.worker.name, evicted)
+                partition.replicas.release_worker_holds(load.worker.name, evicted)
 
     def is_quiescent(self) -> bool:
         """Return whether no execution or commit is under way, so that waiting would free nothing."""
@@ -47,7 +47,7 @@ class DiskPressure:
         return not (has_commits or any(self._tables.executions.by_worker.values()))
 
     def _list_unused_outputs(self, partition: Partition, load: WorkerLoad) -> Iterator[BlobOutput]:
-        """Yield the outputs that the worker has pinned and that none of its unreported executions reads or writes.
+        """Yield the outputs that the worker holds and that none of its unreported executions reads or writes.
 
         The report of such an execution would make the worker count as a holder again.
         """
@@ -59,7 +59,7 @@ class DiskPressure:
             if each.partition_key == reactor.key
             for blob in (*reactor.list_blob_inputs(each), reactor.parts.outputs.find_blob(each.vertex))
         }
-        for task, digest in replicas.list_pins(load.worker.name):
+        for task, digest in replicas.list_holds(load.worker.name):
             blob = reactor.parts.outputs.find_blob(reactor.parts.tasks.get_vertex(task))
             if blob and blob.digest == digest and blob not in used:
                 yield blob

@@ -17,7 +17,7 @@ STALE_REPORT_S = 15.0  # A failed fetch that is reported this soon after its sou
 UNREACHABLE_READER_COUNT = 2
 
 # The state of one worker's replica.
-_PINNED = 1  # The worker keeps it for this partition, until a Release.
+_HELD = 1  # The worker keeps it for this partition, until a Release.
 _COMPLETE = 2  # The worker can serve it.
 
 _MIN_TASK_LIST_LIMIT = 1024
@@ -36,8 +36,8 @@ class ReplicaIndex:
         self._get_time = get_time
         self._rows = ReplicaRows()
         self._find_states = self._rows.find_states
-        # By worker, the task of each pin. Released ones stay until the array reaches its limit.
-        self._pinned_tasks: dict[str, array[int]] = {}
+        # By worker, the task of each hold. Released ones stay until the array reaches its limit.
+        self._held_tasks: dict[str, array[int]] = {}
         self._task_list_limits: dict[str, int] = {}
         self._failed_readers: dict[int, dict[str, set[str]]] = {}  # Task -> holder -> who could not reach it.
         self._failed_holders: dict[int, list[str]] = {}  # By task.
@@ -62,25 +62,25 @@ class ReplicaIndex:
             self._fleet = Fleet(len(responsive), sum(worker.size.slots for worker in responsive))
         return self._fleet._replace(departure_count=len(self._absent_workers) + self._emptied_count)
 
-    def add_pin(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
+    def add_hold(self, task: int, digest: bytes, worker: str, is_complete: bool) -> None:
         row = self._rows.get_row(task, digest)
         state = self._rows.states[row].get(worker, 0)
-        if (new_state := state | _PINNED | _COMPLETE * is_complete) == state:
+        if (new_state := state | _HELD | _COMPLETE * is_complete) == state:
             return
-        if not state & _PINNED:
-            if len(self._pinned_tasks.get(worker, ())) >= self._task_list_limits.get(worker, 0):
+        if not state & _HELD:
+            if len(self._held_tasks.get(worker, ())) >= self._task_list_limits.get(worker, 0):
                 self._compact_task_list(worker)
-            self._pinned_tasks[worker].append(task)
+            self._held_tasks[worker].append(task)
         self._rows.set_state(row, worker, new_state)
 
     def _compact_task_list(self, worker: str) -> "array[int]":
-        present = self._rows.select_present(self._pinned_tasks.get(worker, ()))
-        tasks = self._pinned_tasks[worker] = array("i", dict.fromkeys(present))
+        present = self._rows.select_present(self._held_tasks.get(worker, ()))
+        tasks = self._held_tasks[worker] = array("i", dict.fromkeys(present))
         self._task_list_limits[worker] = max(2 * len(tasks), _MIN_TASK_LIST_LIMIT)
         return tasks
 
     def add_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
-        """Record replicas that another partition has pinned."""
+        """Record replicas that another partition holds."""
         row = self._rows.get_row(task, digest)
         for worker in workers:
             self._rows.set_state(row, worker, self._rows.states[row].get(worker, 0) | _COMPLETE)
@@ -88,16 +88,16 @@ class ReplicaIndex:
     def list_tasks(self) -> list[int]:
         return self._rows.list_tasks()
 
-    def list_pinned_tasks(self, worker: str) -> "array[int]":
-        """Return the tasks of list_pins, and perhaps some whose pin on this worker has been released."""
+    def list_held_tasks(self, worker: str) -> "array[int]":
+        """Return the tasks of list_holds, and perhaps some whose hold on this worker has been released."""
         return self._compact_task_list(worker)
 
-    def list_pins(self, worker: str) -> list[tuple[int, bytes]]:
+    def list_holds(self, worker: str) -> list[tuple[int, bytes]]:
         return [
             (task, digest)
             for task in self._compact_task_list(worker)
             for digest, states in self._rows.list_outputs(task)
-            if states.get(worker, 0) & _PINNED
+            if states.get(worker, 0) & _HELD
         ]
 
     def list_holders(self, task: int, digest: bytes, limit: int | None = MAX_LISTED_SOURCES) -> list[str]:
@@ -168,24 +168,24 @@ class ReplicaIndex:
                 self._rows.set_state(self._rows.get_row(task, digest), worker, state & ~_COMPLETE)
 
     def forget_content(self, worker: str, is_empty: bool) -> None:
-        """Keep the worker's pins, but offer none of them until an inventory or a result shows it."""
-        pins = self.list_pins(worker)
+        """Keep the worker's holds, but offer none of them until an inventory or a result shows it."""
+        holds = self.list_holds(worker)
         if is_empty and self._registry.workers[worker].returned_at > self._created_at:
-            self._emptied_count += any(self._find_states(*pin)[worker] & _COMPLETE for pin in pins)
-        for task, digest in pins:
+            self._emptied_count += any(self._find_states(*hold)[worker] & _COMPLETE for hold in holds)
+        for task, digest in holds:
             self.remove_holders(task, digest, [worker])
 
     def take_failed_holders(self, task: int) -> list[str]:
         """Return the holders that record_failed_fetch has removed since the previous call."""
         return self._failed_holders.pop(task, [])
 
-    def release_worker_pins(self, worker: str, blobs: list[BlobOutput]) -> None:
+    def release_worker_holds(self, worker: str, blobs: list[BlobOutput]) -> None:
         for blob in blobs:
             self._rows.remove_worker(self._rows.get_row(blob.task, blob.digest), worker)
         if blobs:
             self._outbox.queue_message(worker, Release(self._key, [(blob.task, blob.digest) for blob in blobs]))
 
-    def release_pins(self, tasks: Iterable[int]) -> None:
+    def release_holds(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""
         released: dict[str, list[tuple[int, bytes]]] = {}
         for task in tasks if self._rows.has_rows else ():
@@ -193,7 +193,7 @@ class ReplicaIndex:
                 self._failed_readers.pop(task, None)
                 self._failed_holders.pop(task, None)
                 for worker, state in states.items():
-                    if state & _PINNED:
+                    if state & _HELD:
                         released.setdefault(worker, []).append((task, digest))
-        for worker, pins in released.items():
-            self._outbox.defer_message(worker, Release(self._key, pins))
+        for worker, holds in released.items():
+            self._outbox.defer_message(worker, Release(self._key, holds))

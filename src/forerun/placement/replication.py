@@ -53,7 +53,7 @@ class Replicator:
         if request and not reply.replicas:
             self._failure_counts[request.departing_worker] += 1
         if partition:
-            # A failed request leaves pins too, possibly after their Release.
+            # A failed request leaves holds too, possibly after their Release.
             is_current = request and request.partition_key == reply.partition_key
             requested = zip(request.tasks, request.digests, strict=True) if request and is_current else ()
             for task, digest in reply.replicas or requested:
@@ -89,14 +89,14 @@ class Replicator:
             if not targets:
                 is_incomplete |= departing.is_responsive and _copy_to_stores(partition, departing.name)
                 continue
-            if not (pins := partition.replicas.list_pins(departing.name)):
+            if not (holds := partition.replicas.list_holds(departing.name)):
                 continue
             free = [name for name in targets if name not in self._requests]
             in_flight = filter(None, map(self._requests.get, targets))
             requested_tasks = {task for each in in_flight if each.partition_key == key for task in each.tasks}
             requests: dict[str, Replicate] = {}
             request_bytes: Counter[str] = Counter()
-            for task, digest in pins:
+            for task, digest in holds:
                 found = self._find_underreplicated(partition, task, digest, departing)
                 if found is None or set(found[1]).issuperset(targets):
                     continue
@@ -109,7 +109,7 @@ class Replicator:
                 target = next((name for name in free[start:] + free[:start] if name not in found[1]), None)
                 if target is None:
                     continue
-                partition.replicas.add_pin(task, digest, target, is_complete=False)
+                partition.replicas.add_hold(task, digest, target, is_complete=False)
                 request = requests.get(target, Replicate(key, [], []))
                 requests[target] = Replicate(key, [*request.tasks, task], [*request.outputs, found[0]])
                 request_bytes[target] += sum(file.size for file in found[0].files)
@@ -145,7 +145,7 @@ class Replicator:
 def _copy_to_stores(partition: Partition, worker: str) -> bool:
     """Returns whether an output of the worker awaits its checkpoint, or may do so after the next commit."""
     parts = partition.reactor.parts
-    vertices = np.array(partition.replicas.list_pinned_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
+    vertices = np.array(partition.replicas.list_held_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
     vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
     has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying
     return parts.checkpoints.rescue_outputs(vertices) or bool(len(vertices) and has_commits)

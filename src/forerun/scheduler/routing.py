@@ -79,7 +79,7 @@ class PartitionRouter:
                 self._tables.outbox.queue_message(name, cancel)
                 messages.append(cancel)
             if has_blobs and len(uncovered) < len(running):
-                # This scheduler's Release can overtake another's Revoke, and the execution would pin its inputs again.
+                # This scheduler's Release can overtake another's Revoke, and the execution would hold its inputs again.
                 self._tables.outbox.defer_message(name, Cancel([each.id for each in running]))
         return messages
 

@@ -26,8 +26,8 @@ from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, OutputFile, combine_input_digests, compute_output_digest
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
-from forerun.worker.cache.pin_log import PinKey, PinLog
-from forerun.worker.cache.pins import PinTable
+from forerun.worker.cache.hold_log import HoldKey, HoldLog
+from forerun.worker.cache.holds import HoldTable
 from forerun.worker.command.directory import create_scratch_root
 from forerun.worker.command.layout import select_scripts
 from forerun.worker.command.runner import CommandRunner
@@ -65,8 +65,8 @@ class Executor:
         (self._root / CACHE_MARKER).mkdir(exist_ok=True)
         self._cache = BlobCache(self._root / "blobs", self._node.disk_mb)  # Takes back its files from scratch_root.
         await run_blocking(create_scratch_root, scratch_root := self._root / "executions")
-        self._pins = PinTable(self._cache, PinLog(self._root / "pins.log", self._config.cluster_id))
-        await self._pins.restore_pins(self._config.cluster_id)
+        self._holds = HoldTable(self._cache, HoldLog(self._root / "pins.log", self._config.cluster_id))
+        await self._holds.restore_holds(self._config.cluster_id)
         self._server = RpcServer()
         blobs = self._cache.blobs
         register_blob_handlers(self._server, blobs, (Role.WORKER, Role.STORE), blobs.read_cached_entries)
@@ -77,13 +77,13 @@ class Executor:
         self._manifests = ManifestCache(self._cache)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
-        self.small_tasks = SmallTaskRunner(self._cache, self._pins, self._fetcher, self._address)
+        self.small_tasks = SmallTaskRunner(self._cache, self._holds, self._fetcher, self._address)
         self._tools = ToolObserver(self._root / "mounts", private_paths)
         self._command_runner = CommandRunner(
             self._cache, self._hold_files, self._tools.host_programs, private_paths, scratch_root
         )
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
-        self._background_tasks.start_task(self._pins.maintain_log())
+        self._background_tasks.start_task(self._holds.maintain_log())
         self._background_tasks.start_task(self._cache.scrub_blobs())
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
@@ -92,14 +92,14 @@ class Executor:
         return self._address
 
     async def run_request(self, request: ExecutionRequest) -> ExecutionResult:
-        """Execute request and pin its output, or raise ExecutionError.
+        """Execute request and hold its output, or raise ExecutionError.
 
-        A cancellation kills the process tree and pins no output. The inputs stay pinned either way, for other
+        A cancellation kills the process tree and holds no output. The inputs stay held either way, for other
         consumers. A synthetic task's sleep_ms and cpu_ms are left to the caller.
         """
         await self._command_runner.startup_window.wait_until_passed()
         if not isinstance(spec := request.spec, CommandSpec):
-            plan = await self._pin_inputs(request.partition_key, request.input_tasks, request.inputs, [])
+            plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, [])
             plan.allow_packs(math.inf)
             return await self._execute_task(request, plan, [], self._synthetic_runner.run_task(request))
         settings = request.settings = get_task_settings(request.settings, spec)
@@ -111,7 +111,7 @@ class Executor:
                     layouts = await self._manifests.load_layouts(spec.directories)
         files = [file for file in (*spec.files, settings.image) if file and not file.is_directory]
         files += chain.from_iterable(map(method.list_sources, layouts))
-        plan = await self._pin_inputs(request.partition_key, request.input_tasks, request.inputs, files)
+        plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, files)
         plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
         if not method.has_overlay:
             plan.copied_bytes = sum(file.size for file in plan.files.values())
@@ -146,18 +146,18 @@ class Executor:
             async with task as produced:
                 await tool_guard.check_tools()
                 await self._fetcher.check_inputs(plan, copies)
-                output = await self._pin_output(request, produced)
+                output = await self._hold_output(request, produced)
         if time.monotonic() - max(started_at, request.slot.acquired_at) >= MIN_SYNCED_DURATION_S:
-            self._pins.schedule_sync(produced.blob_paths)
+            self._holds.schedule_sync(produced.blob_paths)
         record = tool_guard.complete_record(produced.command)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
     async def replicate_outputs(self, key: PartitionKey, tasks: list[int], outputs: Sequence[Output]) -> None:
-        """Fetch and pin the output of each of tasks, or raise ExecutionError."""
-        plan = await self._pin_inputs(key, tasks, outputs, [])
+        """Fetch and hold the output of each of tasks, or raise ExecutionError."""
+        plan = await self._hold_inputs(key, tasks, outputs, [])
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
-            await self._pins.write_pins()
-        self._pins.schedule_sync(plan.files)
+            await self._holds.write_holds()
+        self._holds.schedule_sync(plan.files)
 
     async def describe_difference(self, request: ExecutionRequest) -> str:
         """Say where the two outputs in request.inputs differ. If one is unavailable, only the file is named."""
@@ -183,8 +183,8 @@ class Executor:
 
     def recheck_inputs(self, job_key: int, partition: int, tasks: list[int]) -> None:
         """Hash the outputs of tasks in the background. They and the job's external files are hashed before any use."""
-        digests = self._pins.list_blob_digests(job_key, partition, tasks)
-        self._cache.suspect_blobs(digests + self._pins.list_external_digests(job_key))
+        digests = self._holds.list_blob_digests(job_key, partition, tasks)
+        self._cache.suspect_blobs(digests + self._holds.list_external_digests(job_key))
         self._manifests.clear()
 
         async def hash_outputs() -> None:
@@ -194,20 +194,20 @@ class Executor:
         if digests:
             self._background_tasks.start_task(hash_outputs())
 
-    def pin_file_set(self, job_key: int, partition: int, task: int, output: FileSet) -> None:
-        self._pins.pin_file_set(PinKey(job_key, partition, task, compute_output_digest(output)), output)
+    def hold_file_set(self, job_key: int, partition: int, task: int, output: FileSet) -> None:
+        self._holds.hold_file_set(HoldKey(job_key, partition, task, compute_output_digest(output)), output)
 
     def list_replicas(self, job_key: int, partition: int) -> list[tuple[int, bytes, bool]]:
-        """Return the task and the output digest of each pin, and whether all of its blobs are present."""
-        return self._pins.list_replicas(job_key, partition)
+        """Return the task and the output digest of each hold, and whether all of its blobs are present."""
+        return self._holds.list_replicas(job_key, partition)
 
     def release_replicas(self, job_key: int, partition: int, replicas: list[tuple[int, bytes]]) -> None:
-        """Unpin each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
-        self._pins.release_replicas(job_key, partition, replicas)
+        """Release each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
+        self._holds.release_replicas(job_key, partition, replicas)
 
     def release_job(self, job_key: int) -> None:
-        """Unpin every output and external file of the job."""
-        self._pins.release_job(job_key)
+        """Release every output and external file of the job."""
+        self._holds.release_job(job_key)
         self._manifests.clear()
         for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
             self.take_transferred_bytes(key)
@@ -218,8 +218,8 @@ class Executor:
             self.release_job(min(job_keys))
 
     def list_job_keys(self) -> list[int]:
-        """Return the jobs that have pins."""
-        return self._pins.list_job_keys()
+        """Return the jobs that have holds."""
+        return self._holds.list_job_keys()
 
     def get_transfer_speeds(self) -> TransferSpeeds:
         return self._fetcher.meter.get_speeds()
@@ -236,7 +236,7 @@ class Executor:
         return await self._tools.read_versions(tools, repeat_count)
 
     async def close(self) -> None:
-        """Stop serving and save the pins. The caller has ended its executions."""
+        """Stop serving and save the holds. The caller has ended its executions."""
         self._listener.close()
         self._server.close()
         await self.small_tasks.close()
@@ -244,11 +244,11 @@ class Executor:
         self._tools.close()
         await self._background_tasks.cancel_tasks()
         await self._cache.packs.close()
-        await asyncio.gather(self._pins.sync_pins(), self._cache.wait_for_deletions(), self._command_runner.close())
+        await asyncio.gather(self._holds.sync_holds(), self._cache.wait_for_deletions(), self._command_runner.close())
 
     @asynccontextmanager
     async def _hold_files(self, request: ExecutionRequest, files: list[ExternalFile]) -> AsyncIterator[None]:
-        plan = await self._pin_inputs(request.partition_key, [], [], files)
+        plan = await self._hold_inputs(request.partition_key, [], [], files)
         async with self._fetcher.hold_inputs(plan) as copies:
             yield
             await self._fetcher.check_inputs(plan, copies)
@@ -258,23 +258,23 @@ class Executor:
             chunks = self._cache.blobs.read_files([OutputFile(file.name, file.digest, file.size)])
             return await run_blocking(b"".join, chunks)
 
-    async def _pin_inputs(
+    async def _hold_inputs(
         self, key: PartitionKey, tasks: list[int], inputs: Sequence[Output], external_files: list[ExternalFile]
     ) -> InputPlan:
         plan = await plan_inputs(key, inputs, external_files)
-        self._pins.pin_external_files(key.job_key, external_files)
+        self._holds.hold_external_files(key.job_key, external_files)
         for task, value, digest in zip(tasks, inputs, plan.output_digests, strict=False):
             if isinstance(value, FileSet):
-                self._pins.pin_file_set(PinKey(*key, task, digest), value)
+                self._holds.hold_file_set(HoldKey(*key, task, digest), value)
         return plan
 
-    async def _pin_output(self, request: ExecutionRequest, produced: ProducedOutput) -> Output:
+    async def _hold_output(self, request: ExecutionRequest, produced: ProducedOutput) -> Output:
         """Move the output's blobs into the cache and add their source. The caller must not suspend afterwards."""
         output, blob_paths = produced.output, produced.blob_paths
         if not (blob_paths and isinstance(output, FileSet)):
             return output
-        key = PinKey(request.job_key, request.partition, request.task, compute_output_digest(output))
-        await self._pins.pin_output(key, output, blob_paths)
+        key = HoldKey(request.job_key, request.partition, request.task, compute_output_digest(output))
+        await self._holds.hold_output(key, output, blob_paths)
         return replace(output, sources=[self._address])
 
     @asynccontextmanager

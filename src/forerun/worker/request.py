@@ -55,7 +55,7 @@ class MountLinks(Struct):
 
 
 class ExecutionRequest(Struct):
-    """One execution. Its blobs stay pinned under (job_key, partition, task index, output digest) until released."""
+    """One execution. Its blobs stay held under (job_key, partition, task index, output digest) until released."""
 
     job_key: int
     partition: int

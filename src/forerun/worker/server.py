@@ -161,8 +161,8 @@ class WorkerServer:
         self._slots.end_abort(execution)
         self._run_step()
 
-    def pin_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
-        self._executor.pin_file_set(*key, task, output)
+    def hold_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
+        self._executor.hold_file_set(*key, task, output)
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         return self._executor.list_replicas(*key)
@@ -256,7 +256,7 @@ async def run_worker(config: ClusterConfig, node: NodeConfig) -> None:
     """Run until cancelled, or until drained after SIGTERM."""
     retain_transfer_buffers()
     gc.freeze()
-    gc.set_threshold(10_000, 20, 20)  # Each collection traverses the tables of pins and results.
+    gc.set_threshold(10_000, 20, 20)  # Each collection traverses the tables of holds and results.
     terminated = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, terminated.set)
     executor = Executor(config, node)

@@ -46,17 +46,17 @@ def test_stored_files_are_evicted_least_recently_used_first(harness):
     assert worker.executor.get_disk_usage() == 0
 
 
-def test_released_output_goes_before_an_external_file_and_a_pinned_one_stays(harness):
+def test_released_output_goes_before_an_external_file_and_a_held_one_stays(harness):
     worker = harness.start_worker(disk_mb=3)
     first, second = store_files(harness, 2)
     worker.run_command("touch out", files=[first])
-    pinned, released = (produce_output(worker, task).files[0] for task in (1, 2))
+    held, released = (produce_output(worker, task).files[0] for task in (1, 2))
     harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(2, released.digest)])
     worker.run_command("touch out", files=[second])
-    assert list_presence(worker, first, pinned, released, second) == [True, True, False, True]
+    assert list_presence(worker, first, held, released, second) == [True, True, False, True]
     assert worker.executor.get_disk_usage() == 1 / 3
     outputs = [produce_output(worker, task).files[0] for task in range(3, 7)]
-    assert list_presence(worker, first, second, pinned, *outputs) == [False, False] + [True] * 5
+    assert list_presence(worker, first, second, held, *outputs) == [False, False] + [True] * 5
 
 
 def test_released_output_survives_a_restart_and_is_served_and_used_again(harness, peer):

@@ -15,8 +15,8 @@ from forerun.messages.worker import ErrorKind
 from forerun.outputs import compute_output_digest
 from forerun.worker import executor
 from forerun.worker.cache import blobs as cache
-from forerun.worker.cache import pin_log
-from forerun.worker.cache.pin_log import PinKey, PinLog, PinRecord
+from forerun.worker.cache import hold_log
+from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import large as large_synthetic
 from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
@@ -136,26 +136,26 @@ def test_cache_of_another_cluster_is_discarded(harness, worker):
 
 def test_damage_at_any_offset_of_the_log_loses_only_adjacent_lines(tmp_path):
     path = tmp_path / "pins.log"
-    log = PinLog(path, "cluster")
-    records = [PinRecord(PinKey(2**63 + 1, 0, task, b"output"), {b"blob": 9}) for task in range(5)]
+    log = HoldLog(path, "cluster")
+    records = [HoldEntry(HoldKey(2**63 + 1, 0, task, b"output"), {b"blob": 9}) for task in range(5)]
     for record in records[:4]:
-        log.append_record(record)
-        log.write_records()
+        log.append_entry(record)
+        log.write_entries()
     data = path.read_bytes()
     for offset in range(len(data)):
         flipped = data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
         for damaged, min_count in ((flipped, 3), (data[:offset], offset // (len(data) // 4) + 1)):
             path.write_bytes(damaged)
-            log.append_record(records[4])
-            log.write_records()
-            restored = list(log.read_records())
+            log.append_entry(records[4])
+            log.write_entries()
+            restored = list(log.read_entries())
             assert len(restored) >= min_count
             assert restored[-1] == records[4]
             assert all(record in records for record in restored)
 
 
-def test_log_is_compacted_and_released_pins_stay_released(harness, worker, monkeypatch):
-    monkeypatch.setattr(pin_log, "_MIN_COMPACTION_BYTES", 1000)
+def test_log_is_compacted_and_released_holds_stay_released(harness, worker, monkeypatch):
+    monkeypatch.setattr(hold_log, "_MIN_COMPACTION_BYTES", 1000)
     for task in range(50):
         worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
     first, *others = list_replicas(worker)
@@ -301,7 +301,7 @@ def test_disk_that_fills_during_a_write_leaves_no_partial_file(worker, monkeypat
     assert "9,000 bytes" in str(error)
 
 
-def test_cancellation_at_any_step_pins_no_output(harness, worker):
+def test_cancellation_at_any_step_holds_no_output(harness, worker):
     async def cancel_after_steps(step_count):
         task = asyncio.create_task(
             worker.executor.run_request(create_request(SyntheticSpec("task", output_bytes=5000)))

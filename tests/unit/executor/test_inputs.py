@@ -108,7 +108,7 @@ def test_concurrent_consumers_share_one_transfer(harness, worker, peer, monkeypa
     assert len(transfers) == 1 + cancel_first
 
 
-def test_blob_is_deleted_with_its_last_pin(harness, worker, peer):
+def test_blob_is_deleted_with_its_last_hold(harness, worker, peer):
     output = worker.run_command(PRODUCER, task=1)
     worker.run_command(PRODUCER, task=2)
     digest = compute_output_digest(output)
@@ -133,7 +133,7 @@ def test_external_file_is_cached_until_it_is_evicted(harness, confined):
     harness.runner.run(worker.executor._cache.evict_all())
     error = worker.get_error("bin/tool > out", files=[tool], confined=confined)
     assert (error.kind, error.input_indices) == (ErrorKind.INPUT_UNAVAILABLE, [])
-    harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new pin.
+    harness.call(worker.executor.release_job, JOB_KEY)  # The failed execution has logged a new hold.
     harness.wait_until(lambda: worker.list_files() == [])
 
 

@@ -54,7 +54,7 @@ def test_cancellation_kills_the_process_tree_and_keeps_no_file(harness, worker, 
     assert worker.list_files() == []
 
 
-def test_cancellation_at_any_moment_pins_no_output(harness, worker, confined):
+def test_cancellation_at_any_moment_holds_no_output(harness, worker, confined):
     sleep_command = create_sleep_command()
     request = create_command(f"{sleep_command} & seq 5000 > out; kill $!", confined=confined)
     for delay_ms in range(0, 60, 2):

@@ -24,26 +24,26 @@ def test_outputs_with_the_same_holders_change_separately(index, worker_count):
     workers = list("abcdefg"[:worker_count])
     for task in range(3):
         for worker in workers:
-            index.add_pin(task, DIGEST, worker, is_complete=True)
-    index.add_pin(0, DIGEST, "new", is_complete=False)
-    index.release_worker_pins("a", [Mock(task=1, digest=DIGEST)])
+            index.add_hold(task, DIGEST, worker, is_complete=True)
+    index.add_hold(0, DIGEST, "new", is_complete=False)
+    index.release_worker_holds("a", [Mock(task=1, digest=DIGEST)])
     assert [list(index.get_workers(task, DIGEST)) for task in range(3)] == [[*workers, "new"], workers[1:], workers]
-    assert index.list_pins("a") == [(0, DIGEST), (2, DIGEST)]
+    assert index.list_holds("a") == [(0, DIGEST), (2, DIGEST)]
 
 
-def test_release_covers_every_output_of_a_task_and_only_own_pins(index, outbox):
-    index.add_pin(0, DIGEST, "a", is_complete=True)
-    index.add_pin(0, OTHER_DIGEST, "a", is_complete=True)
+def test_release_covers_every_output_of_a_task_and_only_own_holds(index, outbox):
+    index.add_hold(0, DIGEST, "a", is_complete=True)
+    index.add_hold(0, OTHER_DIGEST, "a", is_complete=True)
     index.add_holders(0, DIGEST, ["b"])
-    index.release_pins([0])
+    index.release_holds([0])
     outbox.defer_message.assert_called_once_with("a", Release(KEY, [(0, OTHER_DIGEST), (0, DIGEST)]))
 
 
-def test_pins_are_listed_once_after_many_releases(index):
+def test_holds_are_listed_once_after_many_releases(index):
     for task in range(5000):
         for _ in range(2):
-            index.release_pins([task])
-            index.add_pin(task, DIGEST, "a", is_complete=True)
-        index.release_pins([task] if task % 1000 else [])
-    assert len(index._pinned_tasks["a"]) < 2000
-    assert index.list_pins("a") == [(task, DIGEST) for task in range(0, 5000, 1000)]
+            index.release_holds([task])
+            index.add_hold(task, DIGEST, "a", is_complete=True)
+        index.release_holds([task] if task % 1000 else [])
+    assert len(index._held_tasks["a"]) < 2000
+    assert index.list_holds("a") == [(task, DIGEST) for task in range(0, 5000, 1000)]

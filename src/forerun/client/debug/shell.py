@@ -82,7 +82,7 @@ class _Session:
         self._standard_fds = standard_fds
         self._index = index
         self._graphs: dict[int, PartitionGraph] = {}
-        self._outputs: dict[int, FileSet] = {}  # The committed outputs that the executor has pinned.
+        self._outputs: dict[int, FileSet] = {}  # The committed outputs that the executor holds.
 
     async def run_shell(self, task: int) -> int:
         request = await self._create_request(task, [])
@@ -132,11 +132,11 @@ class _Session:
             for task, output in zip(batch.tasks, batch.outputs, strict=True):
                 if output is not None:
                     outputs[task] = await self._convert_to_input(task, output)
-        if missing_outputs := await self._pin_outputs(outputs):
+        if missing_outputs := await self._hold_outputs(outputs):
             await self._copy_to_stores(list(missing_outputs))
-            await self._pin_outputs(missing_outputs)
+            await self._hold_outputs(missing_outputs)
 
-    async def _pin_outputs(self, outputs: dict[int, FileSet]) -> dict[int, FileSet]:
+    async def _hold_outputs(self, outputs: dict[int, FileSet]) -> dict[int, FileSet]:
         """Fetch outputs from the stores, and return those that they lack."""
         tasks, missing_outputs = list(outputs), {}
         if tasks:

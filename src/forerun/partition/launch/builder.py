@@ -114,8 +114,8 @@ class DispatchBuilder:
         return entries
 
     def _locate_inputs(self, inputs: list[Any], input_vertices: Sequence[int], worker: str) -> list[int]:
-        """Return the unavailable vertices. If there is none, pin each BlobOutput and replace it with its FileSet."""
-        unavailable, pins = [], []
+        """Return the unavailable vertices. If there is none, hold each BlobOutput and replace it with its FileSet."""
+        unavailable, holds = [], []
         for index, value in enumerate(inputs):
             if type(value) is BlobOutput:
                 task, digest, _ = value.unpack_fields()
@@ -123,17 +123,17 @@ class DispatchBuilder:
                 if not (sources or self._outputs.is_stored(input_vertices[index])):
                     unavailable.append(input_vertices[index])
                 inputs[index] = replace(value.decode_files(), sources=sources)
-                pins.append((task, digest))
+                holds.append((task, digest))
             elif value is None:
                 unavailable.append(input_vertices[index])
-        for task, digest in () if unavailable else pins:
-            self._replicas.add_pin(task, digest, worker, False)
+        for task, digest in () if unavailable else holds:
+            self._replicas.add_hold(task, digest, worker, False)
         return unavailable
 
     def _locate_compared_outputs(self, vertex: int, worker: str) -> list[Any]:
         task, located = self._tasks.get_task(vertex), []
         for files in self._failures.get_compared_outputs(vertex):
             digest = compute_output_digest(files)
-            self._replicas.add_pin(task, digest, worker, is_complete=False)
+            self._replicas.add_hold(task, digest, worker, is_complete=False)
             located.append(replace(files, sources=self._replicas.list_sources(task, digest)))
         return located

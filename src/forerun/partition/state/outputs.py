@@ -236,4 +236,4 @@ class OutputTable:
             values[vertex] = None
         if any(values[vertex] is None for vertex in self.shared):
             self.shared = {vertex: value for vertex, value in self.shared.items() if values[vertex] is not None}
-        self._replicas.release_pins(self._tasks.get_task(vertex) for vertex in vertices if vertex not in kept)
+        self._replicas.release_holds(self._tasks.get_task(vertex) for vertex in vertices if vertex not in kept)

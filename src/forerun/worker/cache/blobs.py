@@ -26,7 +26,7 @@ _UNCOMPACTED_FRACTION = 0.05  # Of the unused budget, for deleted blobs in packs
 
 
 class BlobCache:
-    """Keeps each blob while a pin or an execution refers to it, and then for as long as the budget has room.
+    """Keeps each blob while a hold or an execution refers to it, and then for as long as the budget has room.
 
     Referenced blobs may exceed the budget. The schedulers keep them within it.
     """

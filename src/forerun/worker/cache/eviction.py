@@ -1,4 +1,4 @@
-"""The order in which a worker deletes the blobs that no pin or execution refers to."""
+"""The order in which a worker deletes the blobs that no hold or execution refers to."""
 
 from collections import Counter, OrderedDict
 

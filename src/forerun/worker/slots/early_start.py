@@ -45,7 +45,7 @@ class _Entry:
 
 
 class EarlyExecutions:
-    """Each has a negative key, which serves as the job key of its pins. Schedulers consider such a job ended."""
+    """Each has a negative key, which serves as the job key of its holds. Schedulers consider such a job ended."""
 
     def __init__(self, effects: WorkerEffects, results: ResultTable) -> None:
         self.check_at = inf  # When take_expired is due. The schedulers then get the offers.
@@ -92,7 +92,7 @@ class EarlyExecutions:
             if entry.expires_at < inf:
                 return
             if isinstance(execution.outcome, Result) and isinstance(output := execution.outcome.output, FileSet):
-                self._effects.pin_output(execution.partition.key, execution.entry.attempt_id & TASK_MASK, output)
+                self._effects.hold_output(execution.partition.key, execution.entry.attempt_id & TASK_MASK, output)
             self._remove_entry(key)
         if execution.partition.key.job_key != key:  # Otherwise it has expired.
             self._results.add_ended(execution, queued_count=0)

@@ -28,8 +28,8 @@ class WorkerEffects(Protocol):
     def abort_execution(self, execution: AcceptedExecution) -> bool:
         """Stop execution and discard what was prepared. Returns whether that is done; if not, end_abort follows."""
 
-    def pin_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
-        """Add a pin to an output that is pinned under another key."""
+    def hold_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
+        """Add a hold to an output that is held under another key."""
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
         """Return Inventory.replicas."""

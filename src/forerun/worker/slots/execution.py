@@ -114,7 +114,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         )
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:
-        """Return the (task index, output digest) that the execution pins when it is prepared."""
+        """Return the (task index, output digest) that the execution holds when it is prepared."""
         inputs = zip(self.entry.input_tasks or (), self.inputs, strict=False)
         return [(task, compute_output_digest(value)) for task, value in inputs if isinstance(value, FileSet)]
 

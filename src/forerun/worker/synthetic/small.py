@@ -21,8 +21,8 @@ from forerun.outputs import (
     compute_output_digest,
 )
 from forerun.worker.cache.blobs import BlobCache
-from forerun.worker.cache.pin_log import PinKey
-from forerun.worker.cache.pins import PinTable
+from forerun.worker.cache.hold_log import HoldKey
+from forerun.worker.cache.holds import HoldTable
 from forerun.worker.request import ExecutionRequest, ExecutionResult
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 from forerun.worker.transfer.inputs import InputFetcher
@@ -37,21 +37,21 @@ class _Waiter:
 
 
 class SmallTaskRunner:
-    def __init__(self, cache: BlobCache, pins: PinTable, fetcher: InputFetcher, own_address: str) -> None:
+    def __init__(self, cache: BlobCache, holds: HoldTable, fetcher: InputFetcher, own_address: str) -> None:
         self._cache = cache
-        self._pins = pins
+        self._holds = holds
         self._fetcher = fetcher
         self._own_address = own_address
         self._batches: dict[str, list[tuple[bytes, _Waiter]]] = {}  # What to ask each peer for next.
         self._tasks: dict[str, asyncio.Task[None]] = {}
 
     def prepare_task(self, request: ExecutionRequest, on_fetched: Callable[[bool], None]) -> bool:
-        """Pin the inputs, and return whether they are present. If not, on_fetched later learns whether they arrived."""
+        """Hold the inputs, and return whether they are present. If not, on_fetched learns whether they arrive."""
         missing: dict[bytes, FileSet] = {}
         for task, value in zip(request.input_tasks, request.inputs, strict=False):
             if isinstance(value, FileSet):
-                key = PinKey(request.job_key, request.partition, task, compute_output_digest(value))
-                for digest in self._cache.blobs.select_missing(self._pins.pin_file_set(key, value)):
+                key = HoldKey(request.job_key, request.partition, task, compute_output_digest(value))
+                for digest in self._cache.blobs.select_missing(self._holds.hold_file_set(key, value)):
                     missing[digest] = value
         if not missing:
             return True
@@ -64,7 +64,7 @@ class SmallTaskRunner:
         return False
 
     def run_task(self, request: ExecutionRequest) -> ExecutionResult | None:
-        """Compute and pin the output. Return None, without any effect, if that would block."""
+        """Compute and hold the output. Return None, without any effect, if that would block."""
         spec, cache = request.spec, self._cache
         assert isinstance(spec, SyntheticSpec)
         if cache.packs.is_full:
@@ -82,7 +82,7 @@ class SmallTaskRunner:
         if len(data) > request.inline_bytes:
             digest = sha256(data).digest()
             output = FileSet([OutputFile(SYNTHETIC_FILE_NAME, digest, len(data))], spec.id, True, [self._own_address])
-            self._pins.pin_file_set(PinKey(request.job_key, request.partition, request.task, digest), output)
+            self._holds.hold_file_set(HoldKey(request.job_key, request.partition, request.task, digest), output)
             cache.packs.add_blob(digest, data)
             cache.request_eviction()
         return ExecutionResult(output, combine_input_digests(map(compute_output_digest, request.inputs)))

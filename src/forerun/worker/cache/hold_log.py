@@ -1,7 +1,7 @@
-"""The append-only file from which a restarted worker restores its pins.
+"""The append-only file from which a restarted worker restores its holds.
 
-Each line is a few records with their checksum, so a torn write or a damaged sector loses only the lines that it
-covers. Losing a record is safe: a lost pin costs a fetch or a recomputation, and a lost release is sent again.
+Each line is a few entries with their checksum, so a torn write or a damaged sector loses only the lines that it
+covers. Losing an entry is safe: a lost hold costs a fetch or a recomputation, and a lost release is sent again.
 """
 
 import logging
@@ -20,35 +20,35 @@ from forerun.concurrency import split_batches
 logger = logging.getLogger(__name__)
 
 _FORMAT_VERSION = 2
-_RECORDS_PER_LINE = 32  # About one sector.
+_ENTRIES_PER_LINE = 32  # About one sector.
 _MIN_COMPACTION_BYTES = 1 << 20
-_MAX_UNWRITTEN_RECORDS = 100_000  # While the disk is full.
+_MAX_UNWRITTEN_ENTRIES = 100_000  # While the disk is full.
 
 
-class PinKey(Struct, array_like=True, frozen=True, gc=False):
+class HoldKey(Struct, array_like=True, frozen=True, gc=False):
     job_key: int
     partition: int
     task: int
     digest: bytes  # Of the output or of the external file.
 
 
-class PinRecord(Struct, array_like=True, frozen=True, gc=False):
-    key: PinKey
-    blobs: dict[bytes, int]  # The size of each blob, by digest. A record without any releases the pin.
+class HoldEntry(Struct, array_like=True, frozen=True, gc=False):
+    key: HoldKey
+    blobs: dict[bytes, int]  # The size of each blob, by digest. An entry without any releases the hold.
 
 
-_DECODER = json.Decoder(list[PinRecord])
+_DECODER = json.Decoder(list[HoldEntry])
 
 
-class PinLog:
-    """append_record and replace_records only queue. The other methods block, and log an I/O error."""
+class HoldLog:
+    """append_entry and replace_entries only queue. The other methods block, and log an I/O error."""
 
     def __init__(self, path: Path, cluster_id: str) -> None:
         self._path = path
-        # The records of another cluster or format version fail their checksums.
+        # The entries of another cluster or format version fail their checksums. Existing files fix the prefix.
         self._checksum_seed = zlib.crc32(f"worker-pins {_FORMAT_VERSION} {cluster_id}".encode())
         # A list replaces everything before it.
-        self._unwritten: deque[PinRecord | list[PinRecord]] = deque(maxlen=_MAX_UNWRITTEN_RECORDS)
+        self._unwritten: deque[HoldEntry | list[HoldEntry]] = deque(maxlen=_MAX_UNWRITTEN_ENTRIES)
         self._lock = threading.Lock()
         self._compacted_bytes = 0
         self._appended_bytes = 0
@@ -57,35 +57,35 @@ class PinLog:
     def needs_compaction(self) -> bool:
         return self._appended_bytes > max(self._compacted_bytes, _MIN_COMPACTION_BYTES)
 
-    def append_record(self, record: PinRecord) -> None:
-        self._unwritten.append(record)
+    def append_entry(self, entry: HoldEntry) -> None:
+        self._unwritten.append(entry)
 
-    def replace_records(self, records: list[PinRecord]) -> None:
-        self._unwritten.append(records)
+    def replace_entries(self, entries: list[HoldEntry]) -> None:
+        self._unwritten.append(entries)
 
-    def write_records(self) -> None:
-        """Write the queued records, which then survive a kill."""
+    def write_entries(self) -> None:
+        """Write the queued entries, which then survive a kill."""
         with self._lock:
             items = [self._unwritten.popleft() for _ in range(len(self._unwritten))]
-            appended = [item for item in items if isinstance(item, PinRecord)]
+            appended = [item for item in items if isinstance(item, HoldEntry)]
             if len(appended) < len(items) and self._rewrite_file(items):
                 return
             try:
                 if appended:
                     with open(self._path, "ab") as file:
-                        self._appended_bytes += file.write(self._encode_records(appended))
+                        self._appended_bytes += file.write(self._encode_entries(appended))
             except OSError as error:
-                logger.warning("cannot append %d records to %s: %s", len(appended), self._path, error)
+                logger.warning("cannot append %d entries to %s: %s", len(appended), self._path, error)
                 self._unwritten.extendleft(reversed(appended))
 
-    def sync_records(self) -> None:
-        """Write the queued records, which then survive a power loss."""
-        self.write_records()
+    def sync_entries(self) -> None:
+        """Write the queued entries, which then survive a power loss."""
+        self.write_entries()
         with suppress(OSError):
             sync_path(self._path)
             sync_path(self._path.parent)
 
-    def read_records(self) -> Iterator[PinRecord]:
+    def read_entries(self) -> Iterator[HoldEntry]:
         with suppress(OSError), open(self._path, "rb") as file:
             for line in file:
                 checksum, _, body = line.rstrip(b"\n\0").partition(b" ")
@@ -93,18 +93,18 @@ class PinLog:
                     with suppress(DecodeError):
                         yield from _DECODER.decode(body)
 
-    def _rewrite_file(self, items: list[PinRecord | list[PinRecord]]) -> bool:
+    def _rewrite_file(self, items: list[HoldEntry | list[HoldEntry]]) -> bool:
         """Returns whether it succeeded."""
-        records: list[PinRecord] = []
+        entries: list[HoldEntry] = []
         for item in items:
-            if isinstance(item, PinRecord):
-                records.append(item)
+            if isinstance(item, HoldEntry):
+                entries.append(item)
             else:
-                records = item
-        data = self._encode_records(records)
+                entries = item
+        data = self._encode_entries(entries)
         self._compacted_bytes, self._appended_bytes = len(data), 0
         try:
-            if records:
+            if entries:
                 with open_atomically(self._path) as file:
                     file.write(data)
             else:
@@ -114,9 +114,9 @@ class PinLog:
             return False
         return True
 
-    def _encode_records(self, records: list[PinRecord]) -> bytes:
+    def _encode_entries(self, entries: list[HoldEntry]) -> bytes:
         """Start each line with a newline, which separates it from a torn line before it."""
-        bodies = map(json.encode, split_batches(records, _RECORDS_PER_LINE))
+        bodies = map(json.encode, split_batches(entries, _ENTRIES_PER_LINE))
         return b"".join(b"\n%s %s" % (self._compute_checksum(body), body) for body in bodies)
 
     def _compute_checksum(self, body: bytes) -> bytes:
