@@ -359,6 +359,7 @@ def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, s
         submit_s=submit_s,
         submitted_at=0.0,
         group_count=manifest.group_count,
+        group_names_digest=manifest.group_names_digest,
     )
 
 

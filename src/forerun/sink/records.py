@@ -177,6 +177,7 @@ class JobRecord(Struct, frozen=True):
     priority: int = 0  # A job with a higher priority gets free slots first.
     upload_key: bytes = b""  # Random, if files were uploaded before the manifest's digest was known.
     group_count: int | None = None  # None if the partitions do not count the released groups.
+    group_names_digest: bytes = b""  # As in the manifest, which a search through all jobs need not read.
 
     @property
     def group_key(self) -> bytes:

@@ -26,6 +26,7 @@ from forerun.job.compile.parser_pool import parse_chunks
 from forerun.job.compile.partitioning import choose_partition_count, create_layout, partition_tasks
 from forerun.job.compile.pinning import FileListener, FilePinner
 from forerun.job.compile.table import TaskTable, build_table
+from forerun.job.format.codec import encode_group_names
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
@@ -175,6 +176,7 @@ def _compile_table(
             )
         )
         names = dict(name_results)
+        group_names_digest, group_names = _pair_with_digest(encode_group_names(table.group_names))
         manifest = JobManifest(
             name=header.name,
             content_digest=content_digest.result(),
@@ -186,11 +188,12 @@ def _compile_table(
             level_count=int(levels.max()) + 1,
             group_count=groups.result().group_count,
             step_names=table.steps.names,
+            group_names_digest=group_names_digest,
         )
     finally:
         executor.shutdown(cancel_futures=True)
     manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
-    blobs = {**graphs, **names, **directory_blobs, manifest_digest: manifest_blob}
+    blobs = {**graphs, **names, **directory_blobs, group_names_digest: group_names, manifest_digest: manifest_blob}
     compute_expanded_digest = partial(compute_digest, pinner.iterate_expanded_specs) if directory_blobs else None
     requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
     return CompiledJob(manifest, manifest_digest, blobs, files, *requirements, compute_expanded_digest)

@@ -137,6 +137,10 @@ def decode_graph(data: bytes) -> PartitionGraph:
     )
 
 
+def encode_group_names(group_names: RaggedArray) -> bytes:
+    return NAMES_FORMAT.encode(StoredNames(zlib.compress(b""), compress_rows(group_names), _EMPTY_COLUMN))
+
+
 def decode_names(data: bytes) -> PartitionNames:
     stored = NAMES_FORMAT.decode(data)
     group_names = [None, *unpack_strings(zlib.decompress(stored.group_names))]

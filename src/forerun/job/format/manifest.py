@@ -19,6 +19,7 @@ class JobManifest(Struct, frozen=True):
     reuse_digests: list[bytes] = []  # One encoded ReusePlan per partition, if the job reuses results.
     group_count: int | None = None  # See GroupNumbers.
     step_names: list[str] = []  # Sorted. Not stored before version 3.
+    group_names_digest: bytes = b""  # StoredNames with the whole job's groups and no task. Likewise.
 
     @property
     def task_count(self) -> int:
@@ -29,7 +30,8 @@ class JobManifest(Struct, frozen=True):
         return len(self.graph_digests)
 
     def list_blob_digests(self) -> list[bytes]:
-        return list(dict.fromkeys(self.graph_digests + self.names_digests + self.file_digests + self.reuse_digests))
+        digests = self.graph_digests + self.names_digests + self.file_digests + self.reuse_digests
+        return list(dict.fromkeys(filter(None, [*digests, self.group_names_digest])))
 
 
 MANIFEST_FORMAT = StoredFormat("job-manifest", 3, JobManifest, oldest_version=1)
