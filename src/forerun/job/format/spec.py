@@ -120,12 +120,14 @@ def encode_leading_fields(spec: CommandSpec) -> bytes:
 
 
 def encode_command(spec: CommandSpec) -> bytes:
-    """Encode spec with the fields of the oldest format that can hold it: a job's content digest covers these bytes."""
+    """Encode spec without its unused trailing fields, so that a new field changes no job's content digest.
+
+    Up to partition-graph 3, a command had 7 or 14 fields.
+    """
     fields = structs.astuple(spec)
-    if any(fields[14:]):
-        return msgpack.encode(spec)
     has_optional_fields = spec.declared_files or spec.mtime_ranks or spec.mounts or spec.environment or spec.image
-    return msgpack.encode((1, *fields[: 14 if has_optional_fields else 7]))
+    used_counts = (count for count in range(len(fields), 14, -1) if fields[count - 1])
+    return msgpack.encode((1, *fields[: next(used_counts, 14 if has_optional_fields else 7)]))
 
 
 TaskSpec = SyntheticSpec | CommandSpec
