@@ -8,7 +8,7 @@ from forerun.job.arrays import RaggedArray
 from forerun.job.compile.splicing import SpecSplicer
 from forerun.job.format.spec import CommandSpec, encode_command
 
-REQUIRED_FIELDS = "call", 0, 0, "true", ["out"], [], None
+REQUIRED_FIELDS = "call", 0.0, 0, "true", ["out"], [], None
 ExtendedSpec = defstruct(
     "ExtendedSpec", [(f"added_{index}", int, 0) for index in range(20)], bases=(CommandSpec,), tag=1
 )
