@@ -86,6 +86,9 @@ class StubMonitor(ClusterMonitor):
     async def _query_expiry_times(self):
         return {}
 
+    async def call_stores(self, request, reply_type):
+        return []
+
     async def get_store_statuses(self):
         return [StoreStatus("store-0", "unused:1", "ready")]
 

@@ -87,10 +87,16 @@ class SchedulerStatus(Struct):
     load_errors: dict[int, str] = {}  # Job key -> why a partition that this scheduler owns is not loaded.
     lost_workers: dict[str, float] = {}  # Silent, or disconnected without draining -> seconds since then.
     quarantined_workers: list[str] = []
+    incarnation: int = 0
+    uptime_s: float = 0
 
     @property
     def worker_count(self) -> int:
         return len(self.responsive_workers)
+
+
+class GetForgottenWorkers(Struct, tag=True):
+    """Sent to a store. Answered by an Incident for each worker that was lost before the schedulers restarted."""
 
 
 class ExplainTasks(Struct, tag=True):

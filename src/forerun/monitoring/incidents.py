@@ -84,7 +84,7 @@ def update_incidents(incidents: Iterable[Incident], health: ClusterHealth) -> li
 
 
 def _is_disproved(incident: Incident, health: ClusterHealth) -> bool:
-    """Schedulers forget a lost worker after a restart or an hour, so only its return ends its incident."""
+    """A lost worker is forgotten after an hour, so only its return ends its incident."""
     if incident.kind == "worker":
         return incident.node in (health.responsive_workers or ())
     return incident.kind != "quarantine" or health.responsive_workers is not None

@@ -11,11 +11,11 @@ from itertools import dropwhile, pairwise
 
 from forerun.monitoring.history import MAX_GAP_S, JobHistory, Observation, decode_history, extend_history
 from forerun.monitoring.incidents import update_incidents
+from forerun.monitoring.observer import PAUSE_THRESHOLD_S
 from forerun.sink.records import JobRecord
 
 MAX_PENDING_OBSERVATIONS = 120
 MAX_WRITE_INTERVAL_S = MAX_GAP_S / 2
-PAUSE_THRESHOLD_S = 3.0  # A longer time between two observations counts like a restart.
 STORE_DELAY_S = 1.5
 OUTAGE_DELAY_S = 3 * STORE_DELAY_S  # If this store was only cut off, one of the first three is in the majority.
 RESTART_DELAY_S = OUTAGE_DELAY_S + 5 * STORE_DELAY_S  # Any store that has kept running knows more.

@@ -79,6 +79,7 @@ MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overl
 class Scheduler:
     def __init__(self, name: str, incarnation: int, scheduler_names: list[str], effects: SchedulerEffects) -> None:
         self.name = name
+        self.incarnation = incarnation
         self.effects = effects
         self.stale_result_count = 0
         self.tables = tables = PlacementTables(

@@ -58,6 +58,8 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
             if not (worker.is_responsive or worker.is_draining)
         },
         quarantined_workers=list(tables.registry.health.quarantined),
+        incarnation=scheduler.incarnation,
+        uptime_s=now - tables.registry.created_at,
     )
 
 

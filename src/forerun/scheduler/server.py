@@ -52,8 +52,6 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 RETRY_INTERVAL_S = 0.2
-# Reports after the last job has ended, so that its history does not show this scheduler as lost.
-FINAL_STATUS_COUNT = 5
 
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
 
@@ -188,14 +186,9 @@ class SchedulerServer:
             await self._sleep_interval(HEARTBEAT_INTERVAL_S)
 
     async def _report_status(self) -> None:
-        idle_count = FINAL_STATUS_COUNT
         while True:
-            if idle_count >= FINAL_STATUS_COUNT:
-                await self._has_jobs.wait()
-            idle_count = 0 if self._has_jobs.is_set() else idle_count + 1
-            await asyncio.sleep(STATUS_INTERVAL_S / 2)  # A job that has just started has more urgent work.
             report = _log_failure(self._sink.report_status(build_status(self._core, GetStatus())), "report the status")
-            await asyncio.gather(report, asyncio.sleep(STATUS_INTERVAL_S / 2))
+            await asyncio.gather(report, asyncio.sleep(STATUS_INTERVAL_S))
 
     async def _run_ticks(self) -> None:
         while True:

@@ -174,7 +174,7 @@ class ExchangeHeartbeat(Struct, tag=True):
 
 
 class ReportStatus(Struct, tag=True):
-    """Sent to every store each STATUS_INTERVAL_S while a job runs, for the jobs' histories."""
+    """Sent to every store each STATUS_INTERVAL_S, for the jobs' histories and the list of lost workers."""
 
     status: SchedulerStatus
 

@@ -2,26 +2,26 @@
 
 import asyncio
 import logging
-import math
 import time
 from contextlib import suppress
 from typing import NoReturn
 
 from forerun.config import ClusterConfig
 from forerun.errors import ForerunError
-from forerun.messages.status import SchedulerStatus
+from forerun.messages.status import GetForgottenWorkers
 from forerun.monitoring.history import encode_history, observe_job
-from forerun.monitoring.incidents import assess_health
-from forerun.monitoring.recorder import PAUSE_THRESHOLD_S, JobRecorder
+from forerun.monitoring.incidents import Incident
+from forerun.monitoring.observer import NodeObserver
+from forerun.monitoring.recorder import JobRecorder
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, JobProgress, ReportStatus
+from forerun.sink.records import StoreStatus
 from forerun.store import tables
 from forerun.store.commands import PutHistory
 from forerun.store.ordering.replication import ReplicatedRecords
 
 logger = logging.getLogger(__name__)
 
-SCHEDULER_TIMEOUT_S = 3 * STATUS_INTERVAL_S
 MAX_WRITES_PER_INTERVAL = 8
 
 
@@ -30,35 +30,28 @@ class HistoryService:
         self._config = config
         self._records = records
         self._store_index = store_index
-        self._scheduler_names = [member.name for member in config.schedulers]
-        self._statuses: dict[str, tuple[float, SchedulerStatus]] = {}  # With the time.monotonic() of their arrival.
-        self._faulty_stores: set[str] = set()
+        self._observer = NodeObserver([member.name for member in config.schedulers])
         self._recorders: dict[int, JobRecorder] = {}  # This and _progress are by job key.
         self._progress: dict[int, JobProgress] = {}  # Outlasts an outage, during which the records cannot be read.
 
     def record_status(self, request: ReportStatus) -> None:
-        if request.status.name in self._scheduler_names:
-            self._statuses[request.status.name] = time.monotonic(), request.status
+        self._observer.record_status(request.status, round(time.time(), 1))
+
+    def list_forgotten_workers(self, request: GetForgottenWorkers) -> list[Incident]:
+        return self._observer.list_forgotten_workers(time.time())
 
     def get_history(self, request: GetHistory) -> tuple[bytes, float]:
         return tables.get_history(self._records.get_records(), request.job_key), time.time()
 
     async def observe_continuously(self) -> NoReturn:
         """Runs in every state of the store, because an outage is worth recording."""
-        observing_since = previous_time = -math.inf
         async with SinkClient(self._config) as sink:
             while True:
                 await asyncio.sleep(STATUS_INTERVAL_S)
                 with suppress(ForerunError):
                     self._read_jobs()
-                if not self._progress:
-                    previous_time = -math.inf
-                    continue
-                now = time.time()
-                if now - previous_time > PAUSE_THRESHOLD_S:
-                    observing_since = now
-                previous_time = now
-                await self._observe_jobs(sink, observing_since)
+                if self._progress:
+                    self._observe_jobs(await sink.get_store_statuses())
 
     async def write_continuously(self) -> NoReturn:
         while True:
@@ -93,15 +86,10 @@ class HistoryService:
                     progress[key] = job, [log.summary for log in tables.list_log_states(reader, job)]
         self._recorders, self._progress = recorders, progress
 
-    async def _observe_jobs(self, sink: SinkClient, observing_since: float) -> None:
-        stores, now = await sink.get_store_statuses(), round(time.time(), 1)
-        known_names, self._faulty_stores = self._faulty_stores, {each.name for each in stores if not each.is_serving}
-        if self._faulty_stores - known_names:
-            return  # One timeout can also mean that this process was paused.
-        deadline = time.monotonic() - SCHEDULER_TIMEOUT_S
-        schedulers = [status for arrived_at, status in self._statuses.values() if arrived_at >= deadline]
-        if len(schedulers) < len(self._scheduler_names) and now - observing_since < SCHEDULER_TIMEOUT_S:
-            return  # Their first reports may still arrive.
-        health = assess_health(stores, self._scheduler_names, schedulers, now, SCHEDULER_TIMEOUT_S)
-        for key, (job, summaries) in self._progress.items():
-            self._recorders[key].add_observation(job, observe_job(job, summaries, schedulers, health, observing_since))
+    def _observe_jobs(self, stores: list[StoreStatus]) -> None:
+        now, observer = round(time.time(), 1), self._observer
+        if health := observer.assess_health(stores, now):
+            schedulers = observer.list_schedulers(now)
+            for key, (job, summaries) in self._progress.items():
+                observation = observe_job(job, summaries, schedulers, health, observer.observing_since)
+                self._recorders[key].add_observation(job, observation)

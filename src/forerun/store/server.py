@@ -16,6 +16,7 @@ from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import retain_transfer_buffers
 from forerun.messages.certificates import GetCertificateExpiries
+from forerun.messages.status import GetForgottenWorkers
 from forerun.metrics import Sample, build_expiry_sample, serve_metrics
 from forerun.net.expiry import get_expiry_time
 from forerun.net.listener import Listener
@@ -142,6 +143,7 @@ class _Store:
         register(protocol.FindPreviousJob, metadata.find_previous_job, _SINK_USERS)
         register(protocol.GetJobImage, lambda request: metadata.get_job_image(request.job_id, True), _CLIENTS)
         register(protocol.GetHistory, self.histories.get_history, _CLIENTS)
+        register(GetForgottenWorkers, self.histories.list_forgotten_workers, _CLIENTS)
         register(protocol.PrepareSubmission, lambda request: metadata.prepare_submission(**asdict(request)), _CLIENTS)
         register(protocol.SubmitJob, self._coordinator.submit_job, _CLIENTS)
         register(protocol.RestoreJob, self._coordinator.restore_job, _CLIENTS)

@@ -55,7 +55,7 @@ def build_cluster_status(
     incidents: Iterable[Incident],
     expiry_times: dict[str, float],
 ) -> ClusterStatus:
-    """incidents are those of the running jobs, which know when a fault began."""
+    """incidents are those that the stores know, also of faults that the schedulers have forgotten."""
     now, workers = time.time(), _merge_workers(schedulers)
     counts = {each.name: (each.worker_count, len(each.partitions), each.stale_result_count) for each in schedulers}
     summaries = [

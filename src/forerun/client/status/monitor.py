@@ -6,6 +6,7 @@ import time
 from collections import ChainMap
 from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
+from itertools import chain
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
 from msgspec import Struct
@@ -23,7 +24,7 @@ from forerun.concurrency import discard_tasks, run_until_first
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.certificates import GetCertificateExpiries
-from forerun.messages.status import GetStatus, SchedulerStatus
+from forerun.messages.status import GetForgottenWorkers, GetStatus, SchedulerStatus
 from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
 from forerun.monitoring.incidents import Incident, assess_health, has_majority
 from forerun.net.expiry import get_expiry_time
@@ -125,6 +126,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         """Return every node, every running job, and the latest ended_job_limit other jobs. Needs no majority."""
         querying = asyncio.create_task(self.query_nodes(GetStatus(include_workers=True)))
         expiry_query = asyncio.create_task(self._query_expiry_times())
+        forgotten_query = asyncio.create_task(self.sink.call_stores(GetForgottenWorkers(), list[Incident]))
         incidents: list[Incident] = []
 
         async def read_report(job: JobRecord) -> Report | None:
@@ -146,9 +148,10 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             reports = None
             with suppress(ClusterUnavailableError):
                 reports = await self.read_unless_outage(read_reports())
+            incidents += chain.from_iterable(await forgotten_query)
             return build_cluster_status(self._config, *await querying, reports, incidents, await expiry_query)
         finally:
-            discard_tasks([querying, expiry_query])
+            discard_tasks([querying, expiry_query, forgotten_query])
 
     # Jobs
 
