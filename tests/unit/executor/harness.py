@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import os
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from tests.harness.blob_files import write_blob
 JOB_KEY = 7
 FIRST_INPUT_TASK = 1000
 EXTERNAL_MTIME, SUBMITTED_AT = 1_600_000_000, 1_700_000_000
+WAIT_FOR_TEST = "echo > started; while [[ -s started ]]; do sleep 0.01; done"
 
 
 def create_request(spec, inputs=(), task=0, cpus=1, memory_mb=0, corruption=None, **settings):
@@ -98,6 +99,17 @@ class Worker:
         """Leaves out symbolic links, such as the /bin of the sandboxes' shared root."""
         paths = [Path(parent, name) for parent, _, names in os.walk(self.data_dir) for name in names]
         return [path.name for path in paths if not os.path.islink(path)]
+
+    def find_marker(self):
+        """Return the file that a command in WAIT_FOR_TEST polls, or None. Emptying it lets the command continue.
+
+        An earlier execution's directory may be deleted meanwhile. Unlike Path.rglob, os.walk ignores every such error.
+        """
+        for parent, _, _ in os.walk(self.data_dir):
+            with suppress(OSError):
+                if (marker := Path(parent, "started")).stat().st_size:
+                    return marker
+        return None
 
 
 class Harness:

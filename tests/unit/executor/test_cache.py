@@ -19,11 +19,10 @@ from forerun.worker.cache import hold_log
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import large as large_synthetic
-from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, create_command, create_request
+from tests.unit.executor.harness import FIRST_INPUT_TASK, JOB_KEY, WAIT_FOR_TEST, create_command, create_request
 
 PRODUCER = "seq 400000 > out"
 CONSUMER = "tail -n 1 inputs/task/out"
-WAIT_FOR_TEST = "echo > started; while [[ -s started ]]; do sleep 0.01; done"
 
 
 def corrupt_silently(path):
@@ -206,11 +205,11 @@ def test_input_truncated_during_the_execution_is_a_worker_fault(harness, worker,
     output = peer.run_command(PRODUCER)
     request = create_command(f"{WAIT_FOR_TEST}; cat inputs/task/out > out", inputs=[output])
     task = harness.start_task(worker.executor.run_request(request))
-    harness.wait_until(lambda: "started" in worker.list_files())
+    harness.wait_until(worker.find_marker)
     os.truncate(get_path(worker, output), 10_000)
     if is_fetched_again:
         replicate_outputs(worker, [output])
-    next(worker.data_dir.rglob("started")).write_bytes(b"")
+    worker.find_marker().write_bytes(b"")
     harness.wait_until(task.done)
     assert task.exception().kind == ErrorKind.WORKER_FAULT
     assert list_replicas(worker) == [(FIRST_INPUT_TASK, compute_output_digest(output), is_fetched_again)]

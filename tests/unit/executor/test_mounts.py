@@ -7,7 +7,6 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -17,9 +16,7 @@ from forerun.programs import find_program
 from forerun.tools.sets import decode_tool_set
 from forerun.worker.mounts import monitor, scanner, snapshot, tree, watcher
 from forerun.worker.request import ExecutionError
-from tests.unit.executor.harness import create_command
-
-WAIT_FOR_TEST = "echo > started; while [[ -s started ]]; do sleep 0.01; done"
+from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 
 
 def write_file(path, text=""):
@@ -89,18 +86,10 @@ def create_mounting_command(root, command):
 
 def run_during_change(harness, worker, request, change):
     """Return the task that ran request, whose command includes WAIT_FOR_TEST."""
-    markers = []
-
-    def find_marker():
-        """That of an earlier execution is empty, and may be deleted at any time."""
-        with suppress(FileNotFoundError):
-            markers.extend(path for path in worker.data_dir.rglob("started") if path.stat().st_size)
-        return markers
-
     task = harness.start_task(worker.executor.run_request(request))
-    harness.wait_until(find_marker)
+    harness.wait_until(worker.find_marker)
     change()
-    markers[0].write_bytes(b"")
+    worker.find_marker().write_bytes(b"")
     harness.wait_until(task.done)
     return task
 
