@@ -1,9 +1,11 @@
 """A new owner discards no running work, however few of the workers it reaches at first."""
 
 import pytest
+from msgspec import msgpack
 
 from forerun.messages.peer import Offer
 from forerun.messages.worker import PartitionKey
+from forerun.partition.takeover import launches
 from tests.simulation.jobs import BLOB_BYTES, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
@@ -52,6 +54,25 @@ def test_successor_that_reaches_two_workers_keeps_long_executions_on_unaudited_i
 
     assert finish_job(cluster, job) < 120 + 3
     assert_nothing_discarded(cluster, job)
+
+
+def test_launches_of_a_store_outage_are_logged_in_entries_of_bounded_size(monkeypatch):
+    monkeypatch.setattr(launches, "MAX_LAUNCH_BYTES", 100)
+    cluster = start_cluster(make_workers(20, slots=4), tick_interval_s=0.25)
+    sources = make_tasks("source", 20, sleep_ms=2000, audit_delay_ms=80_000)
+    lines = [make_synthetic(f"long-{index}", [f"source-{index}"], sleep_ms=60_000) for index in range(20)]
+    job = cluster.submit_job(sources + lines, partitions=[0] * 20 + [0, 1] * 10)
+    wait_for_dispatch(cluster, job["source-0"])
+    cluster.sink.is_available = False
+    cluster.loop.call_later(5, setattr, cluster.sink, "is_available", True)
+    cluster.run_for(10)
+    cut_workers(cluster, "scheduler-0", list(cluster.worker_options)[2:], 6)
+    cluster.restart_node("scheduler-0")
+
+    finish_job(cluster, job)
+
+    assert_nothing_discarded(cluster, job)
+    assert max(len(msgpack.encode(batch.launches)) for log in job.logs for batch in log) <= 100
 
 
 def test_pending_attempt_outlives_a_second_takeover():

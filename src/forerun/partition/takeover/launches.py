@@ -11,6 +11,9 @@ from forerun.lineage.tags import TASK_BITS, TASK_MASK
 from forerun.lineage.tasks import RUNNING, VERIFIED, WAITING, TaskTable
 from forerun.sink.records import Launches
 
+MAX_LAUNCH_BYTES = 1 << 20  # Of one entry, apart from the remote inputs of its first attempt.
+ID_BYTES = 9
+
 
 class UnloggedLaunches:
     """No launch waits for its entry."""
@@ -26,13 +29,22 @@ class UnloggedLaunches:
         self._vertices += vertices
 
     def take_launches(self, committed_vertices: NDArray[np.int32]) -> Launches | None:
-        """Return those that the entry neither commits nor supersedes."""
+        """Return the oldest of those that the entry neither commits nor supersedes, so that ancestors come first."""
         tasks, vertices = self._tasks, np.array(self._vertices, np.int32)
-        self._vertices, self.first_launched_at = [], inf
         states = np.frombuffer(tasks.states, np.uint8)[vertices]
         vertices = vertices[(states >= RUNNING) & (states <= VERIFIED) & ~np.isin(vertices, committed_vertices)]
-        if not len(vertices):
-            return None
+        # A task that was launched again counts at its latest position.
+        vertices = vertices[np.sort(len(vertices) - 1 - np.unique(vertices[::-1], return_index=True)[1])]
+        count = min(len(vertices), MAX_LAUNCH_BYTES // ID_BYTES // 2)
+        launches = self._build_launches(vertices[:count])
+        while count > 1 and _count_bytes(launches) > MAX_LAUNCH_BYTES:
+            launches = self._build_launches(vertices[: (count := count // 2)])
+        self._vertices = vertices[count:].tolist()
+        self.first_launched_at = self.first_launched_at if self._vertices else inf
+        return launches if count else None
+
+    def _build_launches(self, vertices: NDArray[np.int32]) -> Launches:
+        tasks = self._tasks
         numbers = np.frombuffer(tasks.attempt_numbers, np.int64)[vertices]
         attempt_ids = (numbers << TASK_BITS | tasks.first_task + vertices).tolist()
         by_hubs: dict[bytes, list[int]] = {} if tasks.hubs else {b"": attempt_ids}
@@ -42,6 +54,11 @@ class UnloggedLaunches:
         inputs = tasks.gather_inputs(vertices).values
         remote_vertices = np.unique(inputs[inputs >= tasks.task_count]).tolist()
         return Launches(by_hubs, list(map(tasks.get_attempt_id, remote_vertices)))
+
+
+def _count_bytes(launches: Launches) -> int:
+    groups = launches.attempt_ids.items()
+    return ID_BYTES * len(launches.remote_ids) + sum(len(hubs) + ID_BYTES * (len(ids) + 1) for hubs, ids in groups)
 
 
 class LoggedLaunches:
