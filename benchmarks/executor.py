@@ -63,11 +63,12 @@ def measure_inputs(harness: Harness) -> None:
 class LockedSlot(Slot):
     def __init__(self, lock: asyncio.Lock) -> None:
         self._lock = lock
+        self._is_acquired = False
 
     async def acquire(self) -> None:
-        if not self.acquired_at:
+        if not self._is_acquired:
             await self._lock.acquire()
-            self.acquired_at = time.monotonic()
+            self._is_acquired = True
 
     def release(self) -> None:
         self._lock.release()

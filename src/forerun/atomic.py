@@ -3,8 +3,8 @@
 import ctypes
 import errno
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -36,6 +36,13 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def sync_existing_paths(paths: Iterable[Path]) -> None:
+    """Flush each of paths that can be flushed. For caches, whose readers check what they read."""
+    for path in paths:
+        with suppress(OSError):
+            sync_path(path)
 
 
 def sync_file_system(path: Path) -> None:

@@ -94,7 +94,7 @@ class Cluster:
             address = previous.hello.blob_address if previous and reuse_address else f"{name}:{len(self._blob_servers)}"
             worker = WorkerProcess(self, name, self.worker_options[name], address)
             if previous and keeps_cache:
-                worker.executor.holds, worker.executor.blobs = previous.executor.holds, previous.executor.blobs
+                worker.executor.keep_cache(previous.executor)
             elif previous:
                 self.workers_with_lost_blobs.add(name)
             self.nodes[name] = self._blob_servers[address] = worker
@@ -108,6 +108,13 @@ class Cluster:
     def kill_node(self, name, peer_delay_s=0.001):
         """Kill a node. Its peers notice that their connections are closed after peer_delay_s."""
         self.network.kill_process(self.nodes[name], peer_delay_s)
+
+    def cut_power(self, name):
+        """Kill a node. A worker also loses the blobs that its disk has not written."""
+        self.kill_node(name)
+        if name in self.worker_options:
+            self.nodes[name].executor.lose_unflushed_blobs()
+            self.workers_with_lost_blobs.add(name)
 
     def restart_node(self, name, keeps_cache=False):
         self.kill_node(name)

@@ -1,13 +1,17 @@
 """A model of a worker's executor and blob cache."""
 
+from math import inf
+
 from msgspec.structs import replace
 
+from forerun.costs.waiting import compute_flush_pause_s
 from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
 from forerun.tools.names import ABSENT, PROGRAM, is_mount
 from forerun.tools.sets import ToolSet, encode_tool_set
+from forerun.worker.cache.packs import WRITE_DELAY_S
 from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs
 
@@ -16,6 +20,7 @@ PROGRAM_TOOL = f"{PROGRAM}/usr/bin/tool"
 REFERENCE_VERSION = b"v1"  # The checker takes the outputs of any other version for wrong ones.
 BROKEN_VERSION = b"broken"
 COLLECTION_DURATION_S = 0.0005
+WRITEBACK_DELAY_S = 60.0  # After this long, the kernel has written a blob that nothing flushed.
 
 
 def list_input_blobs(request):
@@ -28,6 +33,7 @@ class Executor:
     def __init__(self, cluster, worker_name, address):
         self.blobs = set()
         self.holds = {}  # (job key, partition, task index, output digest) -> blob digests
+        self.flush_duration_s = 0.01
         self.is_disk_full = False
         self.is_unreachable = False  # Its blob port.
         self.reaches_stores = True  # Otherwise it cannot read checkpoints.
@@ -41,6 +47,23 @@ class Executor:
         self._worker_name = worker_name
         self._address = address
         self._held_inputs = []  # The digests that each running execution reads.
+        self._durable_times = {}  # By digest: from when the blob survives a power loss.
+        self._flush_at = -inf  # The start of the latest scheduled flush.
+
+    def keep_cache(self, previous):
+        """Take over the disk of the worker's previous process."""
+        self.holds, self.blobs, self._durable_times = previous.holds, previous.blobs, previous._durable_times
+
+    def lose_unflushed_blobs(self):
+        self.blobs = {each for each in self.blobs if self._durable_times[each] <= self._cluster.loop.now}
+
+    def _schedule_flush(self, digests):
+        """Models HoldTable.maintain_log."""
+        now, duration_s = self._cluster.loop.now, self.flush_duration_s
+        if now >= self._flush_at:
+            self._flush_at = max(now + WRITE_DELAY_S, self._flush_at + duration_s + compute_flush_pause_s(duration_s))
+        for digest in digests:
+            self._durable_times[digest] = min(self._durable_times[digest], self._flush_at + duration_s)
 
     def release_holds(self, keys):
         for key in keys:
@@ -63,6 +86,7 @@ class Executor:
             self._fetch_inputs(request.partition_key.job_key, request.outputs)
         except ExecutionError:
             return []
+        self._schedule_flush([digest for output in request.outputs for digest in list_blobs(output)])
         self._cluster.counts["replicated outputs"] += len(request.tasks)
         return list(zip(request.tasks, map(compute_output_digest, request.outputs), strict=True))
 
@@ -117,6 +141,7 @@ class Executor:
         output = task.program.compute_output(task.id, request.inputs, corruption)
         if digests := list_blobs(output):
             self._write_blobs(digests)
+            self._schedule_flush(digests)
             self.hold_output(request.job_key, request.partition, request.task, output)
             output = replace(output, sources=[self._address])
         if self.misreports_files and isinstance(output, FileSet):
@@ -158,6 +183,7 @@ class Executor:
     def _write_blobs(self, digests):
         if self.is_disk_full or len(self.blobs) >= self._cluster.worker_options[self._worker_name].disk_blob_count:
             raise ExecutionError(ErrorKind.WORKER_FAULT, "the disk is full")
+        self._durable_times |= dict.fromkeys(set(digests) - self.blobs, self._cluster.loop.now + WRITEBACK_DELAY_S)
         self.blobs.update(digests)
 
     def _apply_behavior(self, job, task, request, role, has_corrupt_input):

@@ -222,7 +222,7 @@ def test_chain_without_verdicts_is_redone_at_once_when_its_holders_are_lost():
     assert finish_job(cluster, job) < 3 * 5 + 2
 
 
-def test_power_cut_recomputes_nothing_while_workers_return():
+def test_crash_of_every_node_recomputes_nothing_while_workers_return():
     cluster = start_cluster(make_workers(20, slots=1), scheduler_count=2, tick_interval_s=0.1)
     job = cluster.submit_job(make_chains(100, 8, duration_s=0.5))
     cluster.run_until(lambda: cluster.counts["commits"] > 400)
@@ -231,6 +231,26 @@ def test_power_cut_recomputes_nothing_while_workers_return():
         cluster.loop.call_later(5 + 1.5 * index, cluster.start_node, name, True, True)
     finish_job(cluster, job)
     assert cluster.counts["recomputations"] == 0
+
+
+def count_recomputations_after_power_cut(flush_duration_s, **fields):
+    cluster = start_cluster(make_workers(20, slots=1), scheduler_count=2, tick_interval_s=0.1)
+    for worker in cluster.list_workers():
+        worker.executor.flush_duration_s = flush_duration_s
+    job = cluster.submit_job(make_chains(100, 8, duration_s=0.5, **fields))
+    cluster.run_until(lambda: cluster.counts["commits"] > 400)
+    for index, name in enumerate(list(cluster.nodes)):
+        cluster.cut_power(name)
+        cluster.loop.call_later(5 + 1.5 * index, cluster.start_node, name, True, True)
+    finish_job(cluster, job)
+    return cluster.counts["recomputations"]
+
+
+def test_power_cut_loses_only_the_outputs_since_the_last_flush():
+    """Without an audit delay, each pair of slots has committed up to two outputs of chains of 8 since a flush."""
+    assert count_recomputations_after_power_cut(0.01, audit_delay_ms=1000) == 0
+    assert 0 < count_recomputations_after_power_cut(0.01) <= 10 * 2 * 7
+    assert count_recomputations_after_power_cut(600, audit_delay_ms=1000) > 300
 
 
 @pytest.mark.parametrize("keeps_cache", [True, False])

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from functools import partial
@@ -40,8 +39,6 @@ from forerun.worker.tools import ToolObserver
 from forerun.worker.transfer.inputs import InputFetcher, InputPlan, list_output_files, plan_inputs
 from forerun.worker.transfer.manifests import ManifestCache
 
-# The output of an execution this long is flushed in the background. Others are left to the kernel's writeback.
-MIN_SYNCED_DURATION_S = 5.0
 MAX_RESUMABLE_DISK_USAGE = 0.6  # Below the usage at which schedulers stop dispatching to a worker.
 
 # A command's packed inputs travel to its supervisor in one message.
@@ -141,14 +138,11 @@ class Executor:
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
             self._tools.guard_tools(request, scripts, partial(self._read_file, request)) as tool_guard,
+            task as produced,
         ):
-            started_at = time.monotonic()
-            async with task as produced:
-                await tool_guard.check_tools()
-                await self._fetcher.check_inputs(plan, copies)
-                output = await self._hold_output(request, produced)
-        if time.monotonic() - max(started_at, request.slot.acquired_at) >= MIN_SYNCED_DURATION_S:
-            self._holds.schedule_sync(produced.blob_paths)
+            await tool_guard.check_tools()
+            await self._fetcher.check_inputs(plan, copies)
+            output = await self._hold_output(request, produced)
         record = tool_guard.complete_record(produced.command)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
@@ -156,8 +150,7 @@ class Executor:
         """Fetch and hold the output of each of tasks, or raise ExecutionError."""
         plan = await self._hold_inputs(key, tasks, outputs, [])
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
-            await self._holds.write_holds()
-        self._holds.schedule_sync(plan.files)
+            await self._holds.save_replicas(plan.files)
 
     async def describe_difference(self, request: ExecutionRequest) -> str:
         """Say where the two outputs in request.inputs differ. If one is unavailable, only the file is named."""
@@ -244,7 +237,9 @@ class Executor:
         self._tools.close()
         await self._background_tasks.cancel_tasks()
         await self._cache.packs.close()
-        await asyncio.gather(self._holds.sync_holds(), self._cache.wait_for_deletions(), self._command_runner.close())
+        await asyncio.gather(
+            self._holds.flush_outputs(), self._cache.wait_for_deletions(), self._command_runner.close()
+        )
 
     @asynccontextmanager
     async def _hold_files(self, request: ExecutionRequest, files: list[ExternalFile]) -> AsyncIterator[None]:

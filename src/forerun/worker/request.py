@@ -38,8 +38,6 @@ class ExecutionError(Exception):
 class Slot:
     """An execution's claim on the worker's cpus and memory. This base class grants it at once."""
 
-    acquired_at = 0.0
-
     async def acquire(self) -> None:
         """Call this once everything is prepared. Returns when the task may run; at once on a later call."""
 

@@ -67,7 +67,6 @@ class _QueuedSlot(Slot):
         self._slots.end_preparation(self._execution)
         self._run_step()
         await self.granted.wait()
-        self.acquired_at = self._execution.started_at
 
     def release(self) -> None:
         self._slots.release_slot(self._execution)

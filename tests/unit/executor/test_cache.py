@@ -13,9 +13,8 @@ from forerun.blobs.files import hash_file
 from forerun.job.format.spec import SyntheticSpec
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import compute_output_digest
-from forerun.worker import executor
 from forerun.worker.cache import blobs as cache
-from forerun.worker.cache import hold_log
+from forerun.worker.cache import hold_log, holds
 from forerun.worker.cache.hold_log import HoldEntry, HoldKey, HoldLog
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic import large as large_synthetic
@@ -91,7 +90,7 @@ def test_produced_fetched_and_external_blobs_survive_a_restart(harness, peer):
 def test_reported_output_survives_a_kill_without_an_fsync(harness, worker, monkeypatch):
     synced_descriptors = []
     monkeypatch.setattr(os, "fsync", synced_descriptors.append)
-    monkeypatch.setattr(executor, "MIN_SYNCED_DURATION_S", 600)
+    monkeypatch.setattr(holds, "WRITE_DELAY_S", 600)
     output = worker.run(create_request(SyntheticSpec("task", output_bytes=5000))).output
     # The event loop is stopped, so the copy is what a kill at the moment of the report would leave.
     data_dir = shutil.copytree(worker.data_dir, harness.directory / "killed")
@@ -104,13 +103,46 @@ def test_reported_output_survives_a_kill_without_an_fsync(harness, worker, monke
     assert sorted(restarted.list_files()) == [output.files[0].digest.hex(), "pins.log"]
 
 
-def test_output_of_a_long_execution_is_flushed_in_the_background(harness, worker, monkeypatch):
-    synced_paths = set()
-    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_paths.add(os.readlink(f"/proc/self/fd/{descriptor}")))
-    monkeypatch.setattr(executor, "MIN_SYNCED_DURATION_S", 0)
-    path = get_path(worker, worker.run_command(PRODUCER))
-    expected = {str(path), str(path.parent), str(worker.data_dir / "executor" / "pins.log")}
-    harness.wait_until(lambda: expected <= synced_paths)
+@pytest.fixture
+def flushed_paths(monkeypatch):
+    paths = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: paths.add(os.readlink(f"/proc/self/fd/{descriptor}")))
+    return paths
+
+
+@pytest.mark.parametrize("origin", ["command", "replica", "packed replica"])
+def test_held_output_is_flushed_in_the_background(harness, worker, peer, flushed_paths, origin):
+    if origin == "command":
+        worker.run_command(PRODUCER)
+    else:
+        replicate_outputs(worker, [peer.run_command(PRODUCER if origin == "replica" else "seq 5000 > out")])
+    root = worker.data_dir / "executor"
+    harness.wait_until(lambda: str(root) in flushed_paths)
+    (name,) = set(worker.list_files()) - {"pins.log"}
+    assert {str(root / "blobs" / name), str(root / "blobs"), str(root / "pins.log")} <= flushed_paths
+
+
+def test_flush_skips_released_outputs_and_fetched_inputs(harness, worker, peer, flushed_paths, monkeypatch):
+    monkeypatch.setattr(holds, "WRITE_DELAY_S", 600)
+    fetched, released = peer.run_command(PRODUCER), worker.run_command("seq 300000 > out")
+    held = worker.run_command("head -n 200000 inputs/task/out > out", inputs=[fetched])
+    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(released))])
+    harness.runner.run(worker.executor._holds.flush_outputs())
+    assert [str(get_path(worker, each)) in flushed_paths for each in (fetched, released, held)] == [False, False, True]
+
+
+def test_slow_flush_delays_the_next_flush_but_not_the_log(harness, worker, monkeypatch):
+    batches = []
+    monkeypatch.setattr(holds, "_flush_paths", lambda paths: batches.append(paths) or 600)
+    monkeypatch.setattr(holds, "WRITE_DELAY_S", 0.01)
+    log = worker.executor._holds._log
+    outputs = [worker.run_command(PRODUCER)]
+    harness.wait_until(lambda: batches)
+    outputs += [worker.run_command(f"seq {count} > out") for count in (100_000, 200_000, 300_000)]
+    for released_count, output in enumerate(outputs[1:3], 1):
+        harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(output))])
+        harness.wait_until(lambda count=released_count: sum(not each.blobs for each in log.read_entries()) == count)
+    assert len(batches) == 1
 
 
 @pytest.mark.parametrize("damage", ["missing", "truncated", "corrupt"])

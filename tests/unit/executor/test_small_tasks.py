@@ -100,7 +100,7 @@ def test_packed_outputs_survive_a_restart(harness, worker, is_killed):
     outputs, data_dir = produce_outputs(harness, worker, 100), worker.data_dir
     if is_killed:
         harness.wait_until(lambda: not worker.executor._cache.packs._unwritten and "pins.log" in worker.list_files())
-        harness.runner.run(worker.executor._holds.write_holds())
+        harness.runner.run(worker.executor._holds.save_replicas([]))
         data_dir = shutil.copytree(data_dir, harness.directory / "killed")
     harness.runner.run(worker.executor.close())
     worker = harness.start_worker(data_dir)

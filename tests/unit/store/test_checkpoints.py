@@ -1,6 +1,7 @@
 """A store's checkpoints: what it lists, serves, restores, shares and evicts."""
 
 import asyncio
+import os
 from array import array
 from hashlib import sha256
 
@@ -12,6 +13,7 @@ from forerun.blobs.protocol import CHUNK_BYTES, MAX_READ_S
 from forerun.blobs.reads import run_reads
 from forerun.errors import BlobUnavailableError
 from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
+from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
 from tests.harness.coroutines import run_async
 
@@ -83,6 +85,25 @@ async def test_incomplete_or_refused_checkpoint_leaves_no_file(tmp_path):
     store.workers.fills_disk = True
     assert await store.sync_tasks({2: [THIRD]}) == []
     assert store.list_files() == []
+
+
+@run_async
+async def test_listed_checkpoint_has_been_flushed(tmp_path, monkeypatch):
+    store, flushed_paths = Store(tmp_path), set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: flushed_paths.add(os.readlink(f"/proc/self/fd/{descriptor}")))
+    assert await store.sync_tasks({1: [FIRST, SECOND]}) == [1]
+    assert len(files := store.list_files()) == 3
+    assert {str(path) for file in files for path in (file, file.parent)} | {str(tmp_path)} <= flushed_paths
+
+
+@run_async
+async def test_listing_is_bounded_by_the_checkpoints_that_a_job_may_have(tmp_path, monkeypatch):
+    monkeypatch.setattr(service, "MAX_JOB_CHECKPOINTS", 2)
+    store = Store(tmp_path)
+    assert await store.sync_tasks({1: [FIRST], 2: [SECOND], 3: [THIRD]}) == [1, 2]
+    assert (await store.service.sync_checkpoints(SyncCheckpoints(1, [], []))).free_bytes == 0
+    assert await store.sync_tasks({3: [THIRD]}, job_key=2) == [3]
+    assert await store.sync_tasks({3: [THIRD]}, dropped=[1]) == [2, 3]
 
 
 @pytest.mark.parametrize(("damage", "expected_tasks"), [("none", [1, 2]), ("blob", [2]), ("manifest", [])])

@@ -1,4 +1,4 @@
-"""The checkpoints on a store's disk. Nothing is flushed: whatever a crash damages can be recomputed."""
+"""The checkpoints on a store's disk. Each is flushed before it is listed, because its workers may then leave."""
 
 import asyncio
 import os
@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from forerun.atomic import sync_existing_paths
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import run_disk_io
 from forerun.errors import ForerunError
@@ -68,6 +69,8 @@ class CheckpointCache:
             )
             complete = [Checkpoint(each.task, each.sizes, []) for each in checkpoints if missing.isdisjoint(each.sizes)]
             await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
+            paths = [directory.get_path(digest) for digest in sources if digest not in self.sizes]
+            await run_disk_io(sync_existing_paths, [*paths, manifest, directory.root, self._root, self._root.parent])
             self._add_entries(job_key, complete, manifest)
         finally:
             await asyncio.shield(self._release_files(files))

@@ -23,6 +23,7 @@ from forerun.store.checkpoints.cache import CheckpointCache
 logger = logging.getLogger(__name__)
 
 COLLECTION_INTERVAL_S = 2.0
+MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 4 MiB, and with it the tasks that a request drops.
 _CONCURRENT_WORKER_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
 
 
@@ -51,7 +52,8 @@ class CheckpointService:
                 await cache.drop_blobs(lost_digests.copy())
             await cache.drop_checkpoints(request.job_key, request.dropped)
             await self._add_checkpoints(request)
-            free_bytes = self._get_allowance() - self._arriving_bytes
+            if self._count_free_entries(request.job_key):
+                free_bytes = self._get_allowance() - self._arriving_bytes
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
         return HeldCheckpoints(array("i", cache.jobs.get(request.job_key, ())).tobytes(), max(free_bytes, 0))
@@ -101,9 +103,12 @@ class CheckpointService:
             self._lost_digests.add(digest)
         return False
 
+    def _count_free_entries(self, job_key: int) -> int:
+        return max(MAX_JOB_CHECKPOINTS - len(self.cache.jobs.get(job_key, ())), 0)
+
     async def _add_checkpoints(self, request: SyncCheckpoints) -> None:
         free_bytes, byte_count, admitted = self._get_allowance() - self._arriving_bytes, 0, []
-        for checkpoint in request.added:
+        for checkpoint in request.added[: self._count_free_entries(request.job_key)]:
             if byte_count + (size := sum(checkpoint.sizes.values())) <= free_bytes:
                 admitted.append(checkpoint)
                 byte_count += size

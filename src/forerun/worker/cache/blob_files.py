@@ -5,12 +5,11 @@ import math
 import os
 import threading
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from forerun.atomic import sync_path
 from forerun.blobs.directory import BlobDirectory
 from forerun.blobs.files import PartialFile
 
@@ -134,12 +133,6 @@ class BlobFiles(BlobDirectory):
             if self._lent_paths.get(digest) == path:
                 os.link(self._lent_paths.pop(digest), link.path)
                 os.replace(link.path, self.get_path(digest))
-
-    def sync_files(self, digests: Collection[bytes]) -> None:
-        """Flush the files of digests to the disk, unless they were deleted."""
-        for path in [*map(self.get_path, digests), self.root] if digests else []:
-            with suppress(OSError):
-                sync_path(path)
 
     def delete_blob(self, digest: bytes) -> None:
         """The blob server calls this too, for a blob that a peer found corrupt."""

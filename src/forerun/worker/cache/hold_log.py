@@ -14,7 +14,7 @@ from pathlib import Path
 
 from msgspec import DecodeError, Struct, json
 
-from forerun.atomic import open_atomically, sync_path
+from forerun.atomic import open_atomically
 from forerun.concurrency import split_batches
 
 logger = logging.getLogger(__name__)
@@ -44,7 +44,7 @@ class HoldLog:
     """append_entry and replace_entries only queue. The other methods block, and log an I/O error."""
 
     def __init__(self, path: Path, cluster_id: str) -> None:
-        self._path = path
+        self.path = path
         # The entries of another cluster or format version fail their checksums. Existing files fix the prefix.
         self._checksum_seed = zlib.crc32(f"worker-pins {_FORMAT_VERSION} {cluster_id}".encode())
         # A list replaces everything before it.
@@ -72,21 +72,14 @@ class HoldLog:
                 return
             try:
                 if appended:
-                    with open(self._path, "ab") as file:
+                    with open(self.path, "ab") as file:
                         self._appended_bytes += file.write(self._encode_entries(appended))
             except OSError as error:
-                logger.warning("cannot append %d entries to %s: %s", len(appended), self._path, error)
+                logger.warning("cannot append %d entries to %s: %s", len(appended), self.path, error)
                 self._unwritten.extendleft(reversed(appended))
 
-    def sync_entries(self) -> None:
-        """Write the queued entries, which then survive a power loss."""
-        self.write_entries()
-        with suppress(OSError):
-            sync_path(self._path)
-            sync_path(self._path.parent)
-
     def read_entries(self) -> Iterator[HoldEntry]:
-        with suppress(OSError), open(self._path, "rb") as file:
+        with suppress(OSError), open(self.path, "rb") as file:
             for line in file:
                 checksum, _, body = line.rstrip(b"\n\0").partition(b" ")
                 if checksum == self._compute_checksum(body):
@@ -105,12 +98,12 @@ class HoldLog:
         self._compacted_bytes, self._appended_bytes = len(data), 0
         try:
             if entries:
-                with open_atomically(self._path) as file:
+                with open_atomically(self.path) as file:
                     file.write(data)
             else:
-                self._path.unlink(missing_ok=True)
+                self.path.unlink(missing_ok=True)
         except OSError as error:
-            logger.warning("cannot compact %s: %s", self._path, error)
+            logger.warning("cannot compact %s: %s", self.path, error)
             return False
         return True
 

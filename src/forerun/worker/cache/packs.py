@@ -73,6 +73,7 @@ class PackStore:
         self._total_bytes = 0
         self._allowed_dead_bytes = 0
         self._recent_packs: deque[_Pack] = deque()
+        self._unflushed_packs: list[_Pack] = []
         self._has_changes = asyncio.Event()
         self._has_full_pack = asyncio.Event()
         self._write_lock = asyncio.Lock()
@@ -240,11 +241,19 @@ class PackStore:
                 return False
             finally:
                 self._recent_packs += new_packs
+                self._unflushed_packs += new_packs
                 for pack in new_packs:
                     self._add_pack(pack, self)
             await self.discard_damaged([digest for pack in sparse_packs for digest in self._list_live_digests(pack)])
             await self._delete_empty_packs()
             return True
+
+    async def take_unflushed_paths(self) -> list[Path]:
+        """Write the new blobs, and return the live packs that have been written since the previous call."""
+        if self._unwritten:
+            await self.write_changes()
+        packs, self._unflushed_packs = self._unflushed_packs, []
+        return [pack.path for pack in packs if pack.live_count]
 
     async def close(self) -> None:
         await self.write_changes()
