@@ -31,7 +31,7 @@ def main() -> None:
         while "committed_5_percent" not in times_s:
             report = client.get_report(job_id)
             conditions = {
-                "saturated": 2 * report.running_count >= arguments.workers * arguments.slots,
+                "saturated": 2 * report.attempt_count >= arguments.workers * arguments.slots,
                 "first_commit": report.committed_count > 0,
                 "committed_5_percent": report.committed_count >= COMMITTED_SHARE * report.task_count,
             }

@@ -58,7 +58,7 @@ def test_page_follows_jobs_on_a_real_cluster(shared_cluster, client, tmp_path):
             expect(page.locator("#levels-note")).to_have_text("100 levels")
             level_titles = page.locator("#levels title")
             expect(level_titles).to_have_count(25)
-            expect(level_titles.nth(12)).to_contain_text("2 committed, 2 unverified, 0 running of 4")
+            expect(level_titles.nth(12)).to_contain_text("2 committed, 2 unverified, 0 launched of 4")
             page.locator("#timeline svg").hover(
                 position={"x": page.locator("#timeline").bounding_box()["width"] - 2, "y": 99}
             )

@@ -75,6 +75,6 @@ def _merge_levels(partitions: Iterable[PartitionStatus]) -> LevelCounts | None:
     parts = [partition.levels for partition in partitions if partition.levels]
     if not parts:
         return None
-    columns = zip(*((part.total, part.running, part.unverified, part.committed) for part in parts), strict=True)
+    columns = zip(*((part.total, part.launched, part.unverified, part.committed) for part in parts), strict=True)
     sums = ([sum(counts) for counts in zip(*column, strict=True)] for column in columns)
     return LevelCounts(parts[0].level_count, parts[0].levels_per_bin, *sums)

@@ -29,7 +29,7 @@ class LevelCounts(Struct):
     level_count: int
     levels_per_bin: int
     total: list[int]
-    running: list[int]
+    launched: list[int]  # Running, or queued for a slot.
     unverified: list[int]
     committed: list[int]
 
@@ -52,15 +52,16 @@ class PartitionStatus(Struct):
     job_key: int
     partition: int
     epoch: int
-    ready_count: int
+    ready_count: int  # Includes the launched tasks that wait for a slot.
     throttled_count: int
-    running_count: int  # Launched, with no output yet.
+    running_count: int  # With no output yet, and an execution in a slot.
     unverified_count: int  # With an output that is not committed yet.
     committed_count: int
     counters: Counters
     wait_reasons: list[str]  # Sentences that say what the partition waits for.
     levels: LevelCounts | None
     forecast: Forecast | None = None
+    awaited_workers: list[str] = []  # Absent, and the only holders of outputs that tasks need.
 
 
 class WorkerStatus(Struct):

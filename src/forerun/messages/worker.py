@@ -377,8 +377,11 @@ class ToolVersions(Message):
     versions: dict[str, bytes]
 
 
+LONG_RUNNING_S = 0.2
+
+
 class Occupancy(Message):
-    """The receiver's long-running executions on the worker."""
+    """The receiver's executions that have run on the worker for at least LONG_RUNNING_S."""
 
     elapsed_s: dict[int, float]
 

@@ -10,6 +10,7 @@ from forerun.lineage.tags import ATTEMPTS_PER_EPOCH
 from forerun.messages.status import LevelCounts, PartitionStatus, TaskExplanation, TaskState
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
+from forerun.partition.forecast import EXECUTIONS_PER_TASK
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
 
@@ -29,16 +30,24 @@ STATE_NAMES: dict[int, TaskState] = {
 
 
 def build_partition_status(
-    reactor: PartitionReactor, placement_reasons: list[str], include_levels: bool, now: float
+    reactor: PartitionReactor,
+    long_running: set[Attempt],
+    placement_reasons: list[str],
+    include_levels: bool,
+    now: float,
 ) -> PartitionStatus:
+    """long_running has the partition's attempts of which a worker lists an execution."""
     parts = reactor.parts
+    long_count = sum(parts.tasks.states[attempt.vertex] == states.RUNNING for attempt in long_running)
+    short_count = round(reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK)
+    running_count = min(long_count + short_count, parts.tasks.running_count)
     return PartitionStatus(
         job_key=reactor.key.job_key,
         partition=reactor.key.partition,
         epoch=reactor.claim.ownership.epoch,
-        ready_count=parts.queue.ready_count,
+        ready_count=parts.queue.ready_count + parts.tasks.running_count - running_count,
         throttled_count=parts.queue.count_throttled(),
-        running_count=parts.tasks.running_count,
+        running_count=running_count,
         unverified_count=parts.tasks.live_count - parts.tasks.running_count + parts.commits.uncommitted_count,
         committed_count=parts.commits.committed_count,
         counters=parts.statistics.copy_counters(),
@@ -59,7 +68,7 @@ def _count_levels(parts: Components) -> LevelCounts:
         level_count=parts.level_count,
         levels_per_bin=levels_per_bin,
         total=by_state.sum(axis=0).tolist(),
-        running=by_state[states.RUNNING].tolist(),
+        launched=by_state[states.RUNNING].tolist(),
         unverified=by_state[states.PRODUCED : states.COMMITTED].sum(axis=0).tolist(),
         committed=by_state[states.COMMITTED].tolist(),
     )

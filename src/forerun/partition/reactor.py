@@ -19,6 +19,7 @@ from forerun.messages.worker import (
     Result,
 )
 from forerun.outputs import FileSet, Output, compute_output_digest
+from forerun.partition.activity import ShortExecutionMeter
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.retries import Site
@@ -39,6 +40,7 @@ class PartitionReactor:
         self.key = claim.key
         self.parts = Components(claim, stored, replicas, instructions)
         self.forecaster = Forecaster(self.parts, claim.job.speculation)
+        self.short_executions = ShortExecutionMeter()
         self._instructions = instructions
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
         self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None

@@ -1,5 +1,6 @@
 """Answers clients' read-only questions about a scheduler's state."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import islice
 
@@ -16,33 +17,35 @@ from forerun.messages.status import (
     WorkerStatus,
     describe_confinement_errors,
 )
-from forerun.messages.worker import AUDIT, PartitionKey
+from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
 from forerun.partition.commit.groups import encode_task_bitmap
 from forerun.partition.introspection import build_partition_status, explain_task, find_live_attempt
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.registry import Worker
-from forerun.placement.tables import PlacementTables
+from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.core import Scheduler
+from forerun.scheduler.forecasts import iterate_long_running
 from forerun.text import MAX_NAME_COUNT
 from forerun.tools.names import describe_tool
 
 MAX_EXPLAINED_ATTEMPTS = 100_000  # Per request, so that an explanation cannot stall scheduling.
+MAX_INSPECTED_OUTPUTS = 1000  # Likewise, per partition, for the names of the awaited workers.
 
 
 def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     tables, now = scheduler.tables, scheduler.effects.get_time()
     tables.selector.refresh_pools()
-    partitions = [
-        build_partition_status(
-            reactor, list(dict.fromkeys(_list_wait_reasons(tables, key))), request.include_levels, now
-        )
-        for key, (reactor, _) in scheduler.partitions.active.items()
-        if request.job_key in (None, key.job_key)
-    ]
-    if request.include_forecasts:
-        partitions = [
-            replace(each, forecast=scheduler.forecasts.get_forecast(PartitionKey(each.job_key, each.partition), now))
-            for each in partitions
-        ]
+    long_running = defaultdict[PartitionKey, set[Attempt]](set)
+    for execution, _ in iterate_long_running(tables):
+        long_running[execution.attempt.partition_key].add(execution.attempt)
+    partitions = []
+    for key, partition in scheduler.partitions.active.items():
+        if request.job_key in (None, key.job_key):
+            reasons = list(dict.fromkeys(_list_wait_reasons(tables, key)))
+            status = build_partition_status(partition.reactor, long_running[key], reasons, request.include_levels, now)
+            forecast = scheduler.forecasts.get_forecast(key, now) if request.include_forecasts else None
+            awaited_workers = _list_awaited_workers(tables, partition)
+            partitions.append(replace(status, forecast=forecast, awaited_workers=awaited_workers))
     connected = tables.registry.list_connected() if request.include_workers else []
     workers = tables.registry.workers
     return SchedulerStatus(
@@ -61,6 +64,13 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
         incarnation=scheduler.incarnation,
         uptime_s=now - tables.registry.created_at,
     )
+
+
+def _list_awaited_workers(tables: PlacementTables, partition: Partition) -> list[str]:
+    parts, workers = partition.reactor.parts, tables.registry.workers
+    blobs = filter(None, map(parts.outputs.find_blob, islice(parts.recovery.absent.awaited, MAX_INSPECTED_OUTPUTS)))
+    holders = {name for blob in blobs for name in partition.replicas.get_workers(blob.task, blob.digest)}
+    return [name for name in holders if name not in workers or not workers[name].is_responsive]
 
 
 def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatus:
@@ -115,6 +125,11 @@ def encode_committed_tasks(scheduler: Scheduler, request: GetCommittedTasks) -> 
     }
 
 
+def _has_execution(tables: PlacementTables, attempt: Attempt) -> bool:
+    executions = filter(None, (tables.executions.find_latest(attempt, role) for role in (PRIMARY, AUDIT)))
+    return any(each.cpus and tables.registry.workers[each.site.worker].is_responsive for each in executions)
+
+
 def explain_tasks(scheduler: Scheduler, request: ExplainTasks) -> list[TaskExplanation]:
     explanations = []
     attempt_budget = MAX_EXPLAINED_ATTEMPTS if request.include_records else 0
@@ -125,6 +140,8 @@ def explain_tasks(scheduler: Scheduler, request: ExplainTasks) -> list[TaskExpla
                     sites = [scheduler.tables.executions.find_site(attempt, is_audit) for is_audit in (False, True)]
                     worker, auditor = (site.worker if site else None for site in sites)
                     explanation = replace(explanation, worker=worker, auditor=auditor)
+                    if explanation.state == "running" and not _has_execution(scheduler.tables, attempt):
+                        explanation = replace(explanation, state="ready")
                 explanations.append(explanation)
                 attempt_budget -= len(explanation.record) + len(explanation.remote_inputs)
     return explanations

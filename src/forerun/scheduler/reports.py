@@ -41,6 +41,7 @@ def apply_report(
             _record_worker_fault(tables, worker, execution.attempt, failure)
             reactor.accept_error(worker.site, execution, failure)
     reactor.count_executions(report.started_count, stale_count)
+    reactor.short_executions.record_executions(report.ended_count, report.busy_s, now)
     if report.transferred_bytes:
         reactor.parts.statistics.add_counts(transferred_bytes=report.transferred_bytes)
         tables.loads.set_has_transfers(True)

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import Struct
 
-from forerun.client.status.notices import Notice
+from forerun.client.status.notices import Notice, rank_node_name
 from forerun.messages.status import PartitionStatus, SchedulerStatus
 from forerun.monitoring.history import Point, build_point, select_counters, select_live_partitions
 from forerun.sink.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
@@ -97,6 +97,7 @@ class Report(Struct, kw_only=True):
     recomputed_count: int
     checkpointed_bytes: int = 0
     departure_count: int = 0
+    awaited_workers: list[str] = []  # Absent, and the only holders of outputs that tasks need.
     adopted_count: int
     reused_count: int
     transferred_bytes: int
@@ -124,6 +125,7 @@ def build_report(
         {f"Cannot load the job: {each.load_errors[job.key]}." for each in schedulers if job.key in each.load_errors}
     )
     last_commit_at = max((summary.committed_at for summary in summaries), default=0.0)
+    awaited_workers = sorted({name for each in live.values() for name in each.awaited_workers}, key=rank_node_name)
     return Report(
         job_id=job.id,
         name=job.name,
@@ -152,6 +154,7 @@ def build_report(
         recomputed_count=sum(part.recomputed_count for part in counters),
         checkpointed_bytes=sum(part.checkpointed_bytes for part in counters),
         departure_count=max((part.departure_count for part in counters), default=0),
+        awaited_workers=awaited_workers,
         adopted_count=sum(part.adopted_count for part in counters),
         reused_count=sum(summary.counters.reused_count for summary in summaries),
         transferred_bytes=sum(part.transferred_bytes for part in counters),

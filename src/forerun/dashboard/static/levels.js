@@ -4,11 +4,11 @@ import { createChart, createLabel, createPlaceholder } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCompact, formatCount, formatQuantity } from "./format.js";
 
-const STATES = ["committed", "unverified", "running"];
+const STATES = ["committed", "unverified", "launched"];
 const HEADING_HEIGHT = 20;
 const ROWS_HEIGHT = 512;
 const MAX_ROW_HEIGHT = 24;
-const COLUMN_WIDTH = 46;
+const COLUMN_WIDTH = 50;
 const CHARACTER_WIDTH = 6.5;
 const MIN_SEGMENT_WIDTH = 1.5; // Keeps one task among millions visible.
 
@@ -32,10 +32,10 @@ export function renderLevels({ report, levels }) {
   renderChildren(
     "levels",
     createChart(
-      "Share of each level's tasks that are committed, unverified and running",
+      "Share of each level's tasks that are committed, unverified, and running or queued",
       width,
       HEADING_HEIGHT + rowHeight * names.length,
-      createRowLabels({ width, left }, 8, "Level", "Running", "Tasks"),
+      createRowLabels({ width, left }, 8, "Level", "Launched", "Tasks"),
       names.map((name, index) => createRow(levels, index, name, { width, left, rowHeight })),
     ),
   );
@@ -52,7 +52,7 @@ function createRowLabels({ width, left }, y, ...texts) {
 }
 
 function createRow(levels, index, name, layout) {
-  const [total, runningCount] = [levels.total[index], levels.running[index]];
+  const [total, launchedCount] = [levels.total[index], levels.launched[index]];
   const barWidth = Math.max(0, layout.width - layout.left - 2 * COLUMN_WIDTH);
   const [y, height] = [HEADING_HEIGHT + index * layout.rowHeight, layout.rowHeight - 2];
   let x = layout.left;
@@ -62,7 +62,7 @@ function createRow(levels, index, name, layout) {
     x += width;
     return segment;
   });
-  const runningText = runningCount ? formatCompact(runningCount) : "";
+  const launchedText = launchedCount ? formatCompact(launchedCount) : "";
   const counts = STATES.map((state) => `${formatCount(levels[state][index])} ${state}`).join(", ");
   return createElement(
     "g",
@@ -70,6 +70,6 @@ function createRow(levels, index, name, layout) {
     createElement("title", {}, `Level ${name}: ${counts} of ${formatCount(total)}`),
     createElement("rect", { class: "track", x: layout.left, y, width: barWidth, height }),
     segments,
-    createRowLabels(layout, y + height / 2, name, runningText, formatCompact(total)),
+    createRowLabels(layout, y + height / 2, name, launchedText, formatCompact(total)),
   );
 }

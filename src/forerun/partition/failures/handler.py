@@ -19,6 +19,7 @@ from forerun.partition.failures.attribution import MAX_REASON_LENGTH, FailureAtt
 from forerun.partition.failures.held_errors import HeldError, HeldErrors
 from forerun.partition.failures.recovery import Recovery
 from forerun.partition.failures.retries import (
+    ATTEMPT_LIMITS,
     MAX_COMMAND_MISMATCHES,
     MAX_SYNTHETIC_MISMATCHES,
     Observation,
@@ -198,6 +199,8 @@ class FailureHandler:
         vertex, kind = attempt.vertex, failure.kind
         if role == COMPARE:
             return self._end_comparison(vertex, failure.message)
+        if kind in ATTEMPT_LIMITS:
+            self._queue.buckets.prioritize_retry(vertex)
         is_speculative = self._is_speculative(attempt)
         if is_speculative and kind in _INPUT_DEPENDENT and attempt.phase == AWAITS_BOTH:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")

@@ -11,6 +11,8 @@ from forerun.job.format.graph import HUB_FLAG, PartitionGraph
 from forerun.lineage.tasks import copy_to_narrow_array
 from forerun.messages.worker import WIDE_INPUT_COUNT
 
+RETRY_RANK = -(1 << 62)
+
 
 class _SizeQueue:
     def __init__(self) -> None:
@@ -33,6 +35,7 @@ class RankedBuckets:
         self.is_queued = bytearray(graph.task_count)
         self._kinds = copy_to_narrow_array(kinds.repeat(np.diff(starts, append=graph.task_count)))
         self._task_ranks = task_ranks
+        self._retried: set[int] = set()
         self._queues: dict[Hashable, _SizeQueue] = {}
         self.set_sizes([None] * len(examples))
 
@@ -48,6 +51,10 @@ class RankedBuckets:
             self._task_ranks = task_ranks
             self.add_tasks(self._take_all())
 
+    def prioritize_retry(self, vertex: int) -> None:
+        """From now on queue the task before all others, so that a final failure is known early."""
+        self._retried.add(vertex)
+
     def count_tasks(self) -> int:
         return sum([queue.task_count for queue in self._queues.values()])
 
@@ -59,10 +66,11 @@ class RankedBuckets:
 
     def add_tasks(self, vertices: Iterable[int]) -> None:
         is_queued, task_ranks, kinds, queues = self.is_queued, self._task_ranks, self._kinds, self._queues_by_kind
+        retried = self._retried
         for vertex in vertices:
             if not is_queued[vertex]:
                 is_queued[vertex] = 1
-                queue, rank = queues[kinds[vertex]], task_ranks[vertex]
+                queue, rank = queues[kinds[vertex]], RETRY_RANK if vertex in retried else task_ranks[vertex]
                 queue.task_count += 1
                 if rank not in queue.buckets:
                     queue.buckets[rank] = deque()

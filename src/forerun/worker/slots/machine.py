@@ -17,6 +17,7 @@ from forerun.job.format.spec import SyntheticSpec, TaskSpec
 from forerun.lineage.tags import create_hub_matcher, encode_hub
 from forerun.messages.worker import (
     COMPARE,
+    LONG_RUNNING_S,
     WIDE_INPUT_COUNT,
     Cancel,
     Contained,
@@ -51,7 +52,6 @@ from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
 from forerun.worker.slots.queue import ExecutionQueue, get_level
 from forerun.worker.slots.results import ResultTable
 
-LONG_RUNNING_S = 0.2
 LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
 MAX_QUEUED_HORIZONS = 5  # An execution that is overtaken for this long is returned.
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
