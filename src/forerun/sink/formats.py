@@ -1,4 +1,4 @@
-"""The formats of the blobs that logs refer to. docs/storage.md describes them."""
+"""The formats of the blobs that logs refer to. docs/sink.md describes them."""
 
 from forerun.formats import StoredFormat
 from forerun.sink.protocol import LogEntry

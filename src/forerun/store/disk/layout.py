@@ -1,4 +1,4 @@
-"""The names of the files under a store's blob directory. docs/storage.md describes them."""
+"""The names of the files under a store's blob directory. docs/sink.md describes them."""
 
 import os
 import re
