@@ -199,6 +199,7 @@ class Workload:
     work: str = "sleep"
     audit_failure_rate: float = 0.005
     seed: int = 1
+    audit_delay_scale: float = 1.0  # Multiplies every audit delay, after time_scale.
     output_bytes: int | None = None  # Overrides the output size of every task.
     report_bytes: int | None = None  # Overrides that of each sample's report, and takes precedence.
 
@@ -214,6 +215,9 @@ class Workload:
         parser.add_argument("--work", choices=["sleep", "cpu"], default=cls.work)
         parser.add_argument("--audit-failure-rate", type=float, default=cls.audit_failure_rate)
         parser.add_argument("--seed", type=int, default=cls.seed)
+        parser.add_argument(
+            "--audit-delay-scale", type=float, default=cls.audit_delay_scale, help="0 returns every verdict at once"
+        )
         parser.add_argument("--output-bytes", type=int, help="the output size of every task")
         parser.add_argument("--report-bytes", type=int, help="the output size of each sample's published report")
 
@@ -229,6 +233,7 @@ class Workload:
         generate, default_sample_count = WORKLOADS[self.name]
         factory = TaskFactory(random.Random(self.seed), self.time_scale, f"{self.work}_ms")
         for task in generate(factory, self.samples or default_sample_count):
+            task["audit_delay_ms"] *= self.audit_delay_scale
             if self.report_bytes is not None and task["id"].endswith("/report"):
                 task["synthetic"]["output_bytes"] = self.report_bytes
             elif self.output_bytes is not None:
