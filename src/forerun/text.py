@@ -1,8 +1,11 @@
 """Text for terminals: quantities, and the escaping of users' ids, paths and stderr."""
 
+import re
 from collections.abc import Collection
 
 MAX_NAME_COUNT = 10
+
+_TERMINAL_CODE = re.compile(r"\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\a\x1b]*(?:\a|\x1b\\)|[ -/]*[0-~])")
 
 
 def format_quantity(count: int, noun: str) -> str:
@@ -12,6 +15,11 @@ def format_quantity(count: int, noun: str) -> str:
 def join_names(names: Collection[str]) -> str:
     listed = ", ".join(sorted(names)[:MAX_NAME_COUNT])
     return listed if len(names) <= MAX_NAME_COUNT else f"{listed} and {len(names) - MAX_NAME_COUNT} others"
+
+
+def remove_terminal_codes(text: str) -> str:
+    """Remove the ECMA-48 escape sequences, with which programs colour their messages."""
+    return _TERMINAL_CODE.sub("", text)
 
 
 def escape_text(text: str) -> str:

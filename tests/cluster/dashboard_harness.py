@@ -35,7 +35,7 @@ requires_chromium = pytest.mark.skipif(not shutil.which("chromium"), reason="chr
 
 
 @contextmanager
-def open_page(url):
+def open_page(url, **options):
     """Yield a Page, then assert that it had no script error or CSP violation and requested only paths under url.
 
     Playwright runs an event loop in this thread, so asyncio.run is unavailable within the context.
@@ -46,7 +46,7 @@ def open_page(url):
         sync_playwright() as playwright,
         playwright.chromium.launch(executable_path=shutil.which("chromium"), args=CHROMIUM_FLAGS) as browser,
     ):
-        page = browser.new_page(viewport={"width": 1440, "height": 1000})
+        page = browser.new_page(viewport={"width": 1440, "height": 1000}, **options)
         page.set_default_timeout(TIMEOUT_S * 1000)
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda message: "Content Security Policy" in message.text and errors.append(message.text))
@@ -68,6 +68,8 @@ class StubMonitor(ClusterMonitor):
         with patch("forerun.client.status.monitor.SinkClient", return_value=self):
             super().__init__(SimpleNamespace(schedulers=[Member("scheduler-0", "unused:1")], credentials=None))
         self.status_count = 0
+        self.history = b""
+        self.lost_workers = {}
         self.job = JobRecord("deep", 1, MARKUP, b"", b"", 2_000_000, 2, True, "running", 1, 1.0, time.time())
         self.workers = [
             WorkerStatus(f"worker-{index}", f"host-{index // 10}", 1, 1024, "healthy", index % 2, 4000, 0)
@@ -81,7 +83,8 @@ class StubMonitor(ClusterMonitor):
 
     async def call_schedulers(self, request, reply_type):
         self.status_count += 1
-        return [SchedulerStatus("scheduler-0", self.partitions, [each.name for each in self.workers], self.workers, 0)]
+        names = [each.name for each in self.workers]
+        return [SchedulerStatus("scheduler-0", self.partitions, names, self.workers, 0, {}, self.lost_workers)]
 
     async def _query_expiry_times(self):
         return {}
@@ -101,7 +104,7 @@ class StubMonitor(ClusterMonitor):
         return self.job, self.summaries
 
     async def read_history(self, job):
-        return b"", time.time()
+        return self.history, time.time()
 
     async def read_blob(self, digest):
         compiled = compile_tasks([{"id": "task", "synthetic": {}}])

@@ -1,15 +1,19 @@
 """The dashboard: its page in a real browser, its access checks, and the load that it puts on a cluster."""
 
+import re
 import signal
 import time
 from contextlib import ExitStack, closing
+from datetime import UTC, datetime
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
 
 import psutil
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from forerun.dashboard.query_cache import MAX_AGE_S
+from forerun.monitoring.history import JobHistory, Point, encode_history
 from forerun.sink.records import Counters, PartitionSummary
 from tests.cluster.dashboard_harness import (
     MARKUP,
@@ -110,6 +114,42 @@ def test_page_shows_a_large_cluster_and_its_outages():
         server.close()
         expect(page.get_by_role("alert")).to_contain_text("The dashboard server does not answer.")
         expect(page.get_by_role("status")).to_contain_text("Not live")
+
+
+@requires_chromium
+def test_page_shows_turnover_and_opens_every_list_of_workers():
+    monitor = StubMonitor()
+    del monitor.workers[6:]
+    monitor.lost_workers = {f"lost-{index}": 9 for index in range(4)}
+    monitor.partitions[0].awaited_workers = ["lost-1"]
+    monitor.partitions[0].counters = Counters(recomputed_count=7, checkpointed_bytes=2_400_000_000, departure_count=4)
+    now = time.time()
+    monitor.job = replace(monitor.job, submitted_at=now - 7200)
+    points = [Point(now - 7200), Point(now - 3600, 1_279_988), Point(now - 30, 1_280_000)]
+    monitor.history = encode_history(JobHistory(points))
+    with serve_monitor(monitor) as url, open_page(url) as page:
+        expect(page.locator("#turnover")).to_have_text(
+            "Turnover: 4 workers left, 7 committed outputs recomputed, 2.4 GB checkpointed. "
+            "Waiting for 1 absent worker: lost-1."
+        )
+        expect(page.locator("#summary .legend small")).to_contain_text("12 commits per hour")
+        page.locator(".notice summary", has_text="and 1 more").click()
+        monitor.lost_workers["lost-4"] = 9
+        expect(page.locator(".notice .node-list", has_text="lost-3, lost-4")).to_be_visible()
+        page.get_by_role("button", name="Show 6 more").click()
+        expect(page.locator("#worker-table tbody tr")).to_have_count(11)
+
+
+@requires_chromium
+def test_date_filter_uses_the_time_zone_of_the_browser():
+    monitor = StubMonitor()
+    submitted_at = datetime(2026, 3, 31, 11, tzinfo=UTC).timestamp()
+    monitor.job = replace(monitor.job, state="succeeded", submitted_at=submitted_at)
+    with serve_monitor(monitor) as url, open_page(url, timezone_id="Pacific/Kiritimati") as page:
+        for text, expected_count in {"2026-03-31": 0, "2026-04-01": 1, "2026-03": 0, "2026-04": 1}.items():
+            with page.expect_response(re.compile(f"text={text}&")):
+                page.get_by_label("Filter ended jobs").fill(text)
+            expect(page.locator("#jobs a")).to_have_count(expected_count)
 
 
 def test_every_path_needs_the_token_and_a_loopback_host_header():

@@ -25,7 +25,7 @@ def write_sample_job(tmp_path):
     """Of 30 samples, 12 have a truncated file, MARKUP is contaminated, and "late" waits for the file tmp_path/gate."""
     commands = {f"s{index}": "echo > out" for index in range(16)}
     commands |= {f"bad{index}": f"seq 300 >&2; echo bad{index}.bam is truncated >&2; exit 1" for index in range(12)}
-    commands[MARKUP] = f"echo ERROR: contaminated {shlex.quote(MARKUP)} >&2; exit 2"
+    commands[MARKUP] = rf"printf 'ERROR: \033[1;31mcontaminated\033[0m %s' {shlex.quote(MARKUP)} >&2; exit 2"
     commands["late"] = f"until test -e {shlex.quote(str(tmp_path / 'gate'))}; do sleep 0.1; done; echo > out"
     tasks = []
     for group, command in commands.items():
@@ -75,6 +75,47 @@ def test_status_shows_samples_and_failures_during_and_after_a_job(shared_cluster
     )
 
 
+def test_sample_is_found_in_every_retained_job_and_a_failure_keeps_its_notice(start_cluster, tmp_path):
+    cluster = start_cluster(schedulers=1, workers=2)
+
+    def run_status(*options, expected_status=0):
+        return run_forerun("status", "--cluster", cluster.directory, *options, expected_status=expected_status).stdout
+
+    jobs = {"first": {"S10": "true"}, "second": {"S10": "exit 1", "S101": "true"}, "third": {"S100": "true"}}
+    with Client(cluster.directory) as client:
+        for job_id, commands in jobs.items():
+            tasks = [{"id": f"{group}/qc", "group": group, "command": text} for group, text in commands.items()]
+            client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks, confined=False), job_id=job_id))
+        status = client.get_status(ended_job_limit=1)
+    assert [job.job_id for job in status.jobs] == ["third"]
+    assert [notice.job_id for notice in status.notices if notice.kind == "failures"] == ["second"]
+
+    search = json.loads(run_status("--find", "S10", "--json"))
+    assert [(job["job_id"], job["state"]) for job in search["jobs"]] == [("second", "failed"), ("first", "released")]
+    assert "group S10 is in 2 jobs:" in run_status("--find", "S10")
+    assert run_status("--find", "s1") == "no job has a group named s1\nmatching groups:\n  S100\n  S10\n  S101\n"
+    run_status("--find", "S2", expected_status=2)
+
+
+def test_dead_worker_is_still_reported_after_the_schedulers_restart(start_cluster, tmp_path):
+    cluster = start_cluster(schedulers=1, workers=3)
+    with Client(cluster.directory) as client:
+
+        def list_lost_workers():
+            return [name for each in client.get_status().notices if each.kind == "worker" for name in each.nodes]
+
+        # A stored point shows that the stores have had a report of the scheduler.
+        job_id = client.submit(write_gated_job(tmp_path))
+        wait_until(lambda: any(point.running_count for point in client.get_report(job_id).timeline[:-1]))
+        client.cancel(job_id)
+        for name in ("worker-2", "scheduler-0"):
+            cluster.kill_node(name)
+        cluster.start_node("scheduler-0")
+        wait_until(lambda: list_lost_workers() == ["worker-2"])
+        cluster.start_node("worker-2")
+        wait_until(lambda: list_lost_workers() == [])
+
+
 @requires_chromium
 def test_page_shows_samples_and_failures_as_they_happen(shared_cluster, client, tmp_path):
     job_id = client.submit(write_sample_job(tmp_path))
@@ -99,14 +140,19 @@ def test_page_shows_samples_and_failures_as_they_happen(shared_cluster, client, 
         expect(page.locator("#lookup .matches").first).to_have_text("late")
         expect(page.locator("#lookup .badge")).to_have_count(0)
         look_up_name(page, "late")
-        expect(page.locator("#lookup tbody tr")).to_contain_text(["late/alignrunning"])
+        expect(page.locator("#lookup > .scrollable tbody tr")).to_contain_text(["late/alignrunning"])
         client.wait(later_id := client.submit(write_small_job(tmp_path)))
         (tmp_path / "gate").touch()
-        expect(page.locator("#lookup .badge")).to_have_text(["released"])
+        expect(page.locator("#lookup .heading .badge")).to_have_text(["released"])
         expect(page.locator("#jobs a", has_text=job_id)).to_contain_text("failed")
 
         # A page that has followed a job stays with it when it fails, although a newer one exists.
         (tmp_path / "gate").unlink()
+        page.goto(page.url.partition("#")[0])
+        expect(page.locator("#summary")).to_contain_text(later_id)
+        look_up_name(page, "late")
+        expect(page.locator("#other-jobs h2")).to_have_text("Sample late is not in this job, but in")
+        expect(page.locator("#other-jobs tr", has_text=job_id).locator(".badge")).to_have_text("released")
         page.goto(page.url.partition("#")[0])
         expect(page.locator("#summary")).to_contain_text(later_id)
         job_id = client.submit(write_sample_job(tmp_path))

@@ -9,9 +9,9 @@ from forerun.atomic import open_atomically
 from forerun.cli.output import format_duration, format_json, format_table, format_time, format_time_left, indent_text
 from forerun.client.groups.status import GroupStatus
 from forerun.client.status.explain import TaskStatus
-from forerun.client.status.notices import Notice
+from forerun.client.status.notices import MAX_NAMED_NODES, Notice
 from forerun.client.status.report import Failure, FailureCause, Report, Rollback, StepSummary
-from forerun.text import format_quantity
+from forerun.text import format_bytes, format_quantity, join_names
 
 MAX_PRINTED_FAILURES = 10
 MAX_PRINTED_INCIDENTS = 20
@@ -50,12 +50,8 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
     if report.reused_count:
         yield f"  reused: {report.reused_count:,} results of earlier jobs"
     if report.transferred_bytes:
-        yield f"  transferred: {report.transferred_bytes:,} bytes to workers"
-    if report.departure_count or report.recomputed_count or report.checkpointed_bytes:
-        yield (
-            f"  turnover: {report.departure_count:,} workers left, {report.recomputed_count:,} committed outputs "
-            f"recomputed, {report.checkpointed_bytes:,} bytes checkpointed"
-        )
+        yield f"  transferred: {format_bytes(report.transferred_bytes)} to workers"
+    yield from (f"  {line}" for line in format_turnover(report))
     if report.largest_rollback.invalidated_count:
         yield f"  largest rollback: {format_rollback(report.largest_rollback)}"
     if report.input_mismatch_count:
@@ -79,6 +75,17 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
             yield f"    These are the causes of the first {len(report.failures):,} failures."
     yield from _format_omissions(report.omitted_inputs)
     yield from format_failures(report.failures)
+
+
+def format_turnover(report: Report) -> Iterator[str]:
+    if report.departure_count or report.recomputed_count or report.checkpointed_bytes:
+        yield (
+            f"turnover: {format_quantity(report.departure_count, 'worker')} left, "
+            f"{format_quantity(report.recomputed_count, 'committed output')} recomputed, "
+            f"{report.checkpointed_bytes:,} bytes checkpointed"
+        )
+    if names := report.awaited_workers:
+        yield f"waiting for {format_quantity(len(names), 'absent worker')}: {join_names(names)}"
 
 
 def format_group_status(status: GroupStatus) -> Iterator[str]:
@@ -122,9 +129,13 @@ def format_awaited_tasks(tasks: list[TaskStatus], total_count: int) -> Iterator[
         yield from format_table(("TASK", "STATE", "ATTEMPT", "WORKER"), rows, indent="  ")
 
 
-def format_notice(notice: Notice) -> str:
+def format_notice(notice: Notice, show_all: bool = False) -> str:
     since = "" if notice.started_at is None else f" (since {format_time(notice.started_at)})"
-    return f"WARNING: {notice.text}{since}"
+    return f"WARNING: {notice.text}{since}{_format_all_nodes(notice) * show_all}"
+
+
+def _format_all_nodes(notice: Notice) -> str:
+    return f"; all of them: {', '.join(notice.nodes)}" * (len(notice.nodes) > MAX_NAMED_NODES)
 
 
 def _format_incidents(report: Report, show_all: bool) -> Iterator[str]:
@@ -133,7 +144,7 @@ def _format_incidents(report: Report, show_all: bool) -> Iterator[str]:
         (
             format_time(each.started_at or 0),
             "to the end" if each.ended_at is None else format_duration(each.ended_at - (each.started_at or 0)),
-            each.text,
+            each.text + _format_all_nodes(each) * show_all,
         )
         for each in report.incidents
         if each.ended_at is not None or report.state != "running"
@@ -144,7 +155,7 @@ def _format_incidents(report: Report, show_all: bool) -> Iterator[str]:
         yield from format_table(("START", "DURATION", "INCIDENT"), rows[-MAX_PRINTED_INCIDENTS * is_cut :], "    ")
     if report.dropped_incident_count:
         yield f"    {report.dropped_incident_count:,} shorter incidents were not kept."
-    yield from (f"  {format_notice(notice)}" for notice in ongoing)
+    yield from (f"  {format_notice(notice, show_all)}" for notice in ongoing)
 
 
 def format_causes(causes: list[FailureCause], limit: int | None = MAX_PRINTED_FAILURES) -> Iterator[str]:

@@ -5,6 +5,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterator
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -19,18 +20,21 @@ from forerun.cli.reports import (
     format_group_status,
     format_notice,
     format_report,
+    format_turnover,
 )
 from forerun.client.groups.status import GroupStatus, get_group_status
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.index import JobIndex
 from forerun.client.status.cluster import ClusterStatus
 from forerun.client.status.failures import FailureList, select_failures
-from forerun.client.status.lookup import MAX_MATCHES, Lookup, look_up_name
+from forerun.client.status.lookup import MAX_MATCHES, Lookup, SampleSearch, look_up_name, search_samples
 from forerun.client.status.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
 from forerun.client.status.report import Report
 from forerun.config import load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import WorkerStatus
+from forerun.sink.records import JobRecord
+from forerun.text import format_quantity
 
 T = TypeVar("T")
 
@@ -42,10 +46,14 @@ def show_status(
     cluster: ClusterOption,
     job_id: Annotated[str | None, typer.Argument(metavar="JOB_ID", help="Show this job's report so far.")] = None,
     as_json: JsonOption = False,
-    show_all: Annotated[bool, typer.Option("--all", help="List every worker, ended job or incident.")] = False,
+    show_all: Annotated[bool, typer.Option("--all", help="List every worker, ended job, incident or node.")] = False,
     group: GroupOption = None,
     find: Annotated[
-        str | None, typer.Option(metavar="TEXT", help="Look up a sample or task by name. With --failures, search them.")
+        str | None,
+        typer.Option(
+            metavar="TEXT",
+            help="Look up a sample in every job, or a sample or task in JOB_ID. With --failures, search them.",
+        ),
     ] = None,
     failures: Annotated[bool, typer.Option("--failures", help="Print every failure, grouped by cause.")] = False,
     steps: Annotated[bool, typer.Option("--steps", help="Show time and memory by step, also for a large job.")] = False,
@@ -53,9 +61,11 @@ def show_status(
     """Show the nodes and jobs, or one job's progress, samples, failures and incidents."""
     if (selection_count := (group is not None) + (find is not None or failures) + steps) > 1:
         raise InvalidInputError("of --group, --find, --failures and --steps, only --failures --find can be combined")
-    if job_id is None and selection_count:
-        raise InvalidInputError("--group, --find, --failures and --steps need a JOB_ID")
+    if job_id is None and (group is not None or failures or steps):
+        raise InvalidInputError("--group, --failures and --steps need a JOB_ID")
 
+    if job_id is None and find is not None:
+        return _show_sample(cluster, find, as_json)
     if job_id is None:
         limit = None if show_all else DEFAULT_ENDED_JOB_LIMIT
         status = _query_cluster(cluster, lambda monitor: monitor.get_cluster_status(limit))
@@ -68,7 +78,7 @@ def show_status(
             return await monitor.create_full_report(
                 job, summaries, steps, math.inf if as_json else MAX_SUMMARIZED_FAILURES
             )
-        index = JobIndex(monitor.sink, await JobCatalog.load(monitor.sink, job))
+        index = await _open_index(monitor, job)
         if group is not None:
             return await get_group_status(monitor, index, group)
         if failures:
@@ -86,6 +96,20 @@ def show_status(
             raise InvalidInputError(f"job {job_id!r} has no group or task whose name contains {find!r}")
         case Lookup():
             print_value(answer, _format_lookup, as_json)
+
+
+def _show_sample(cluster: Path, name: str, as_json: bool) -> None:
+    search = _query_cluster(
+        cluster,
+        lambda monitor: monitor.read_unless_outage(search_samples(monitor, partial(_open_index, monitor), name)),
+    )
+    if not (search.jobs or search.matching_groups):
+        raise InvalidInputError(f"no job has a group whose name contains {name!r}; to find a task, give its JOB_ID")
+    print_value(search, _format_search, as_json)
+
+
+async def _open_index(monitor: ClusterMonitor, job: JobRecord) -> JobIndex:
+    return JobIndex(monitor.sink, await JobCatalog.load(monitor.sink, job))
 
 
 def _query_cluster(cluster: Path, query: Callable[[ClusterMonitor], Coroutine[Any, Any, T]]) -> T:
@@ -114,10 +138,32 @@ def _format_lookup(lookup: Lookup) -> Iterator[str]:
         yield from format_awaited_tasks(found.waiting_for, found.waiting_for_count)
         yield from format_failures(found.failures)
     if not (lookup.group or lookup.task):
-        for noun, names in {"groups": lookup.matching_groups, "tasks": lookup.matching_tasks}.items():
-            if names:
-                yield f"matching {noun}{f' (the first {MAX_MATCHES})' * (len(names) == MAX_MATCHES)}:"
-                yield from (f"  {name}" for name in names)
+        yield f"no group or task is named {lookup.query}"
+        yield from _format_matches("groups", lookup.matching_groups)
+        yield from _format_matches("tasks", lookup.matching_tasks)
+
+
+def _format_search(search: SampleSearch) -> Iterator[str]:
+    if not search.jobs:
+        yield f"no job has a group named {search.query}"
+        yield from _format_matches("groups", search.matching_groups)
+        return
+    cut = f" (the newest {len(search.jobs)})" * (len(search.jobs) < search.job_count)
+    yield f"group {search.query} is in {format_quantity(search.job_count, 'job')}{cut}:"
+    rows = [(each.job_id, each.job_name, _format_submission(each.submitted_at), each.state) for each in search.jobs]
+    yield from format_table(("JOB", "NAME", "SUBMITTED", "SAMPLE"), rows, indent="  ")
+    if any(each.state != "released" for each in search.jobs):
+        yield "`forerun status JOB_ID --find NAME` says why a sample is not released."
+
+
+def _format_matches(noun: str, names: list[str]) -> Iterator[str]:
+    if names:
+        yield f"matching {noun}{f' (the first {MAX_MATCHES})' * (len(names) == MAX_MATCHES)}:"
+        yield from (f"  {name}" for name in names)
+
+
+def _format_submission(submitted_at: float) -> str:
+    return f"{datetime.fromtimestamp(submitted_at):%Y-%m-%d %H:%M}"
 
 
 def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
@@ -139,7 +185,7 @@ def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
         yield from _format_jobs(status.jobs) if status.jobs else ["no jobs"]
     # A terminal shows the end of a long listing.
     if status.notices or status.problems:
-        yield from ["", *map(format_notice, status.notices), *status.problems]
+        yield from ["", *(format_notice(each, show_all) for each in status.notices), *status.problems]
 
 
 def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str]:
@@ -161,7 +207,7 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
         ("JOB", "NAME", "STATE", "SUBMITTED", *counts, "DONE", "ETA", "SAMPLES"),
         (
             (
-                *(job.job_id, job.name, job.state, f"{datetime.fromtimestamp(job.submitted_at):%Y-%m-%d %H:%M}"),
+                *(job.job_id, job.name, job.state, _format_submission(job.submitted_at)),
                 *(job.task_count, job.committed_count, job.unverified_count, job.running_count, job.failed_count),
                 *(f"{job.committed_percent}%", format_time_left(job.remaining_s, job.is_remaining_uncertain)),
                 f"{job.released_group_count:,}/{job.group_count:,}" if job.group_count else "-",
@@ -169,4 +215,6 @@ def _format_jobs(jobs: list[Report]) -> Iterator[str]:
             for job in jobs
         ),
     )
-    yield from (f"{job.job_id}: {reason}" for job in jobs for reason in job.wait_reasons)
+    for job in jobs:
+        turnover = format_turnover(job) if job.state == "running" else ()
+        yield from (f"{job.job_id}: {line}" for line in (*turnover, *job.wait_reasons))

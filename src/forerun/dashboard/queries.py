@@ -2,14 +2,13 @@
 
 import asyncio
 from collections.abc import Callable, Coroutine
-from datetime import datetime
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct, json
 
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.index import JobIndex
-from forerun.client.status.lookup import Lookup, look_up_name
+from forerun.client.status.lookup import Lookup, look_up_name, search_samples
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.report import Report
 from forerun.dashboard.job_view import FailurePage, JobDetails, build_failure_page, read_details
@@ -26,6 +25,8 @@ class Parameters(Struct, frozen=True):
     cause: str = ""
     task: str = ""
     limit: Annotated[int, Meta(ge=0)] = 0
+    start: float = 0  # With end, the Unix times of the day or month that text names, in the time zone of the browser.
+    end: float = 0
 
 
 class EndedJobs(Struct, frozen=True):
@@ -44,6 +45,9 @@ class DashboardQueries:
             "job": lambda parameters: monitor.read_unless_outage(self._read_details(parameters)),
             "failures": lambda parameters: monitor.read_unless_outage(self._read_failures(parameters)),
             "lookup": lambda parameters: monitor.read_unless_outage(self._look_up_name(parameters)),
+            "samples": lambda parameters: monitor.read_unless_outage(
+                search_samples(monitor, self._load_index, parameters.text)
+            ),
         }
 
     def close(self) -> None:
@@ -61,7 +65,7 @@ class DashboardQueries:
         jobs = [
             job
             for job in reversed(await self._cache.run_query("jobs", self._monitor.sink.list_jobs))
-            if job.state != "running" and parameters.text.casefold() in _describe_job(job)
+            if job.state != "running" and _is_selected(job, parameters)
         ]
         reports = await asyncio.gather(*map(self._monitor.read_ended_report, jobs[: parameters.limit]))
         return EndedJobs(len(jobs), list(filter(None, reports)))
@@ -79,13 +83,16 @@ class DashboardQueries:
         return await look_up_name(self._monitor, index, parameters.text)
 
     async def _open_job(self, job_id: str) -> tuple[JobIndex, JobRecord, list[PartitionSummary]]:
-        sink = self._monitor.sink
-        job, summaries = await sink.get_job(job_id)
-        key = job.key, job.submitted_at  # A restored cluster can give a key to another job.
+        job, summaries = await self._monitor.sink.get_job(job_id)
+        return await self._load_index(job), job, summaries
+
+    async def _load_index(self, job: JobRecord) -> JobIndex:
+        sink, key = self._monitor.sink, (job.key, job.submitted_at)  # A restored cluster can give a key to another job.
         index = self._indexes.pop(key, None) or JobIndex(sink, await JobCatalog.load(sink, job))
         self._indexes = dict([*self._indexes.items(), (key, index)][-MAX_OPEN_JOBS:])
-        return index, job, summaries
+        return index
 
 
-def _describe_job(job: JobRecord) -> str:
-    return f"{job.id} {job.name} {job.state} {datetime.fromtimestamp(job.submitted_at):%Y-%m-%d}".casefold()
+def _is_selected(job: JobRecord, parameters: Parameters) -> bool:
+    description = f"{job.id} {job.name} {job.state}".casefold()
+    return parameters.text.casefold() in description or parameters.start <= job.submitted_at < parameters.end

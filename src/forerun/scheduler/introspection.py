@@ -41,7 +41,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     partitions = []
     for key, partition in scheduler.partitions.active.items():
         if request.job_key in (None, key.job_key):
-            reasons = list(dict.fromkeys(_list_wait_reasons(tables, key)))
+            reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
             status = build_partition_status(partition.reactor, long_running[key], reasons, request.include_levels, now)
             forecast = scheduler.forecasts.get_forecast(key, now) if request.include_forecasts else None
             awaited_workers = _list_awaited_workers(tables, partition)
@@ -91,7 +91,8 @@ def _build_worker_status(tables: PlacementTables, worker: Worker) -> WorkerStatu
     )
 
 
-def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[str]:
+def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterator[str]:
+    key = partition.reactor.key
     registry, selector, waiting = tables.registry, tables.selector, tables.executions.waiting
     if tools := registry.tools.get_table(key.job_key):
         yield from islice(tools.describe_unpinned_mounts(), MAX_NAME_COUNT)
@@ -111,9 +112,10 @@ def _list_wait_reasons(tables: PlacementTables, key: PartitionKey) -> Iterator[s
             if domain_count < (2 if group_key.role <= AUDIT else 1):
                 requirements = attempt.requirements
                 mounted = "".join(f" and the {describe_tool(tool)}" for tool in requirements.mounts)
+                task_id = partition.reactor.parts.specs.read_task_id(attempt.vertex)
                 yield (
-                    f"A task with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} waits for "
-                    f"such workers in two failure domains; the cluster has them in {domain_count}."
+                    f"Task {task_id!r} with cpus={requirements.cpus} and memory_mb={requirements.memory_mb}{mounted} "
+                    f"waits for such workers in two failure domains; the cluster has them in {domain_count}."
                 )
 
 

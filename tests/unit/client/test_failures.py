@@ -25,6 +25,10 @@ def create_failure(group, step, stderr, exit_status=1):
         ("", ""),
         ("reading\ncannot open /data/al.bam at offset 0x1f00\ncleaning up\n", ": cannot open /data/*.bam at offset *"),
         ("java.io.IOException: also bad\n\tat Reader.fail(Reader.java:12)\n", ": java.io.IOException: also bad"),
+        (
+            "\x1b[01;31m\x1b[KERROR\x1b[m\x1b(B: \x1b]8;;file:///al\x1b\\no index\x1b]8;;\a\n\x1b[0m\n",
+            ": ERROR: no index",
+        ),
         ("50%\r100%\rdone at 12:00:07", ": done at *"),
     ],
 )

@@ -17,6 +17,7 @@ from forerun.sink.records import StoreStatus
 from forerun.text import format_bytes, format_quantity
 
 JOB_NOTICE_DURATION_S = 12 * 3600.0  # After the job's last commit.
+MAX_FAILURE_NOTICES = 3
 MAX_NAMED_SLOW_WORKERS = 10
 
 _WORKER_STATES_BY_SEVERITY: list[WorkerState] = [
@@ -52,6 +53,7 @@ def build_cluster_status(
     stores: list[StoreStatus],
     schedulers: list[SchedulerStatus],
     jobs: list[Report] | None,
+    older_failed_jobs: list[Report],
     incidents: Iterable[Incident],
     expiry_times: dict[str, float],
 ) -> ClusterStatus:
@@ -80,7 +82,7 @@ def build_cluster_status(
             *_list_slowness_notices(workers),
             *describe_certificates(expiry_times),
             *_list_set_aside_notices(stores),
-            *_list_job_notices(jobs or [], now),
+            *_list_job_notices([*older_failed_jobs, *(jobs or ())], now),
         ],
         key=lambda notice: notice.kind not in ("outage", "input-mismatch"),
     )
@@ -146,15 +148,17 @@ def _list_set_aside_notices(stores: Sequence[StoreStatus]) -> Iterator[Notice]:
 
 
 def _list_job_notices(jobs: Sequence[Report], now: float) -> Iterator[Notice]:
-    """An alarm outlasts its job, and so do the failures of the last job that has ended."""
-    last_ended = next((job for job in reversed(jobs) if job.state != "running"), None)
-    for job in reversed(jobs):
-        if job.state != "running" and now - job.submitted_at - job.makespan_s > JOB_NOTICE_DURATION_S:
-            continue
+    """Alarms and failures outlast their job. The jobs in which most tasks cannot commit come first."""
+    expired_at = now - JOB_NOTICE_DURATION_S
+    recent = [job for job in reversed(jobs) if job.state == "running" or job.submitted_at + job.makespan_s > expired_at]
+    for job in recent:
         if count := job.input_mismatch_count:
             attempts = format_quantity(count, "attempt")
             text = f"Input-mismatch alarm in job {job.job_id}: the check of input digests stopped {attempts}"
             yield Notice("input-mismatch", text, job_id=job.job_id)
-        if (count := job.failed_count) and (job.state == "running" or job is last_ended):
-            text = f"{format_quantity(count, 'task')} failed in job {job.job_id}"
-            yield Notice("failures", text, job_id=job.job_id)
+    failed = sorted((job for job in recent if job.failed_count), key=lambda job: -job.failed_count - job.blocked_count)
+    for job in failed[:MAX_FAILURE_NOTICES]:
+        text = f"{format_quantity(job.failed_count, 'task')} failed in job {job.job_id}"
+        yield Notice("failures", f"{text} ({job.name})" if job.name else text, job_id=job.job_id)
+    if others := failed[MAX_FAILURE_NOTICES:]:
+        yield Notice("failures", f"Tasks failed in {format_quantity(len(others), 'more job')}")

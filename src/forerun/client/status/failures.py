@@ -12,6 +12,7 @@ from forerun.client.reading.commits import iterate_batches
 from forerun.client.status.report import Failure, FailureCause
 from forerun.sink.client import SinkClient
 from forerun.sink.records import PartitionSummary
+from forerun.text import remove_terminal_codes
 
 MAX_CAUSE_LINE_LENGTH = 200
 MAX_LISTED_STEPS = 5
@@ -80,7 +81,7 @@ def describe_cause(message: str, task_id: str, group: str | None) -> str:
             line = _replace_word(line, name)
         return _VARIABLE_WORD.sub("*", line).strip()
 
-    head, _, stderr = message.partition(_STDERR_HEADING)
+    head, _, stderr = remove_terminal_codes(message).partition(_STDERR_HEADING)
     cause = generalize_line(head.partition("\n")[0])
     if exit_status := _EXIT_STATUS.search(head):
         cause += f" (exit status {exit_status[1]})"
@@ -112,7 +113,7 @@ def select_failures(failures: Collection[Failure], text: str) -> FailureList:
     pattern = text.casefold()
 
     def is_match(each: Failure) -> bool:
-        fields = each.id, each.group or "", each.worker, each.cause, each.message
+        fields = each.id, each.group or "", each.worker, each.cause, remove_terminal_codes(each.message)
         return any(pattern in field.casefold() for field in fields)
 
     causes = summarize_causes(matches := list(filter(is_match, failures)))

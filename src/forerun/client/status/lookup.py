@@ -1,13 +1,19 @@
 """Says what the group or task with a given name waits for, or lists the names that contain it."""
 
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
 from msgspec import Struct
 
-from forerun.client.groups.status import MAX_LISTED_TASKS, GroupStatus, get_group_status
+from forerun.client.groups.status import MAX_LISTED_TASKS, GroupState, GroupStatus, get_group_status
 from forerun.client.reading.index import JobIndex
+from forerun.client.reading.search import search_groups
 from forerun.client.status.explain import STATE_REASONS, TaskStatus, query_owners
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.release import read_release_state
 from forerun.client.status.report import Failure
+from forerun.errors import InvalidInputError
+from forerun.sink.records import JobRecord
 
 MAX_MATCHES = 20
 
@@ -30,6 +36,36 @@ class Lookup(Struct):
     task: TaskLookup | None = None
     matching_groups: list[str] = []  # The first MAX_MATCHES, unless a name equals the query.
     matching_tasks: list[str] = []
+
+
+class SampleInJob(Struct, frozen=True):
+    job_id: str
+    job_name: str
+    submitted_at: float
+    state: GroupState
+
+
+class SampleSearch(Struct, frozen=True):
+    query: str
+    job_count: int  # The retained jobs with a group whose name equals the query.
+    jobs: list[SampleInJob]  # The newest MAX_MATCHES of them, the newest first.
+    matching_groups: list[str]  # At most MAX_MATCHES other names that contain the query, from the newest jobs.
+
+
+async def search_samples(
+    monitor: ClusterMonitor, open_index: Callable[[JobRecord], Awaitable[JobIndex]], query: str
+) -> SampleSearch:
+    """Search every retained job. open_index is not called for one that has succeeded."""
+    found = await search_groups(monitor.sink, reversed(await monitor.sink.list_jobs()), query, MAX_MATCHES)
+    jobs, samples = [each.job for each in found if each.has_exact_match], []
+    for job in jobs[:MAX_MATCHES]:
+        with suppress(InvalidInputError):  # The job was deleted after it was listed.
+            state: GroupState = "released"
+            if job.state != "succeeded":
+                state = (await get_group_status(monitor, await open_index(job), query)).state
+            samples.append(SampleInJob(job.id, job.name, job.submitted_at, state))
+    names = dict.fromkeys(name for each in found for name in each.groups)
+    return SampleSearch(query, len(jobs), samples, list(names)[:MAX_MATCHES])
 
 
 async def look_up_name(monitor: ClusterMonitor, index: JobIndex, query: str) -> Lookup:

@@ -42,6 +42,7 @@ OUTAGE_CHECK_INTERVAL_S = 0.25
 ELECTION_TIMEOUT_S = 2.0
 REFUSAL_TIMEOUT_S = 0.9  # A node that is found unreachable within this time has refused, and is not merely slow.
 DEFAULT_ENDED_JOB_LIMIT = 50
+MAX_OLDER_FAILED_JOBS = 50  # Those beyond the limit are read for their notices.
 MAX_HISTORY_AGE_S = 60.0  # An older history of a running job ends at an outage that the stores have yet to record.
 MAX_CACHED_REPORTS = 1000
 
@@ -140,16 +141,22 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
                 return _build_progress_report(job, summaries, nodes)
             return None
 
-        async def read_reports() -> list[Report]:
-            jobs = select_jobs(await self.sink.list_jobs(), ended_job_limit)
-            return list(filter(None, await asyncio.gather(*map(read_report, jobs))))
+        async def read_reports() -> tuple[list[Report], list[Report]]:
+            jobs = await self.sink.list_jobs()
+            listed = select_jobs(jobs, ended_job_limit)
+            keys = {job.key for job in listed}
+            failed = [job for job in jobs if job.state == "failed" and job.key not in keys][-MAX_OLDER_FAILED_JOBS:]
+            reports = await asyncio.gather(*map(read_report, [*listed, *failed]))
+            return list(filter(None, reports[: len(listed)])), list(filter(None, reports[len(listed) :]))
 
         try:
-            reports = None
+            reports, older_failed = None, list[Report]()
             with suppress(ClusterUnavailableError):
-                reports = await self.read_unless_outage(read_reports())
+                reports, older_failed = await self.read_unless_outage(read_reports())
             incidents += chain.from_iterable(await forgotten_query)
-            return build_cluster_status(self._config, *await querying, reports, incidents, await expiry_query)
+            return build_cluster_status(
+                self._config, *await querying, reports, older_failed, incidents, await expiry_query
+            )
         finally:
             discard_tasks([querying, expiry_query, forgotten_query])
 

@@ -11,6 +11,7 @@ from forerun.client.status.notices import Notice, rank_node_name
 from forerun.messages.status import PartitionStatus, SchedulerStatus
 from forerun.monitoring.history import Point, build_point, select_counters, select_live_partitions
 from forerun.sink.records import Counters, JobRecord, JobState, PartitionSummary, RollbackStats
+from forerun.text import remove_terminal_codes
 
 
 class TagBytes(Struct, frozen=True):
@@ -184,7 +185,7 @@ def _list_wait_reasons(summaries: Sequence[PartitionSummary], live: dict[int, Pa
     reasons = [reason for partition in unsettled if partition in live for reason in live[partition].wait_reasons]
     if unowned := [str(partition) for partition in unsettled if partition not in live]:
         reasons.insert(0, f"No scheduler that answers has loaded partition {', '.join(unowned)}.")
-    return list(dict.fromkeys(reasons))
+    return list(dict.fromkeys(map(remove_terminal_codes, reasons)))
 
 
 def merge_rollbacks(counters: Sequence[Counters]) -> dict[int, Rollback]:

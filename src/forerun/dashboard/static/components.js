@@ -2,6 +2,8 @@
 
 import { createElement, getElement } from "./dom.js";
 
+const MAX_NAMED_NODES = 3;
+
 export const PROGRESS_STATES = ["committed", "unverified", "running", "failed", "blocked"];
 
 export function createPlaceholder(text) {
@@ -14,6 +16,18 @@ export function createBadge(state) {
 
 export function createTruncatedText(text, tag = "div") {
   return createElement(tag, { class: "truncated", title: text }, text);
+}
+
+export function joinNames(names) {
+  const omittedCount = names.length - MAX_NAMED_NODES;
+  return names.slice(0, MAX_NAMED_NODES).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
+/** Return text, which names at most MAX_NAMED_NODES of nodes, in an element that opens to list all. */
+export function createNodeDisclosure(nodes, ...text) {
+  if (nodes.length <= MAX_NAMED_NODES) return text;
+  const list = createElement("small", { class: "node-list" }, nodes.join(", "));
+  return createElement("details", {}, createElement("summary", {}, text), list);
 }
 
 /** Create a stacked bar. countsByState maps a state's CSS class to its part of total. */

@@ -37,7 +37,8 @@ function patchNode(target, source) {
     return;
   }
   for (const name of target.getAttributeNames()) {
-    if (!source.hasAttribute(name)) target.removeAttribute(name);
+    const isSetByUser = name === "open";
+    if (!isSetByUser && !source.hasAttribute(name)) target.removeAttribute(name);
   }
   for (const name of source.getAttributeNames()) {
     const value = source.getAttribute(name);

@@ -2,7 +2,7 @@
 
 import { createButton, createPlaceholder, createTruncatedText, createLookupLink, handleButtons } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
-import { formatCount, formatQuantity, formatTime } from "./format.js";
+import { formatCount, formatQuantity, formatTime, removeTerminalCodes } from "./format.js";
 
 const PAGE_SIZE = 100;
 const INITIAL_SELECTION = { cause: "", task: "", limit: PAGE_SIZE };
@@ -76,10 +76,10 @@ function renderDiagnosis(jobId, { id, group, attempt, worker, message }) {
     createElement("small", {}, ` attempt ${attempt}${worker && ` on ${worker}`}`),
     group !== null && createElement("small", {}, " · sample ", createLookupLink(jobId, group)),
   );
-  const element = getElement("diagnosis");
-  if (element.dataset.task !== id || element.textContent !== message) {
+  const [element, text] = [getElement("diagnosis"), removeTerminalCodes(message)];
+  if (element.dataset.task !== id || element.textContent !== text) {
     element.dataset.task = id;
-    element.textContent = message;
+    element.textContent = text;
     element.scrollTop = element.scrollHeight; // The error is usually the last thing in stderr.
   }
 }

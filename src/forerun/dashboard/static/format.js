@@ -7,6 +7,11 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+export function formatBytes(byteCount) {
+  if (byteCount < 1e6) return formatQuantity(byteCount, "byte");
+  return byteCount < 1e9 ? `${(byteCount / 1e6).toFixed(1)} MB` : `${(byteCount / 1e9).toFixed(1)} GB`;
+}
+
 export function formatDuration(durationS) {
   if (durationS < 10) return `${Number(durationS.toFixed(1))} s`;
   const seconds = Math.round(durationS);
@@ -16,6 +21,11 @@ export function formatDuration(durationS) {
     .filter(([, value]) => value)
     .map(([unit, value]) => `${value} ${unit}`)
     .join(" ");
+}
+
+/** Remove the ECMA-48 escape sequences, with which programs colour their messages. */
+export function removeTerminalCodes(text) {
+  return text.replace(/\x1b(?:\[[0-?]*[ -/]*[@-~]|\][^\x07\x1b]*(?:\x07|\x1b\\)|[ -/]*[0-~])/g, "");
 }
 
 const DATE_FORMAT = new Intl.DateTimeFormat("en", { dateStyle: "medium" });

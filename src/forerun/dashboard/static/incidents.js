@@ -1,6 +1,6 @@
 // The outages, lost nodes, quarantines and alarms during a job.
 
-import { createPlaceholder } from "./components.js";
+import { createNodeDisclosure, createPlaceholder } from "./components.js";
 import { createElement, renderChildren } from "./dom.js";
 import { formatCount, formatDuration, formatTime } from "./format.js";
 
@@ -10,8 +10,8 @@ export function renderIncidents({ incidents, dropped_incident_count, state }) {
   const items = incidents.toReversed().map((incident) =>
     createElement(
       "li",
-      { class: incident.kind, title: incident.nodes.join(", ") },
-      createElement("span", { class: "dot" }, incident.text),
+      { class: incident.kind },
+      createNodeDisclosure(incident.nodes, createElement("span", { class: "dot" }, incident.text)),
       createElement("small", {}, describeInterval(incident, state)),
     ),
   );

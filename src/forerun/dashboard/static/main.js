@@ -12,7 +12,7 @@ import { renderRollbacks } from "./rollbacks.js";
 import { getJobListParameters, initializeJobList, renderJobList, renderNodes, sortJobs } from "./sidebar.js";
 import { renderSummary } from "./summary.js";
 import { initializeTimeline, renderTimeline } from "./timeline.js";
-import { renderWorkers } from "./workers.js";
+import { initializeWorkers, renderWorkers } from "./workers.js";
 
 const POLL_INTERVAL_MS = 1000;
 const LIVENESS_INTERVAL_MS = 250;
@@ -26,7 +26,8 @@ const endedJobs = new Resource("ended-jobs", () => getJobListParameters(cluster.
 const details = new Resource("job", () => getJobId() && { job: getJobId() }, updatePage);
 const failures = new Resource("failures", () => getFailureParameters(details.value), updatePage);
 const lookup = new Resource("lookup", getLookupParameters, updatePage);
-const resources = [cluster, endedJobs, details, failures, lookup];
+const samples = new Resource("samples", getSearchParameters, updatePage);
+const resources = [cluster, endedJobs, details, failures, lookup, samples];
 
 function getFragmentValue(name) {
   return new URLSearchParams(location.hash.slice(1)).get(name) || null;
@@ -39,6 +40,13 @@ function getJobId() {
 function getLookupParameters() {
   const text = getFragmentValue("find");
   return text && getJobId() && { job: getJobId(), text };
+}
+
+/** version only makes the parameters change whenever a recent job starts, ends or is deleted. */
+function getSearchParameters() {
+  const text = getFragmentValue("find");
+  const newestId = cluster.value?.jobs?.at(-1)?.job_id;
+  return text && { text, version: `${newestId} ${getJobListParameters(cluster.value?.jobs).version}` };
 }
 
 /** Show the newest job, but never leave one that runs, or that has failed or was cancelled while it was shown. */
@@ -75,7 +83,7 @@ function renderJob() {
     return;
   }
   renderSummary(report);
-  renderLookup(getLookupParameters(), lookup);
+  renderLookup(getLookupParameters(), lookup, samples);
   renderFailures(report, failures);
   renderIncidents(report);
   renderLevels(details.value);
@@ -92,10 +100,9 @@ function describeMissingJob() {
 function pollServer() {
   if (document.hidden) return;
   pollCount += 1;
-  for (const resource of resources) {
-    const isDue = resource === lookup ? pollCount % POLLS_PER_LOOKUP === 0 : [cluster, details].includes(resource);
-    resource.refresh(isDue || resource.error !== null);
-  }
+  const isWaiting = samples.value?.jobs.some(({ job_id, state }) => state === "waiting" && job_id !== getJobId());
+  const due = [cluster, details, ...(pollCount % POLLS_PER_LOOKUP ? [] : [lookup, isWaiting && samples])];
+  for (const resource of resources) resource.refresh(due.includes(resource) || resource.error !== null);
 }
 
 function applyFragment() {
@@ -110,10 +117,10 @@ function submitLookup() {
 
 initializeFailures(updatePage);
 initializeJobList(updatePage);
+initializeWorkers(updatePage);
 initializeTimeline(() => renderTimeline(details.value.report));
 getElement("find").addEventListener("change", submitLookup);
 getElement("find").addEventListener("input", (event) => event.target.value || submitLookup());
-getElement("worker-filter").addEventListener("input", updatePage);
 addEventListener("resize", renderJob);
 addEventListener("hashchange", applyFragment);
 document.addEventListener("visibilitychange", pollServer);

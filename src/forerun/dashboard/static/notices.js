@@ -1,6 +1,6 @@
 // What is wrong now, and whether the page's figures are current.
 
-import { formatLink } from "./components.js";
+import { createNodeDisclosure, formatLink } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 
@@ -14,10 +14,10 @@ export function renderNotices(cluster, details) {
   renderChildren("notices", [...messages.map((text) => ({ kind: "outage", text })), ...notices].map(createNotice));
 }
 
-function createNotice({ kind, text, started_at, job_id }) {
+function createNotice({ kind, text, nodes = [], started_at, job_id }) {
   const since = started_at ? createElement("small", {}, `since ${formatTime(started_at)}`) : null;
   const attributes = { class: `notice ${kind}`, ...(job_id && { href: formatLink(job_id) }) };
-  return createElement(job_id ? "a" : "p", attributes, text, " ", since);
+  return createElement(job_id ? "a" : "div", attributes, createNodeDisclosure(nodes, text, " ", since));
 }
 
 function hasOutage(notices) {

@@ -20,7 +20,16 @@ export function initializeJobList(onChange) {
 export function getJobListParameters(recentJobs) {
   const endedJobs = recentJobs?.filter((report) => report.state !== "running");
   jobQuery.version = endedJobs?.reduce((sum, job) => sum + job.submitted_at + job.makespan_s, 0) ?? jobQuery.version;
-  return { ...jobQuery, text: getElement("job-filter").value.trim() };
+  const text = getElement("job-filter").value.trim();
+  return { ...jobQuery, text, ...parsePeriod(text) };
+}
+
+/** Return the Unix times that bound a local YYYY-MM-DD or YYYY-MM, or null for any other text. */
+function parsePeriod(text) {
+  const [, year, month, day] = /^(\d{4})-(\d\d)(?:-(\d\d)?)?$/.exec(text) ?? [];
+  if (!year) return null;
+  const end = day ? new Date(year, month - 1, Number(day) + 1) : new Date(year, month);
+  return { start: new Date(year, month - 1, day ?? 1) / 1000, end: end / 1000 };
 }
 
 /** Return the running jobs and then the others, each newest first. */

@@ -1,10 +1,12 @@
 // A job's progress, end, released samples and failures, and what it waits for.
 
-import { createBadge, createProgressBar, PROGRESS_STATES } from "./components.js";
+import { createBadge, createNodeDisclosure, createProgressBar, joinNames, PROGRESS_STATES } from "./components.js";
 import { createElement, renderChildren } from "./dom.js";
-import { formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatQuantity, formatTime } from "./format.js";
 
-const RATE_WINDOW_S = 10;
+const MIN_RATE_WINDOW_S = 10;
+const MIN_RATE_COMMIT_COUNT = 10;
+const RATE_UNITS_S = { second: 1, minute: 60, hour: 3600 };
 const PRECISE_END_S = 600;
 
 export function renderSummary(report) {
@@ -24,6 +26,7 @@ export function renderSummary(report) {
     createElement("div", { class: "legend" }, createLegend(report)),
     // Always present while the job runs, so that the panels below do not move as its wait reasons change.
     report.state === "running" && createElement("p", { class: "waits" }, describeWaits(report)),
+    createTurnover(report),
   );
 }
 
@@ -64,14 +67,37 @@ function createLegend(report) {
   const entries = [...counts, ["pending", Math.max(pendingCount, 0), "not started"]]
     .filter(([state, count]) => count || (isRunning && !["failed", "blocked"].includes(state)))
     .map(([state, count, label]) => createElement("span", { class: `dot ${state}` }, `${formatCount(count)} ${label}`));
-  const rate = `${formatCount(computeCommitRate(report.timeline))} commits per second`;
-  return [entries, isRunning && createElement("small", {}, rate)];
+  return [entries, isRunning && createElement("small", {}, describeCommitRate(report.timeline))];
 }
 
-function computeCommitRate(timeline) {
+/** The window grows until it holds enough commits, and the unit until the rate is at least 1. */
+function describeCommitRate(timeline) {
   const last = timeline.at(-1);
-  const first = timeline.findLast((point) => point.time <= last.time - RATE_WINDOW_S) ?? timeline[0];
-  return (last.committed_count - first.committed_count) / (last.time - first.time) || 0;
+  if (!last.committed_count) return "no commit yet";
+  const isWindowStart = ({ time, committed_count }) =>
+    time <= last.time - MIN_RATE_WINDOW_S && committed_count <= last.committed_count - MIN_RATE_COMMIT_COUNT;
+  const first = timeline.findLast(isWindowStart) ?? timeline[0];
+  const windowS = last.time - first.time;
+  const rate = (last.committed_count - first.committed_count) / windowS;
+  const units = Object.entries(RATE_UNITS_S);
+  const [unit, unitS] = units.find(([, durationS]) => rate * durationS >= 1) ?? units.at(-1);
+  const count = rate * unitS < 10 ? Number((rate * unitS).toPrecision(2)) : formatCount(rate * unitS);
+  return `${count} commit${count === 1 ? "" : "s"} per ${unit} in the last ${formatDuration(Math.round(windowS))}`;
+}
+
+function createTurnover({ departure_count, recomputed_count, checkpointed_bytes, awaited_workers }) {
+  const counts = [
+    `${formatQuantity(departure_count, "worker")} left`,
+    `${formatQuantity(recomputed_count, "committed output")} recomputed`,
+    `${formatBytes(checkpointed_bytes)} checkpointed`,
+  ];
+  const awaited = `Waiting for ${formatQuantity(awaited_workers.length, "absent worker")}`;
+  const sentences = [
+    departure_count + recomputed_count + checkpointed_bytes > 0 && `Turnover: ${counts.join(", ")}.`,
+    awaited_workers.length > 0 && `${awaited}: ${joinNames(awaited_workers)}.`,
+  ].filter(Boolean);
+  const disclosure = createNodeDisclosure(awaited_workers, sentences.join(" "));
+  return sentences.length > 0 && createElement("div", { id: "turnover" }, disclosure);
 }
 
 function describeWaits(report) {
@@ -82,5 +108,5 @@ function describeWaits(report) {
     describeWait(report.ready_count, "for a slot"),
     describeWait(report.throttled_count, "for audits, because speculation is throttled"),
   ];
-  return sentences.filter(Boolean).join(" ") || "Every task whose inputs exist has been sent to a worker.";
+  return sentences.filter(Boolean).join(" ") || "Every task whose inputs exist is running.";
 }

@@ -1,16 +1,30 @@
 // One square for each worker, and a table of those in the most severe states.
 
-import { createBadge, createTable, createTruncatedText } from "./components.js";
+import { createBadge, createButton, createTable, createTruncatedText, handleButtons } from "./components.js";
 import { createElement, getElement, renderChildren } from "./dom.js";
 import { formatCount, formatQuantity } from "./format.js";
 
-const STATES_BY_SEVERITY = ["lost", "quarantined", "unresponsive", "no-sandbox", "probation", "draining", "healthy"];
+const FAULTY_STATES = ["lost", "quarantined", "unresponsive", "no-sandbox", "probation", "slow"];
+const STATES_BY_SEVERITY = [...FAULTY_STATES, "draining", "healthy"];
 const HEADINGS = ["Worker", "State", "Assigned", "Executions", "Blamed"];
-const MAX_ROWS = 5;
+const FIRST_ROW_COUNT = 5;
 const MAX_LARGE_SQUARES = 100;
 
+let isTableExpanded = false;
+
+export function initializeWorkers(onChange) {
+  getElement("worker-filter").addEventListener("input", onChange);
+  handleButtons("worker-table-toggle", {
+    toggle: () => {
+      isTableExpanded = !isTableExpanded;
+      onChange();
+    },
+  });
+}
+
 export function renderWorkers({ workers: connected, notices }) {
-  const workers = [...connected, ...listLostWorkers(connected, notices)];
+  const markSlowness = (each) => (each.slowness && each.state === "healthy" ? { ...each, state: "slow" } : each);
+  const workers = [...connected.map(markSlowness), ...listLostWorkers(connected, notices)];
   const query = getElement("worker-filter").value.trim().toLowerCase();
   const matches = workers.filter(({ name, host, state }) => `${name} ${host} ${state}`.toLowerCase().includes(query));
   const totals = [
@@ -22,11 +36,10 @@ export function renderWorkers({ workers: connected, notices }) {
   renderChildren("worker-states", STATES_BY_SEVERITY.map((state) => createLegendEntry(workers, state)));
   getElement("worker-grid").classList.toggle("dense", workers.length > MAX_LARGE_SQUARES);
   renderChildren("worker-grid", matches.map(createSquare));
-  renderChildren(
-    "worker-table",
-    matches.length > 0 && createTable(HEADINGS, 2, matches.sort(compareSeverity).slice(0, MAX_ROWS).map(createCells)),
-    matches.length > MAX_ROWS && createElement("small", {}, `and ${formatCount(matches.length - MAX_ROWS)} more`),
-  );
+  const rows = matches.sort(compareSeverity).slice(0, isTableExpanded ? Infinity : FIRST_ROW_COUNT);
+  renderChildren("worker-table", rows.length > 0 && createTable(HEADINGS, 2, rows.map(createCells)));
+  const label = isTableExpanded ? "Show fewer" : `Show ${formatCount(matches.length - rows.length)} more`;
+  renderChildren("worker-table-toggle", matches.length > FIRST_ROW_COUNT && createButton("toggle", "", null, label));
 }
 
 function listLostWorkers(connected, notices) {
