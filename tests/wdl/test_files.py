@@ -48,6 +48,56 @@ CASES = {
         1,
         set(),
     ),
+    "output_that_the_result_chooses": (
+        """task make {
+          command <<< echo 7 > number; touch small large second third >>>
+          output {
+            File branch = if read_int("number") > 9 then "large" else "small"
+            File? absent = "absent"
+            File? second = "second"
+            File chosen = select_first([absent, second, "third"])
+            File item = ["large", "small"][read_int("number") - 6]
+          }
+        }
+        workflow main { call make output { Array[File] files = [make.branch, make.chosen, make.item] } }""",
+        2,
+        {"number", "small", "second"},
+    ),
+    "first_candidate_that_exists": (
+        """task make { command <<< touch a b >>> output { File? a = "a" File? b = "b" } }
+        workflow main { call make output { File file = select_first([make.a, make.b]) } }""",
+        1,
+        {"a"},
+    ),
+    "glob_with_literal_braces_and_parentheses": (
+        """task make { command <<< touch a b '{a,b}1' '+(a)' >>> output {
+          Array[File] files = flatten([glob("{a,b}*"), glob("+(a)"), glob("[{]**")])
+        } }""",
+        1,
+        {"{a,b}1", "+(a)"},
+    ),
+    "broken_link_as_an_optional_output": (
+        """task make { command <<< ln -s absent link >>> output { File? file = "link" } }""",
+        1,
+        set(),
+    ),
+    "special_files_beside_an_output_that_the_command_names": (
+        """task make {
+          command <<< mkdir .sub; ln -s absent .sub/link; mkfifo pipe; touch a; echo a >>>
+          output { File file = read_string(stdout()) }
+        }""",
+        2,
+        {"a", "stdout.txt"},
+    ),
+    "map_with_a_key_that_is_read": (
+        """task make {
+          command <<< date +%N > log; touch a; echo key >>>
+          runtime { returnCodes: ["0"] }
+          output { Map[String, File] files = {read_string(stdout()): "a"} }
+        }""",
+        1,
+        {"a", "stdout.txt"},
+    ),
     "output_beside_an_input": (
         """task index {
           input { File bam }

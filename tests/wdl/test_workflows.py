@@ -7,6 +7,10 @@ import pytest
 
 from forerun import ForerunError, InvalidInputError, verify_ledger
 from forerun.wdl import run_wdl
+from forerun.wdl.calls import CallOptions
+from forerun.wdl.document import Invocation
+from forerun.wdl.jobs import JobSeries
+from forerun.wdl.run_directory import open_run_directory
 from tests.wdl.reference import read_paths, run_reference
 
 WORKFLOWS = Path(__file__).parent / "workflows"
@@ -84,6 +88,45 @@ def test_failed_sample_does_not_stop_the_expansion_of_the_others(client, tmp_pat
     assert read_ledger(directory)["index-0/again"]["reused_from"] not in result.job_ids
 
 
+def test_failed_call_does_not_run_again_in_a_further_job(client, tmp_path):
+    text = """
+        task invert { input { Int number } command <<< expr 60 / ~{number} >>> output { File out = stdout() } }
+        task count { input { File file Int number } command <<< wc ~{file} >>> }
+        workflow main {
+          scatter (number in [2, 0]) {
+            call invert { input: number }
+            call count { input: file = invert.out, number }
+            if (read_int(invert.out) > 0) { call invert as again { input: number } }
+          }
+        }"""
+    reports = {}
+
+    def record_report(report):
+        reports[report.job_id] = report
+
+    with pytest.raises(ForerunError, match=r"(?s)number-1/invert: .*division by zero"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client, on_progress=record_report)
+
+    first, second = reports.values()
+    assert (second.failed_count, second.blocked_count, second.released_group_count) == (1, 1, 1)
+    assert first.job_id in second.failures[0].message and "expr" not in second.failures[0].message
+
+
+def test_long_chain_of_calls_expands_without_deep_recursion(tmp_path):
+    calls = [f"call copy as copy{index + 1} {{ input: file = copy{index}.out }}" for index in reversed(range(300))]
+    text = f"""
+        task copy {{ input {{ File? file }} command <<< cat ~{{file}} >>> output {{ File out = stdout() }} }}
+        workflow main {{
+          call copy as last {{ input: file = copy300.out[0] }}
+          scatter (index in [0]) {{ {" ".join(calls)} call copy as copy0 }}
+        }}"""
+
+    with open_run_directory(tmp_path, "main", None) as run:
+        expansion = JobSeries(Invocation(write_wdl(tmp_path, text), {}), CallOptions(), run).expansion
+
+    assert (len(expansion.lines), expansion.lines[-1]["inputs"]) == (302, ["index-0/copy300"])
+
+
 def test_value_that_changes_in_a_further_job_is_expanded_again(client, tmp_path):
     (source := tmp_path / "source").write_text("old")
     text = """
@@ -146,6 +189,8 @@ def test_text_of_a_command_cannot_name_a_file_of_the_client(client, tmp_path):
     ("text", "arguments", "message"),
     [
         ("task a { command {} runtime { gpu: true } } workflow w { call a as train }", {}, "train: .*'gpu'"),
+        ('task a { command {} runtime { cpu: "many" } }', {}, "a: .*'cpu' must be a number; found 'many'"),
+        ('task a { command {} runtime { memory: "1 GX" } }', {}, "a: .*'memory' must be a size"),
         ("task a { input { File f } command {} }", {"inputs": {"f": "s3://b/k"}}, "is a URI"),
         ("task a { input { File f } command {} }", {"inputs": {"f": "/absent"}}, "not an existing file"),
         ("task a { input { Int n } command {} }", {}, "missing required inputs.*n"),

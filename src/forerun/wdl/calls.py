@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -10,8 +10,8 @@ from typing import Any
 from WDL import Expr, Tree, Value
 
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
-from forerun.wdl.kept_files import list_inspected_outputs, list_named_outputs
-from forerun.wdl.paths import STATUS_PATH, WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.kept_files import list_inspected_arguments, list_named_outputs, list_own_outputs
+from forerun.wdl.paths import STATUS_PATH, CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
@@ -19,6 +19,7 @@ from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    cache_by_identity,
     has_optional_paths,
     has_paths,
     require_value,
@@ -58,7 +59,7 @@ class TaskCall:
         command = require_value(evaluator.evaluate(task.command, scope)).value
         input_paths, external_files = list(scope.input_paths), dict(scope.external_files)
         scope.start_outputs()
-        self._named_outputs: dict[str, list[CallOutput]] = {}
+        self._certain_outputs: dict[str, list[CallOutput]] = {}  # Of each output whose value needs the result.
         with evaluator.files.hide_result(task_id):
             kept = self._find_kept_outputs()
         postprocess = options.postprocess.get(task.name)
@@ -84,9 +85,9 @@ class TaskCall:
         if self._evaluator.files.is_committed(scope.task_id):
             scope.forget_outputs()
             self._set_exit_status()
-        for name, named_outputs in self._named_outputs.items():
+        for name in (declaration.name for declaration in self._task.outputs):
             if isinstance(value := scope.get_value(name), Unknown):
-                outputs[name] = Unknown(output for output in named_outputs if output.path != WORK_DIRECTORY)
+                outputs[name] = Unknown(self._certain_outputs.get(name, ()))
             else:
                 outputs[name] = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
         return outputs
@@ -100,7 +101,7 @@ class TaskCall:
                 data = require_value(value).json
                 environment[declaration.name] = data if isinstance(data, str) else json.dumps(data)
             elif isinstance(value, Unknown) and (
-                has_paths(declaration.type) or declaration.name in _list_names(self._task.outputs)
+                has_paths(declaration.type) or declaration.name in _list_output_operands(self._task)
             ):
                 raise PendingError
         return environment
@@ -112,7 +113,7 @@ class TaskCall:
         for key, expression in self._task.runtime.items():
             if key in used_keys and key not in values:
                 values[key] = self._evaluator.evaluate(expression, self._scope)
-        runtime = parse_runtime({key: require_value(value) for key, value in values.items()})
+        runtime = parse_runtime({key: require_value(value).json for key, value in values.items()})
         if not options.max_size:
             return runtime
         cpus, memory_mb = options.max_size
@@ -131,7 +132,7 @@ class TaskCall:
 
     def _set_exit_status(self) -> list[CallOutput]:
         """Define task.return_code, if the outputs use it. Returns the file that holds it."""
-        if not has_source_relative_paths(self._scope.wdl_version) or "task" not in _list_names(self._task.outputs):
+        if not has_source_relative_paths(self._scope.wdl_version) or "task" not in _list_output_operands(self._task):
             return []
         output = CallOutput(self._scope.task_id, STATUS_PATH)
         try:
@@ -148,13 +149,15 @@ class TaskCall:
         kept = dict.fromkeys(self._set_exit_status(), True)
         for declaration in self._task.outputs:
             assert declaration.expr
-            is_known = not isinstance(scope.get_value(declaration.name), Unknown)
-            named = list_named_outputs(evaluator, scope, declaration.expr, declaration.type)
-            self._named_outputs[declaration.name] = named
-            for output in named + list_inspected_outputs(evaluator, scope, declaration.expr):
-                kept.setdefault(output._replace(match_index=None), False)
-            if is_known and not has_optional_paths(declaration.type):
-                kept |= dict.fromkeys(named, True)
+            if isinstance(value := scope.get_value(declaration.name), Unknown) or has_optional_paths(declaration.type):
+                parts = [(declaration.expr, declaration.type)]
+                self._certain_outputs[declaration.name] = list_named_outputs(evaluator, scope, *parts[0], True)
+            else:
+                parts = []
+                kept |= dict.fromkeys(list_own_outputs(scope, value), True)
+            for part in parts + list_inspected_arguments(declaration.expr):
+                for output in list_named_outputs(evaluator, scope, *part):
+                    kept.setdefault(output, False)
         return kept
 
 
@@ -168,6 +171,7 @@ def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
     ]
 
 
-def _list_names(declarations: Iterable[Tree.Decl]) -> set[str]:
-    nodes = (node for each in declarations if each.expr for node in iterate_nodes(each.expr))
+@cache_by_identity
+def _list_output_operands(task: Tree.Task) -> set[str]:
+    nodes = (node for each in task.outputs if each.expr for node in iterate_nodes(each.expr))
     return {node.name for node in nodes if isinstance(node, Expr.Ident)}

@@ -10,11 +10,11 @@ import WDL
 from WDL import Error, Expr, Tree, Value
 
 from forerun.errors import InvalidInputError
-from forerun.wdl.evaluation import replace_name_nodes
+from forerun.wdl.evaluation import compile_nodes
 from forerun.wdl.host_paths import HostPaths
 from forerun.wdl.paths import is_uri, resolve_host_path
 from forerun.wdl.task_scope import has_source_relative_paths
-from forerun.wdl.values import PathValue
+from forerun.wdl.values import PathValue, rewrite_paths
 
 _LOAD_ERRORS = (Error.SyntaxError, Error.ValidationError, Error.MultipleValidationErrors, Error.ImportError)
 
@@ -29,7 +29,7 @@ class Invocation:
             raise InvalidInputError(describe_error(error)) from None
         except OSError as error:
             raise InvalidInputError(f"cannot read {str(path)!r}: {error.strerror}") from None
-        replace_name_nodes(document)
+        compile_nodes(document)
         self.target = _select_target(document, task_name)
         documents = list(_iterate_documents(document))
         self.task_names = {task.name for each in documents for task in each.tasks}
@@ -41,7 +41,7 @@ class Invocation:
             bindings = WDL.values_from_json(
                 dict(inputs), self.target.available_inputs, self.target.required_inputs, self.target.name
             )
-            self.inputs = {each.name: each.value for each in Value.rewrite_env_paths(bindings, self._add_host_path)}
+            self.inputs = {each.name: rewrite_paths(each.value, self._add_host_path) for each in bindings}
         except Error.RuntimeError as error:
             raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
         self.host_paths.add_strings(chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())))
@@ -82,7 +82,7 @@ def _iterate_strings(node: Error.SourceNode | Value.Base) -> Iterator[str]:
     """Yield the strings in a value, or the string literals of a document and its imports."""
     if isinstance(node, Value.String):
         yield node.value
-    elif type(node) is Expr.String and (literal := node.literal):
+    elif isinstance(node, Expr.String) and not node.command and (literal := node.literal):
         yield literal.value
     for child in node.children:
         yield from _iterate_strings(child)

@@ -4,8 +4,9 @@ import io
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from functools import reduce
 from itertools import chain
-from typing import IO
+from typing import IO, cast
 
 from WDL import Env, Error, Expr, StdLib, Type, Value
 from WDL._util import byte_size_units
@@ -16,6 +17,8 @@ from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    cache_by_identity,
+    coerce_known_value,
     convert_parts,
     create_array,
     has_paths,
@@ -55,22 +58,43 @@ class Scope(Env.Bindings[Value.Base], ABC):
 class _Name(Expr.Get):
     """A name with any members, such as `sample.id`. miniwdl's class would need and visit all of `sample`."""
 
+    name: str
+    members: tuple[str, ...]
+
     def eval(self, env: Env.Bindings[Value.Base], stdlib: StdLib.Base, **kwargs: object) -> Value.Base:
-        assert isinstance(env, Scope)
-        return require_value(self.get_value(env))
+        return require_value(self.get_value(cast(Scope, env)))
 
     def get_value(self, scope: Scope) -> PartialValue:
-        assert isinstance(self.expr, _Name | Expr.Ident)
-        value = self.expr.get_value(scope) if isinstance(self.expr, _Name) else scope.get_value(self.expr.name)
-        return _get_member(value, self.member)
+        return reduce(_get_member, self.members, scope.get_value(self.name))
 
 
-def replace_name_nodes(node: Error.SourceNode) -> None:
-    """Let the names in a type-checked document be evaluated through a Scope."""
+class _Template(Expr.String):
+    """A string or a command. miniwdl's classes decode or dedent their text in each evaluation."""
+
+    texts: list[str | Expr.Placeholder]
+
+    def _eval(self, env: Env.Bindings[Value.Base], stdlib: StdLib.Base) -> Value.String:
+        texts = [text if isinstance(text, str) else text._eval_impl(env, stdlib).value for text in self.texts]
+        return Value.String("".join(texts))
+
+
+def compile_nodes(node: Error.SourceNode) -> None:
+    """Prepare a type-checked document for evaluation through a Scope."""
     for child in node.children:
-        replace_name_nodes(child)
+        compile_nodes(child)
     if isinstance(node, Expr.Get) and isinstance(node.expr, _Name | Expr.Ident):
-        node.__class__ = _Name
+        members = (*getattr(node.expr, "members", ()), *filter(None, [node.member]))
+        _replace_class(node, _Name, name=node.expr.name, members=members)
+    elif isinstance(node, Expr.TaskCommand):
+        _replace_class(node, _Template, texts=node._dedent(node.parts))
+    elif type(node) is Expr.String:
+        texts = [node._decode_escapes(node.pos, each) if isinstance(each, str) else each for each in node.parts[1:-1]]
+        _replace_class(node, _Template, texts=texts)
+
+
+def _replace_class(node: Expr.Base, node_class: type[Expr.Base], **attributes: object) -> None:
+    vars(node).update(attributes)
+    node.__class__ = node_class
 
 
 class _Function(StdLib.Function):
@@ -81,8 +105,7 @@ class _Function(StdLib.Function):
         return expr.type
 
     def __call__(self, expr: Expr.Apply, env: Env.Bindings[Value.Base], stdlib: StdLib.Base) -> Value.Base:
-        assert isinstance(env, Scope)
-        return require_value(self._evaluate(expr, env))
+        return require_value(self._evaluate(expr, cast(Scope, env)))
 
 
 class _Library(StdLib.Base):
@@ -116,12 +139,6 @@ def iterate_nodes(expression: Expr.Base) -> Iterator[Expr.Base]:
         yield from iterate_nodes(child)
 
 
-def iterate_applications(expression: Expr.Base, *prefixes: str) -> Iterator[Expr.Apply]:
-    for node in iterate_nodes(expression):
-        if isinstance(node, Expr.Apply) and node.function_name.startswith(prefixes):
-            yield node
-
-
 def _iterate_unconditional_reads(expression: Expr.Base) -> Iterator[Expr.Apply]:
     children = _list_children(expression)
     name = expression.function_name if isinstance(expression, Expr.Apply) else ""
@@ -135,6 +152,16 @@ def _iterate_unconditional_reads(expression: Expr.Base) -> Iterator[Expr.Apply]:
 
 def _list_children(expression: Expr.Base) -> list[Expr.Base]:
     return [child for child in expression.children if isinstance(child, Expr.Base)]
+
+
+@cache_by_identity
+def _find_first_candidate(expression: Expr.Base) -> Expr.Base | None:
+    """Return `name` in `select_first([name, ...])`, if it is a collection that needs no coercion."""
+    match expression:
+        case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=[Expr.Get() as first, *_]), *_]):
+            if isinstance(first.type, Type.Array | Type.Map) and first.type.copy(optional=False) == expression.type:
+                return first
+    return None
 
 
 def coerce_to_paths(value: Value.Base) -> Value.Base:
@@ -159,17 +186,16 @@ class Evaluator:
     def evaluate(self, expression: Expr.Base, scope: Scope) -> PartialValue:
         """Raises miniwdl's RuntimeError if the expression fails."""
         # Expr.eval visits every item of its result, so the next cases also keep `items[index]` in a scatter linear.
-        if isinstance(expression, _Name):
+        if type(expression) is _Name:
             return expression.get_value(scope)
-        if isinstance(expression, Expr.Ident):
+        if type(expression) is Expr.Ident:
             return scope.get_value(expression.name)
-        if isinstance(expression, Expr.Get):
+        if type(expression) is Expr.Get:
             return _get_member(self.evaluate(expression.expr, scope), expression.member)
-        match expression:
-            case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=[Expr.Get() as first, *_]), *_]):
-                value = self.evaluate(first, scope)
-                if isinstance(value, Value.Array | Value.Map) and first.type.copy(optional=False) == expression.type:
-                    return value
+        if first := _find_first_candidate(expression):
+            value = self.evaluate(first, scope)
+            if value.is_defined if isinstance(value, Unknown) else value.value is not None:
+                return value
         self._scopes.append(scope)
         try:
             return expression.eval(scope, self._get_library(scope.wdl_version))
@@ -236,10 +262,9 @@ class Evaluator:
             return _create_pair(*parts)
         if isinstance(expression, Expr.Struct):
             return Unknown(members=dict(zip(expression.members, parts, strict=True)))
-        if name == "select_first" and first_items is not None:
-            parts = [item for item in first_items if not isinstance(item, Value.Null)][:1]
-            if parts and not isinstance(parts[0], Unknown):
-                return parts[0]
+        if name == "select_first":
+            first = next((item for item in first_items or () if not isinstance(item, Value.Null)), Unknown())
+            return Unknown(iterate_outputs(first)) if isinstance(first, Unknown) else first
         if name == "flatten" and first_items is not None and None not in (rows := list(map(list_items, first_items))):
             return Unknown(items=[item for row in rows for item in row or ()])
         if name == "zip" and first_items is not None and last_items is not None and len(first_items) == len(last_items):
@@ -250,6 +275,8 @@ class Evaluator:
         container, key = (self.evaluate(argument, scope) for argument in expression.arguments)
         if isinstance(key, Unknown):
             return Unknown()
+        if type(container) is Value.Array and type(key) is Value.Int and 0 <= key.value < len(container.value):
+            return container.value[int(key.value)]
         if isinstance(container, Value.Map) and isinstance(expression.arguments[0], Expr.Get):
             item = self._index_map(container).get((type(key), str(key)))
             if item is not None:
@@ -270,7 +297,7 @@ class Evaluator:
 
     def _is_defined(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         value = self.evaluate(expression.arguments[0], scope)
-        if isinstance(value, Unknown) and value.items is None and not value.members:
+        if isinstance(value, Unknown) and not value.is_defined:
             return Unknown()
         return Value.Boolean(not isinstance(value, Value.Null))
 
@@ -311,7 +338,9 @@ def list_items(value: PartialValue) -> list[PartialValue] | None:
 
 
 def coerce_value(value: PartialValue, value_type: Type.Base) -> PartialValue:
-    return convert_parts(value, value_type, coerce_value) if isinstance(value, Unknown) else value.coerce(value_type)
+    if isinstance(value, Unknown):
+        return convert_parts(value, value_type, coerce_value)
+    return coerce_known_value(value, value_type)
 
 
 def _create_pair(left: PartialValue, right: PartialValue) -> PartialValue:

@@ -1,7 +1,9 @@
 """Expands a workflow into the calls whose commands are known, given the results of one job."""
 
 import os
-from collections.abc import Callable, Iterable, Mapping
+import re
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from graphlib import TopologicalSorter
 from typing import NamedTuple, TypeVar
 
 from WDL import Error, Tree, Type, Value
@@ -17,15 +19,19 @@ from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    cache_by_identity,
+    coerce_known_value,
     convert_parts,
     create_array,
     has_paths,
-    iterate_paths,
     require_value,
+    rewrite_paths,
 )
 
 T = TypeVar("T")
 Values = Mapping[str, PartialValue]
+Block = Tree.Workflow | Tree.WorkflowSection
+NodePath = tuple[Tree.WorkflowNode, ...]  # The sections around a node, and then the node.
 
 
 class Position(NamedTuple):
@@ -62,15 +68,11 @@ class Expansion:
         self.errors: list[str] = []
         self.is_complete = True  # Every call has a line.
         self._options = options
-        self._producers: dict[int, dict[str, Tree.WorkflowNode]] = {}
-        self._input_types: dict[int, dict[str, Type.Base]] = {}
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
         self.outputs = self.expand_call(target, inputs, position)
 
     def expand_call(self, callee: Tree.Workflow | Tree.Task, inputs: Values, position: Position) -> Values:
-        declarations = {each.name: each for each in callee.inputs or ()}
-        # None for an input that is not optional selects its default.
-        defaulted = [name for name, each in declarations.items() if each.expr and not each.type.optional]
+        defaulted = _list_defaulted_inputs(callee)
         inputs = {
             name: each for name, each in inputs.items() if not (isinstance(each, Value.Null) and name in defaulted)
         }
@@ -78,7 +80,8 @@ class Expansion:
             outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position))
             return {each.name: Unknown() for each in callee.outputs} if outputs is None else outputs
         scope = _WorkflowScope(self, callee, callee, inputs, position)
-        scope.expand_nodes()
+        for path in _sort_nodes(callee):
+            scope.expand_node(*path)
         if callee.outputs is None:
             return {binding.name: scope.get_value(binding.name) for binding in callee.effective_outputs}
         return {each.name: scope.get_value(each.name) for each in callee.outputs}
@@ -92,36 +95,56 @@ class Expansion:
             self.errors.append(f"{position.task_id or 'workflow'}: {describe_error(error)}")
         return None
 
-    def get_producers(self, block: Tree.Workflow | Tree.WorkflowSection) -> dict[str, Tree.WorkflowNode]:
-        """Return the node directly in block that defines each name. That of a call's output is the call's name."""
-        if id(block) not in self._producers:
-            producers = self._producers[id(block)] = {}
-            for node in _list_nodes(block):
-                if isinstance(node, Tree.WorkflowSection):
-                    producers |= dict.fromkeys(self.get_producers(node), node)
-                elif isinstance(node, Tree.Decl | Tree.Call):
-                    producers.setdefault(node.name, node)
-        return self._producers[id(block)]
-
-    def get_input_types(self, callee: Tree.Workflow | Tree.Task) -> dict[str, Type.Base]:
-        """An input with a default also accepts None."""
-        if id(callee) not in self._input_types:
-            self._input_types[id(callee)] = {
-                each.name: each.value.type.copy(optional=True) if each.value.expr else each.value.type
-                for each in callee.available_inputs
-            }
-        return self._input_types[id(callee)]
-
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position) -> Values:
         call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs)
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         return call.evaluate_outputs()
 
 
-def _list_nodes(block: Tree.Workflow | Tree.WorkflowSection) -> Iterable[Tree.WorkflowNode]:
+def _list_nodes(block: Block) -> Iterable[Tree.WorkflowNode]:
     if isinstance(block, Tree.WorkflowSection):
         return block.body
     return [*(block.inputs or ()), *block.body, *(each for each in block.outputs or () if "." not in each.name)]
+
+
+def _iterate_node_paths(block: Block) -> Iterator[NodePath]:
+    for node in _list_nodes(block):
+        yield (node,)
+        if isinstance(node, Tree.WorkflowSection):
+            yield from ((node, *path) for path in _iterate_node_paths(node))
+
+
+@cache_by_identity
+def _sort_nodes(workflow: Tree.Workflow) -> list[NodePath]:
+    """Return each node after its dependencies, so that the depth of recursion does not grow with a chain of calls."""
+    paths = {path[-1].workflow_node_id: path for path in _iterate_node_paths(workflow)}
+    sorter = TopologicalSorter[str]()
+    for node_id, (*sections, node) in paths.items():
+        dependencies = sorted(re.sub("^(gather-)+", "", each) for each in node.workflow_node_dependencies)
+        sorter.add(node_id, *dependencies, *(section.workflow_node_id for section in sections))
+    return [paths[node_id] for node_id in sorter.static_order() if node_id in paths]
+
+
+@cache_by_identity
+def _index_producers(block: Block) -> dict[str, Tree.WorkflowNode]:
+    """Return the node directly in block that defines each name. That of a call's output is the call's name."""
+    paths = reversed(list(_iterate_node_paths(block)))  # In draft-2, an output can repeat the name of a declaration.
+    return {path[-1].name: path[0] for path in paths if isinstance(path[-1], Tree.Decl | Tree.Call)}
+
+
+@cache_by_identity
+def _list_defaulted_inputs(callee: Tree.Workflow | Tree.Task) -> set[str]:
+    """Return the inputs for which None selects the default."""
+    return {each.name for each in callee.inputs or () if each.expr and not each.type.optional}
+
+
+@cache_by_identity
+def _index_input_types(callee: Tree.Workflow | Tree.Task) -> dict[str, Type.Base]:
+    """An input with a default also accepts None."""
+    return {
+        each.name: each.value.type.copy(optional=True) if each.value.expr else each.value.type
+        for each in callee.available_inputs
+    }
 
 
 class _WorkflowScope(Scope):
@@ -131,7 +154,7 @@ class _WorkflowScope(Scope):
         self,
         expansion: Expansion,
         workflow: Tree.Workflow,
-        block: Tree.Workflow | Tree.WorkflowSection,
+        block: Block,
         inputs: Values,
         position: Position,
         parent: "_WorkflowScope | None" = None,
@@ -142,22 +165,22 @@ class _WorkflowScope(Scope):
             self.directory = parent.directory
         else:
             self.directory = workflow.source_dir if has_source_relative_paths(self.wdl_version) else os.getcwd()
-        self._expansion, self._workflow, self._block = expansion, workflow, block
+        self._expansion, self._workflow = expansion, workflow
         self._inputs, self._position, self._parent = inputs, position, parent
-        self._producers = expansion.get_producers(block)
+        self._producers = _index_producers(block)
         self._values = dict(variables or {})
         self._call_outputs: dict[str, Values] = {}
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
 
-    def expand_nodes(self) -> None:
-        for node in _list_nodes(self._block):
-            if isinstance(node, Tree.Decl):
-                self.get_value(node.name)
-            elif isinstance(node, Tree.Call):
-                self._get_call_outputs(node)
-            elif isinstance(node, Tree.WorkflowSection):
-                for iteration in self._get_iterations(node) or ():
-                    iteration.expand_nodes()
+    def expand_node(self, node: Tree.WorkflowNode, *descendants: Tree.WorkflowNode) -> None:
+        """The arguments are a NodePath. Its last node is evaluated in every iteration of the others."""
+        if isinstance(node, Tree.Call):
+            self._get_call_outputs(node)
+        elif isinstance(node, Tree.Decl):
+            self.get_value(node.name)
+        elif isinstance(node, Tree.WorkflowSection) and (iterations := self._get_iterations(node)) and descendants:
+            for iteration in iterations:
+                iteration.expand_node(*descendants)
 
     def get_value(self, name: str) -> PartialValue:
         if name not in self._values:
@@ -170,18 +193,19 @@ class _WorkflowScope(Scope):
     def _evaluate_name(self, name: str) -> PartialValue:
         first_name, _, output_name = name.partition(".")
         node = self._producers.get(first_name)
+        if node is None:
+            assert self._parent is not None, name
+            return self._parent.get_value(name)
+        if isinstance(node, Tree.Call):
+            return self._get_call_outputs(node).get(output_name, Unknown())
         if isinstance(node, Tree.Decl):
             value = self._expansion.catch_errors(self._position, lambda: self._evaluate_declaration(node))
             return Unknown() if value is None else value
-        if isinstance(node, Tree.Call):
-            return self._get_call_outputs(node).get(output_name, Unknown())
-        if isinstance(node, Tree.WorkflowSection):
-            if (iterations := self._get_iterations(node)) is None:
-                return Unknown()
-            items = [iteration.get_value(name) for iteration in iterations]
-            return create_array(items) if isinstance(node, Tree.Scatter) else next(iter(items), Value.Null())
-        assert self._parent is not None, name
-        return self._parent.get_value(name)
+        assert isinstance(node, Tree.WorkflowSection)
+        if (iterations := self._get_iterations(node)) is None:
+            return Unknown()
+        items = [iteration.get_value(name) for iteration in iterations]
+        return create_array(items) if isinstance(node, Tree.Scatter) else next(iter(items), Value.Null())
 
     def _evaluate_declaration(self, declaration: Tree.Decl) -> PartialValue:
         if declaration.name in self._inputs:
@@ -194,13 +218,11 @@ class _WorkflowScope(Scope):
         """Coerce value, and check and resolve its paths."""
         if isinstance(value, Unknown):
             return convert_parts(value, value_type, self._convert_value)
-        value = value.coerce(value_type)
+        value = coerce_known_value(value, value_type)
         if not has_paths(value_type):
             return value
         value = self._expansion.evaluator.check_paths(value, value_type, self)
-        if all(path.value.startswith("/") for path in iterate_paths(value)):
-            return value
-        return Value.rewrite_paths(value, lambda path: self.resolve_path(path.value))
+        return rewrite_paths(value, lambda path: self.resolve_path(path.value))
 
     def _get_call_outputs(self, call: Tree.Call) -> Values:
         if call.name not in self._call_outputs:
@@ -213,7 +235,7 @@ class _WorkflowScope(Scope):
         if isinstance(call, Tree.CallTry):
             raise Error.EvalError(call, "a call that may fail (`try`) is not supported")
         assert call.callee
-        input_types = self._expansion.get_input_types(call.callee)
+        input_types = _index_input_types(call.callee)
         inputs = {
             name: self._convert_value(self._expansion.evaluator.evaluate(expression, self), input_types[name])
             for name, expression in call.inputs.items()

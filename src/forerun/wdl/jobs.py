@@ -8,6 +8,8 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from hashlib import sha256
 from itertools import chain
+from shlex import quote
+from typing import NamedTuple
 
 from msgspec import json
 
@@ -27,6 +29,12 @@ from forerun.wdl.values import iterate_outputs
 MAX_VERSIONS_OF_A_VALUE = 4
 
 
+class FailedCall(NamedTuple):
+    line: TaskLine
+    job_id: str  # Of the job that executed line.
+    message: str
+
+
 class JobSeries:
     """The constructor expands the workflow without any result. expansion is always the latest one."""
 
@@ -35,6 +43,7 @@ class JobSeries:
         self._publications, self._labels = Publications(), LabelTable()
         self._source_digests: set[tuple[str, str]] = set()
         self.job_ids: list[str] = []
+        self.failures: dict[str, FailedCall] = {}  # Those of the latest job, by task id.
         self._expand_workflow(JobResults())
 
     def run_jobs(
@@ -43,14 +52,33 @@ class JobSeries:
         """Return the report of the last job, or None if the workflow has no call."""
         report, submitted = None, list[TaskLine]()
         while (lines := list(self._publications.iterate_lines(self.expansion.lines))) != submitted:
-            job_id, submitted = self._submit_job(client, lines, reuse, priority), lines
-            report = client.wait(job_id, on_progress=on_progress)
+            job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
+            report, submitted = client.wait(job_id, on_progress=on_progress), lines
             if report.state == "cancelled":
                 break
+            self._record_failures(report, lines)
             file_sets = client.list_outputs(job_id)
             self._expand_workflow(JobResults(file_sets, list_publisher_ids(lines, file_sets), client.read_file))
             self._check_convergence()
         return report
+
+    def _replace_failed_line(self, line: TaskLine) -> TaskLine:
+        """A call that has failed does not run again. It fails at once, so that its group is not released."""
+        if not (failure := self.failures.get(line["id"])) or failure.line != line:
+            return line
+        message = f"The call failed in the job {failure.job_id}. Repeat `forerun wdl` to run it again."
+        names = line.keys() & {"id", "step", "group", "image", "outputs", "publish"}
+        return {name: line[name] for name in sorted(names)} | {"command": f"echo {quote(message)} >&2; exit 1"}
+
+    def _record_failures(self, report: Report, lines: list[TaskLine]) -> None:
+        messages, earlier = {failure.id: failure.message for failure in report.failures}, self.failures
+        self.failures = {
+            line["id"]: failure
+            if (failure := earlier.get(line["id"])) and failure.line == line
+            else FailedCall(line, report.job_id, messages[line["id"]])
+            for line in lines
+            if line["id"] in messages
+        }
 
     def _expand_workflow(self, results: JobResults) -> None:
         invocation = self._invocation

@@ -5,49 +5,58 @@ Only those are kept and audited, so that a log with a date in it fails no audit.
 
 from WDL import Error, Expr, Type
 
-from forerun.wdl.evaluation import Evaluator, iterate_applications
+from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
-from forerun.wdl.values import PartialValue, Unknown, has_paths, has_type, iterate_paths
+from forerun.wdl.values import PartialValue, Unknown, cache_by_identity, has_paths, has_type, iterate_paths
+
+TypedExpression = tuple[Expr.Base, Type.Base]
 
 
 def list_named_outputs(
-    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base
+    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base, certain_only: bool = False
 ) -> list[CallOutput]:
-    """Return the task's outputs that the value of expression can contain once it is coerced to value_type."""
+    """Return the task's outputs that the value of expression can contain once it is coerced to value_type.
+
+    With certain_only, return those that it contains whenever they exist. Only they can be published in advance.
+    """
     if not has_paths(value_type):
         return []
     try:
         value = evaluator.evaluate(expression, scope)
         if not isinstance(value, Unknown):
-            return _list_own_outputs(scope, value.coerce(value_type.copy(optional=True)))
+            return list_own_outputs(scope, value.coerce(value_type.copy(optional=True)))
     except Error.RuntimeError:  # Either a branch that will not be taken, or the output section reports it.
         return []
-    parts: list[tuple[Expr.Base, Type.Base]]
+    parts: list[TypedExpression] = []
+    candidates: list[TypedExpression] = []  # The task's result decides which of them are part of the value.
     match expression, value_type:
-        case Expr.Apply(function_name="glob", arguments=[argument]), _:
-            pattern = evaluator.evaluate(argument, scope)
-            if isinstance(pattern, Unknown):
-                return _list_own_outputs(scope, pattern)
-            return list(filter(None, [scope.find_own_output(pattern.value, is_pattern=True)]))
+        case Expr.Apply(function_name="glob", arguments=[argument]), _ if not isinstance(
+            pattern := evaluator.evaluate(argument, scope), Unknown
+        ):
+            return list(filter(None, [scope.find_own_pattern(pattern.value)]))
         case Expr.IfThenElse(), _:
-            parts = [(expression.consequent, value_type), (expression.alternative, value_type)]
+            candidates = [(expression.consequent, value_type), (expression.alternative, value_type)]
             if not isinstance(condition := evaluator.evaluate(expression.condition, scope), Unknown):
-                del parts[condition.value]
+                parts, candidates = [candidates[not condition.value]], []
         case Expr.Apply(function_name="_at", arguments=[Expr.Apply(function_name="glob") as matches, key]), _:
-            outputs = list_named_outputs(evaluator, scope, matches, matches.type)
-            return select_match(outputs, key.literal and key.literal.value) or outputs
+            outputs = list_named_outputs(evaluator, scope, matches, matches.type, certain_only)
+            return select_match(outputs, key.literal and key.literal.value) if certain_only else outputs
         case Expr.Apply(function_name="select_first" | "_at", arguments=[array, *rest]), _ if isinstance(
             array.type, Type.Array
         ):
-            parts = [(array, Type.Array(value_type.copy(optional=True)))]
-            parts += [(default, value_type) for default in rest if expression.function_name == "select_first"]
+            candidates = [(array, Type.Array(optional_type := value_type.copy(optional=True)))]
+            if expression.function_name == "select_first":
+                candidates += [(default, value_type) for default in rest]
+                parts = [(first, optional_type) for first in getattr(array, "items", ())[:1]]
         case Expr.Apply(function_name="select_all", arguments=[array]), Type.Array():
             parts = [(array, Type.Array(value_type.item_type.copy(optional=True)))]
         case Expr.Array(), Type.Array():
             parts = [(item, value_type.item_type) for item in expression.items]
         case Expr.Pair(), Type.Pair():
             parts = [(expression.left, value_type.left_type), (expression.right, value_type.right_type)]
+        case Expr.Map(), Type.Map():
+            parts = [part for item in expression.items for part in zip(item, value_type.item_type, strict=True)]
         case Expr.Struct(), Type.StructInstance(members=dict(members)):
             parts = [(member, members[name]) for name, member in expression.members.items() if name in members]
         case Expr.Apply(function_name="flatten", arguments=[array]), _:
@@ -55,26 +64,26 @@ def list_named_outputs(
         case Expr.Get(expr=Expr.Ident()), _ if not has_type(expression.type, (Type.String, Type.Any)):
             return []  # Another output, whose files are kept already.
         case _:
-            return _list_own_outputs(scope, value)
-    return [output for part in parts for output in list_named_outputs(evaluator, scope, *part)]
+            return [] if certain_only else list_own_outputs(scope, value)
+    parts += [] if certain_only else candidates
+    return [output for part in parts for output in list_named_outputs(evaluator, scope, *part, certain_only)]
 
 
-def list_inspected_outputs(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> list[CallOutput]:
-    """Return the task's outputs that expression can list, read or measure."""
-    outputs = []
-    for application in iterate_applications(expression, "glob"):
-        outputs += list_named_outputs(evaluator, scope, application, application.type)
-    for application in iterate_applications(expression, "read_", "size"):
-        argument = application.arguments[0]
-        file_type = Type.File(optional=True)
-        path_type = Type.Array(file_type) if isinstance(argument.type, Type.Array) else file_type
-        outputs += list_named_outputs(
-            evaluator, scope, argument, argument.type if has_paths(argument.type) else path_type
-        )
-    return outputs
+@cache_by_identity
+def list_inspected_arguments(expression: Expr.Base) -> list[TypedExpression]:
+    """Return the parts of expression that name the files which it lists, reads or measures."""
+    parts: list[TypedExpression] = []
+    for node in iterate_nodes(expression):
+        if isinstance(node, Expr.Apply) and node.function_name == "glob":
+            parts.append((node, node.type))
+        elif isinstance(node, Expr.Apply) and node.function_name.startswith(("read_", "size")):
+            argument, file_type = node.arguments[0], Type.File(optional=True)
+            path_type = Type.Array(file_type) if isinstance(argument.type, Type.Array) else file_type
+            parts.append((argument, argument.type if has_paths(argument.type) else path_type))
+    return parts
 
 
-def _list_own_outputs(scope: TaskScope, value: PartialValue) -> list[CallOutput]:
+def list_own_outputs(scope: TaskScope, value: PartialValue) -> list[CallOutput]:
     if isinstance(value, Unknown):  # The command decides the names.
         return [CallOutput(scope.task_id, WORK_DIRECTORY)]
     return list(filter(None, (scope.find_own_output(path.value) for path in iterate_paths(value))))

@@ -6,6 +6,7 @@ other path is one of the client's host.
 
 import os
 import re
+from functools import lru_cache
 from typing import NamedTuple
 
 SANDBOX_DIRECTORY = "/forerun/work"
@@ -40,6 +41,7 @@ def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:
     return []
 
 
+@lru_cache(maxsize=1024)  # One call parses each of its paths several times.
 def parse_output_path(path: str) -> CallOutput | None:
     if not path.startswith(INPUT_PREFIX):
         return None
@@ -52,6 +54,8 @@ def is_uri(path: str) -> bool:
 
 
 def resolve_host_path(directory: str, path: str) -> str:
+    if path.startswith("/"):
+        return os.path.normpath(path)
     path = path.removeprefix("file://")
     return path if is_uri(path) else os.path.normpath(os.path.join(directory, path))
 

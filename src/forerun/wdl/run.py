@@ -21,7 +21,7 @@ from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.images import ImageTable
-from forerun.wdl.jobs import JobSeries
+from forerun.wdl.jobs import FailedCall, JobSeries
 from forerun.wdl.paths import parse_output_path
 from forerun.wdl.run_directory import open_run_directory
 from forerun.wdl.values import PathValue, require_value
@@ -94,7 +94,7 @@ def run_wdl(
             client.export_results(
                 series.job_ids[-1], ledger=run.path / "ledger.jsonl", output_directory=run.path / "calls"
             )
-        if errors := _list_failures(report) + series.expansion.errors:
+        if errors := _list_failures(report, series.failures) + series.expansion.errors:
             raise ForerunError(
                 f"{_format_errors(errors)}\nThe finished outputs are in {str(run.path)!r}. Repeat to continue."
             )
@@ -123,13 +123,13 @@ def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> di
     }
 
 
-def _list_failures(report: Report | None) -> list[str]:
+def _list_failures(report: Report | None, failures: Mapping[str, FailedCall]) -> list[str]:
     if report is None or report.state == "succeeded":
         return []
     hint = "\nCommands have no network. Download the file beforehand and make it an input."
     return [f"the job {report.job_id!r} has the state {report.state!r}, with {report.failed_count:,} failed calls"] + [
-        f"{failure.id}: {failure.message}{hint if _NETWORK_ERROR.search(failure.message) else ''}"
-        for failure in report.failures
+        f"{task_id}: {failure.message}{hint if _NETWORK_ERROR.search(failure.message) else ''}"
+        for task_id, failure in failures.items()
     ]
 
 

@@ -1,16 +1,22 @@
 """What a task's runtime section asks for."""
 
 import math
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Mapping
+from functools import lru_cache
+from typing import Any, NamedTuple, TypeVar
 
-from WDL import Error, Type, Value
+from WDL import Error
 from WDL._util import parse_byte_size
 
+T = TypeVar("T")
+
+ANY_VALUE = "*"
 IMAGE_KEYS = {"docker", "container"}
 UNSUPPORTED_KEYS = ("gpu", "gpuCount", "fpga", "inlineDockerfile")
 # Other keys are never evaluated, so a `disks` that depends on the size of an input costs no further job.
 USED_KEYS = {"cpu", "memory", "returnCodes", "return_codes", *IMAGE_KEYS, *UNSUPPORTED_KEYS}
+
+_parse_size = lru_cache(parse_byte_size)
 
 
 class Runtime(NamedTuple):
@@ -20,23 +26,32 @@ class Runtime(NamedTuple):
     return_codes: list[int] | None  # None accepts all.
 
 
-def parse_runtime(all_values: Mapping[str, Value.Base]) -> Runtime:
-    values = {key: value for key, value in all_values.items() if not isinstance(value, Value.Null)}
+def parse_runtime(all_values: Mapping[str, Any]) -> Runtime:
+    """all_values are JSON data."""
+    values = {key: value for key, value in all_values.items() if value is not None}
     for key in UNSUPPORTED_KEYS:
-        if key in values and values[key].value not in (False, "0"):
-            raise Error.RuntimeError(f"the runtime key {key!r} is not supported; found {values[key]}")
-    cpus = math.ceil(values["cpu"].coerce(Type.Float()).value) if "cpu" in values else 1
-    try:
-        memory_bytes = parse_byte_size(values["memory"].coerce(Type.String()).value) if "memory" in values else None
-    except ValueError:
-        raise Error.RuntimeError(f"the runtime key 'memory' must be a size; found {values['memory']}") from None
-    images = _list_items(values.get("container", values.get("docker")))
-    codes = _list_items(values.get("return_codes", values.get("returnCodes"))) or [0]
-    if codes != ["*"] and not all(isinstance(code, int) for code in codes):
-        raise Error.RuntimeError(f"the runtime key 'returnCodes' must be integers or \"*\"; found {codes}")
-    return_codes = None if codes == ["*"] else list(map(int, codes))
-    return Runtime(max(cpus, 1), memory_bytes, str(images[0]) if images else None, return_codes)
+        if values.get(key, False) not in (False, "0"):
+            raise Error.RuntimeError(f"the runtime key {key!r} is not supported; found {values[key]!r}")
+
+    def convert_value(key: str, convert: Callable[[Any], T], description: str, default: T) -> T:
+        try:
+            return convert(values[key]) if key in values else default
+        except (ValueError, TypeError, OverflowError):
+            raise Error.RuntimeError(f"the runtime key {key!r} must be {description}; found {values[key]!r}") from None
+
+    codes_key = "return_codes" if "return_codes" in values else "returnCodes"
+    image = next(iter(_list_items(values.get("container", values.get("docker", ANY_VALUE)))), ANY_VALUE)
+    return Runtime(
+        convert_value("cpu", lambda value: max(math.ceil(float(value)), 1), "a number", 1),
+        convert_value("memory", lambda value: _parse_size(str(value)), "a size", None),
+        None if image == ANY_VALUE else str(image),
+        convert_value(codes_key, _parse_return_codes, 'integers or "*"', _parse_return_codes(0)),
+    )
 
 
-def _list_items(value: Value.Base | None) -> list[int | str]:
-    return [] if value is None else value.json if isinstance(value, Value.Array) else [value.json]
+def _parse_return_codes(value: Any) -> list[int] | None:
+    return None if value == ANY_VALUE else list(map(int, _list_items(value))) or [0]
+
+
+def _list_items(value: Any) -> list[Any]:
+    return value if isinstance(value, list) else [value]

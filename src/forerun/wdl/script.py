@@ -3,7 +3,7 @@
 import posixpath
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from itertools import product
 from shlex import quote
 
@@ -13,17 +13,20 @@ from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, STDERR_PATH, STDOUT_PAT
 MAX_COMPANION_DIRECTORIES = 8
 
 _PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
+_REMOVE_MATCH = '[[ ! -e $match && ! -L $match ]] || rm -rf "$match" || :'
 
 
 def render_script(
     command: str,
     input_paths: Collection[str],
-    kept: Collection[CallOutput],
+    kept: Mapping[CallOutput, bool],
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
+    """kept says whether each output is required."""
     kept_paths = {output.path for output in kept}
     final_lines = [*([f"(eval {quote(postprocess)})"] if postprocess else []), *iterate_glob_filters(kept, "../")]
+    final_lines += _iterate_link_filters(kept)
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
         STDERR_PATH in streams
@@ -31,7 +34,7 @@ def render_script(
     accepted = "|".join(map(str, return_codes)) if return_codes else "*"
     show_stderr = f"tail -c 4096 ../{STDERR_PATH} >&2; " * (STDERR_PATH in streams)
     lines = [
-        *_link_companions(list(map(posixpath.split, input_paths))),
+        *(_link_companions(list(map(posixpath.split, input_paths))) if len(input_paths) > 1 else ()),
         *[f"ln -s . {SANDBOX_LINK}"] * any(path.startswith(SANDBOX_LINK) for path in kept_paths),
         f"printf %s {quote(command)} >command",
         f"mkdir {' '.join([WORK_DIRECTORY, *map(posixpath.dirname, streams[:1])])}; cd {WORK_DIRECTORY}",
@@ -60,8 +63,19 @@ def iterate_glob_filters(outputs: Collection[CallOutput], prefix: str = "") -> I
         cases = "".join(f"{prefix}{word}/*) ;; " for word in dict.fromkeys(map(format_word, ancestors)))
         yield (
             f'for match in {prefix}{format_word(pattern)}; do case "$match/" in {cases}*) '
-            'if [[ ! -f $match && (-e $match || -L $match) ]]; then rm -rf "$match" || :; fi;; esac; done'
+            f"[[ -f $match ]] || {_REMOVE_MATCH};; esac; done"
         )
+
+
+def _iterate_link_filters(kept: Mapping[CallOutput, bool]) -> Iterator[str]:
+    """Yield lines that delete the broken links and special files among the optional outputs, which fail a task."""
+    paths = [each.path for each, is_required in kept.items() if not (is_required or each.is_pattern)]
+    words = [f"../{quote(path)}" for path in paths if path.startswith(f"{WORK_DIRECTORY}/")]
+    if WORK_DIRECTORY in paths:
+        yield "shopt -s globstar dotglob || :"
+        words = ["./**"]
+    if words:
+        yield f"for match in {' '.join(words)}; do [[ -f $match || -d $match ]] || {_REMOVE_MATCH}; done"
 
 
 def format_word(output: CallOutput) -> str:

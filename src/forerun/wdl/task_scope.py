@@ -32,6 +32,7 @@ from forerun.wdl.values import (
 )
 
 _FILE_PREFIX = f"{SANDBOX_DIRECTORY}/files/"
+_PATTERN_SYNTAX = re.compile(r"([{(])|(\[!?]?[^]]*])|\*+")
 
 
 def has_source_relative_paths(wdl_version: str) -> bool:
@@ -86,7 +87,7 @@ class TaskScope(Scope):
     def resolve_path(self, path: str) -> str:
         if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
             return os.path.normpath(os.path.join(self._task.source_dir, path))
-        path = posixpath.normpath(posixpath.join(self.directory, path))
+        path = posixpath.normpath(path if path.startswith("/") else f"{self.directory}/{path}")
         if (
             self._is_after_command
             and path.startswith((INPUT_PREFIX, _FILE_PREFIX))
@@ -103,16 +104,20 @@ class TaskScope(Scope):
             return host_path + separator + rest
         raise Error.InputError(f"{path!r} is neither an input of the task nor in its working directory")
 
-    def find_own_output(self, path: str, is_pattern: bool = False) -> CallOutput | None:
+    def find_own_output(self, path: str) -> CallOutput | None:
         output = parse_output_path(self.resolve_path(path))
-        if not output or output.task_id != self.task_id:
-            return None
-        return CallOutput(self.task_id, re.sub(r"\*+", "*", output.path), True) if is_pattern else output
+        return output if output and output.task_id == self.task_id else None
+
+    def find_own_pattern(self, pattern: str) -> CallOutput | None:
+        """As in miniwdl, `**` is `*`, and braces and parentheses are literal."""
+        pattern = _PATTERN_SYNTAX.sub(lambda match: f"[{match[1]}]" if match[1] else match[2] or "*", pattern)
+        output = self.find_own_output(pattern)
+        return output and output._replace(is_pattern=True)
 
     def call_output_function(self, name: str, argument: str = "") -> Value.Base:
         if name != "glob":
             return Value.File(f"{SANDBOX_DIRECTORY}/{STDOUT_PATH if name == 'stdout' else STDERR_PATH}")
-        if not (output := self.find_own_output(argument, is_pattern=True)):
+        if not (output := self.find_own_pattern(argument)):
             raise Error.InputError(f"the pattern {argument!r} leaves the working directory")
         pattern = PathPattern(output.path)
         entries = self._evaluator.files.list_entries(CallOutput(self.task_id, output.path.partition("/")[0]))

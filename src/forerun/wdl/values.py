@@ -1,12 +1,29 @@
 """Values that may depend on results which are not committed yet."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from operator import is_
+from typing import TypeVar
 
 from WDL import Error, Type, Value
 
 from forerun.wdl.paths import CallOutput, parse_output_path
 
+T = TypeVar("T")
+U = TypeVar("U")
 PathValue = Value.File | Value.Directory
+
+
+def cache_by_identity(function: Callable[[T], U]) -> Callable[[T], U]:
+    """Store the result of function in its argument, a node or a type of miniwdl. Those are not hashable."""
+    attribute = f"_forerun_{function.__name__}"
+
+    def get_result(argument: T) -> U:
+        if attribute not in (attributes := argument.__dict__):
+            attributes[attribute] = function(argument)
+        result: U = attributes[attribute]
+        return result
+
+    return get_result
 
 
 class Unknown:
@@ -18,9 +35,14 @@ class Unknown:
         items: "Sequence[PartialValue] | None" = None,
         members: "Mapping[str, PartialValue] | None" = None,
     ) -> None:
-        self.outputs = list(outputs)  # What it may contain. An omission only costs a further job.
+        self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
         self.members = members or {}  # Of a struct or a pair.
+
+    @property
+    def is_defined(self) -> bool:
+        """Whether the value is known not to be None."""
+        return self.items is not None or bool(self.members)
 
 
 PartialValue = Value.Base | Unknown
@@ -46,6 +68,16 @@ def create_array(items: Sequence[PartialValue]) -> PartialValue:
     return Value.Array(known[0].type if known else Type.Any(), known)
 
 
+def coerce_known_value(value: Value.Base, value_type: Type.Base) -> Value.Base:
+    """Like miniwdl's method, which is slow even for a value that has the type already."""
+    is_unchanged = type(value.type) is type(value_type) and (
+        vars(value.type).get("members") is vars(value_type).get("members")
+        if type(value) is Value.Struct
+        else not tuple(value_type.parameters)
+    )
+    return value if is_unchanged else value.coerce(value_type)
+
+
 def convert_parts(
     value: Unknown, value_type: Type.Base, convert: Callable[[PartialValue, Type.Base], PartialValue]
 ) -> Unknown:
@@ -65,6 +97,7 @@ def has_type(value_type: Type.Base, classes: tuple[type[Type.Base], ...]) -> boo
     return isinstance(value_type, classes) or any(has_type(each, classes) for each in value_type.parameters)
 
 
+@cache_by_identity
 def has_paths(value_type: Type.Base) -> bool:
     return has_type(value_type, (Type.File, Type.Directory))
 
@@ -76,7 +109,9 @@ def has_optional_paths(value_type: Type.Base) -> bool:
 
 
 def iterate_paths(value: Value.Base) -> Iterator[PathValue]:
-    if isinstance(value, PathValue):
+    if (
+        type(value) is Value.File or type(value) is Value.Directory
+    ):  # isinstance is slow for miniwdl's abstract classes.
         yield value
     for child in value.children:
         yield from iterate_paths(child)
@@ -84,12 +119,13 @@ def iterate_paths(value: Value.Base) -> Iterator[PathValue]:
 
 def rewrite_paths(value: Value.Base, rewrite: Callable[[PathValue], str]) -> Value.Base:
     """Like miniwdl's function, without its copy.copy of each value in the usual cases."""
-    if isinstance(value, PathValue):
+    if type(value) is Value.File or type(value) is Value.Directory:
         path = rewrite(value)
         return value if path == value.value else type(value)(path)
-    if isinstance(value, Value.Array):
-        return Value.Array(value.type.item_type, [rewrite_paths(item, rewrite) for item in value.value])
-    return Value.rewrite_paths(value, rewrite)
+    if type(value) is Value.Array:
+        items = [rewrite_paths(item, rewrite) for item in value.value]
+        return value if all(map(is_, items, value.value)) else Value.Array(value.type.item_type, items)
+    return Value.rewrite_paths(value, rewrite) if next(iterate_paths(value), None) else value
 
 
 def iterate_outputs(value: PartialValue) -> Iterator[CallOutput]:

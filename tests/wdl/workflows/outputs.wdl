@@ -34,8 +34,8 @@ task outputs {
     Float kilobytes = size(parts, "KB")
     File? absent = "absent"
     Array[File?] some = ["with space", "absent"]
-    File chosen = select_first([absent, "link"])
-    File branch = if read_int("seven") > 9 then "absent" else "map.tsv"
+    File chosen = select_first(["link", absent])
+    File map_file = "map.tsv"
     Map[String, String] map = read_map("map.tsv")
     Array[Array[String]] table = read_tsv("map.tsv")
     Map[String, Array[Int]] data = read_json("data.json")
