@@ -57,6 +57,24 @@ input. The value now comes from the plan, and the simulator refuses any recomput
 
 The cost that remains: a new owner adopts no execution that read an uncommitted reused result, so a failover repeats it.
 
+### Holding instead of copying
+
+Part 3 of that rule made every further job of a WDL workflow copy its BAMs to three stores, and keep them until the job was deleted.
+
+| Option | Outcome |
+| --- | --- |
+| Commit at once, and recompute what turns out to be gone | Rejected unbuilt: a week later everything is gone, and every dated output is a dead end. |
+| Take a consumer's first result as the proof that the bytes exist | Rejected unbuilt: without speculation that consumer never starts, and a long one delays the commit for hours. |
+| A checkpoint for each | Rejected unbuilt: it still copies each BAM. |
+| Ask the two original workers to hold the output, and commit once one has | Chosen. If neither responds, another worker looks in the stores. |
+
+This is the second row of the rejected rules, and it does only narrow the window. What changed is that checkpoints now cover
+drains, turnover and unreproducible steps, and that an output which depends on the day is outside the assumptions of one job too.
+If both holders are lost and the recomputation differs, the consumers fail, and the next `--reuse` runs the task afresh.
+
+A recomputation first tries the earlier job's workers for the reused inputs that it needs. Three of 1,500 seeds failed at first:
+`corrupt_attempts` hit the recomputation of a reused attempt, whose number in the new job is 1.
+
 ## Speed
 
 `nightly` (2,000,417 tasks) with one sample changed runs 6,644 tasks. About 35 of them fail an audit of up to 6 s, so

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from forerun import Client, InvalidInputError, Job
+from tests.harness.blob_files import list_blobs
 from tests.harness.support import find_violations, run_forerun, write_job_file
 from tests.images import create_base_layer, create_image, create_tar
 
@@ -123,7 +124,7 @@ def test_reads_that_change_behind_an_unchanged_timestamp_are_noticed(client, tmp
     assert run_job(client, build_night(tmp_path), first)[1] == {"a/align", "a/call", "cohort"}
 
 
-def test_intermediates_survive_a_restart_and_are_computed_afresh_once_gone(start_cluster, tmp_path):
+def test_intermediates_are_read_from_restarted_workers_and_are_computed_afresh_once_gone(start_cluster, tmp_path):
     cluster = start_cluster()
     with Client(cluster.directory) as client:
         first, _ = run_job(client, build_night(tmp_path))
@@ -131,14 +132,18 @@ def test_intermediates_survive_a_restart_and_are_computed_afresh_once_gone(start
     cluster.start()
     with Client(cluster.directory) as client:
         assert run_job(client, build_night(tmp_path, samples="a"), first)[1] == {"cohort"}
+        (calls,) = client.list_outputs(first)["b/call"].files
+        assert run_job(client, build_night(tmp_path, summary="sort"), first)[1] == {"cohort"}
     cluster.stop()
+    assert calls.data is None
+    assert not any(calls.digest in list_blobs(store.data_dir) for store in cluster.list_nodes("store"))
     for worker in cluster.list_nodes("worker"):
         shutil.rmtree(worker.data_dir / "executor/blobs")
     cluster.start()
 
     with Client(cluster.directory) as client:
         job_id, executed = run_job(client, build_night(tmp_path, summary="wc -c"), first)
-        assert executed == {"index", "b/align", "b/call", "cohort"}  # The stores have copied a/call.
+        assert executed == {"index", "b/align", "b/call", "cohort"}  # The cohort of a alone has published a's calls.
         assert client.get_report(job_id).recomputed_count == 0
 
 

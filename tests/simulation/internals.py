@@ -179,7 +179,7 @@ def find_partition_leaks(partition):
         uncommitted_count=parts.commits.uncommitted_count,
         publishing=parts.publisher.list_attempts(),
         missing=parts.recovery.missing,
-        held=parts.holds.held,
+        deferred=parts.deferrals.deferred,
         histories=parts.attempts.histories,
     )
 

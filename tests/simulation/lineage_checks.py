@@ -81,7 +81,8 @@ class ObservedAttempt:
         program = replace(task.program, day=origin.day) if origin else task.program
         self.expected_output = program.compute_output(task.id, [parent.expected_output for parent in parents])
         self.expected_digest = compute_output_digest(self.expected_output)
-        self.is_irrecoverable = False  # It is reused and committed, and the sink lacks its bytes.
+        self.is_irrecoverable = False  # It is reused and committed, and neither the sink nor a worker held its bytes.
+        self.holders = set()  # If it is reused: the workers that have confirmed a hold.
         self.id = attempt_id
         self.number = attempt_id >> TASK_BITS
         self.epoch = epoch
@@ -319,9 +320,12 @@ class LineageChecker:
         """Return whether a fetch of the attempt's output has failed, or all of its reporters have been absent."""
         if attempt.origin:
             self._counts["reused results that were gone"] += self._has_current_inputs(attempt)
-            return attempt.is_unavailable or not (
-                attempt.task.program.is_command or list_blobs(attempt.expected_output)
-            )
+            if not list_blobs(attempt.expected_output):
+                return not attempt.task.program.is_command
+            original = attempt.origin[attempt.task.id]
+            executions = original.committed_attempt.progress[original.committed_epoch].executions.values()
+            workers = attempt.holders or [execution.worker.name for execution in executions]
+            return attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
         progress = self.get_progress(attempt)
         workers = [execution.worker.name for execution in progress.executions.values()]
         is_lost = attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
@@ -408,6 +412,8 @@ class LineageChecker:
         attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now, origin)
         is_replaced_owner = self.job.owners[task.partition].epoch > epoch
         can_run = origin or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
+        # The loss of a held result runs its task, whose inputs are then recomputed like those of any other.
+        can_run = can_run or any(each.holders and each.is_superseded for each in self.job.attempts.values())
         require(can_run, "dead end", "{} needs a reused result that committed without its bytes", attempt)
         self.job.correct_digests.add(attempt.expected_digest)
         is_fresh = attempt_id not in self.job.attempts and attempt.number // ATTEMPTS_PER_EPOCH == epoch - 1

@@ -10,6 +10,7 @@ from forerun.client.reuse.planner import select_candidates
 from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.tools import ClusterTools
 from forerun.job.format.spec import SANDBOX_VERSION
+from forerun.sink.protocol import JobImage
 from forerun.sink.records import CommandRecord
 from tests.simulation.jobs import Behavior, Program, list_blobs
 
@@ -49,7 +50,17 @@ def _load_source(job):
                 },
             )
         )
-    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns])
+    return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns], JobImage(None, job.summaries, []))
+
+
+def needs_lost_dated_result(job, failed_task):
+    """Return whether a task has failed because a reused ancestor was lost, and has another output on this day."""
+    return any(
+        f"output of {task.id!r} was lost" in job.get_failures()[failed_task.id]
+        and task.program.is_dated
+        and task.committed_attempt.origin
+        for task in map(job.tasks.__getitem__, failed_task.ancestors)
+    )
 
 
 def draw_changes(rng, lines):

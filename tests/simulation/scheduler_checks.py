@@ -3,7 +3,18 @@
 from typing import NamedTuple
 
 from forerun.lineage.tags import TASK_MASK
-from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, Dispatch, ErrorKind, Failure, Hello, Inventory, Report
+from forerun.messages.worker import (
+    AUDIT,
+    PRIMARY,
+    RECOMPUTE,
+    Dispatch,
+    ErrorKind,
+    Failure,
+    Hello,
+    Inventory,
+    Replicated,
+    Report,
+)
 from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
 from tests.simulation.jobs import list_blobs
@@ -102,7 +113,6 @@ class SchedulerChecker:
         execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs)
         if dispatch.role == RECOMPUTE:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
-            require(not attempt.origin, "dead end", "the reused {} is recomputed", attempt)
             attempt.task.recomputation_counts["dispatched"] += 1
             self.counts["recomputations"] += 1
         elif dispatch.role in (PRIMARY, AUDIT):
@@ -121,6 +131,8 @@ class SchedulerChecker:
         for message in messages:
             if isinstance(message, Inventory):
                 self._record_inventory(name, message)
+            elif isinstance(message, Replicated) and (lineage := self.lineages.get(message.partition_key)):
+                _record_replicas(lineage.job, name, message.replicas)
             elif isinstance(message, Report):
                 follows_inventory = any(isinstance(each, Inventory) for each in messages)
                 stale_count += self._record_report(name, message, follows_inventory)
@@ -180,11 +192,20 @@ class SchedulerChecker:
             if lineage.is_live(attempt)
             and lineage.get_progress(attempt).is_audited
             and list_blobs(attempt.expected_output)
-            and (attempt.origin or (task.is_published and lineage.has_released_inputs(attempt)))
+            and task.is_published
+            and (attempt.origin or lineage.has_released_inputs(attempt))
         ]
         allowed = {digest for attempt in attempts for digest in attempt.expected_output.list_blob_digests()}
         require(allowed.issuperset(digests), "unverified bytes", "the stores are told to pull {}", digests)
         return attempts
+
+
+def _record_replicas(job, worker, replicas):
+    for task, digest, is_complete in replicas:
+        for attempt in job.tasks[task].attempts:
+            if attempt.origin and attempt.expected_digest == digest:
+                attempt.holders |= {worker} if is_complete else set()
+                attempt.is_unavailable |= not is_complete
 
 
 def _record_result(lineage, execution, result):

@@ -45,8 +45,7 @@ def check_append(job, partition, blobs):
         output = batch.outputs[row]
         is_stored = output is not None and all((job.record.key, digest) in blobs for digest in list_blobs(output))
         require(is_stored or not task.is_published, "published output", "the sink lacks the output of {}", attempt)
-        require(is_stored or task.index not in batch.stored, "dead end", "the sink lacks the output of {}", attempt)
-        attempt.is_irrecoverable = attempt.origin and not is_stored
+        attempt.is_irrecoverable = attempt.origin and not (is_stored or attempt.holders)
         task.committed_attempt, task.committed_epoch = attempt, epoch
     check_omissions(job, batch, len(log) - 1)
     committed_count = sum(len(each.tasks) for each in log)

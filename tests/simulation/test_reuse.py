@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
+from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, list_blobs, make_command, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
     finish_job,
@@ -43,8 +43,13 @@ def list_executed(job):
     return {task.id for task in job.tasks if any(not attempt.origin for attempt in task.attempts)}
 
 
-def list_stored(job):
-    return {job.tasks[task].id for log in job.logs for batch in log for task in batch.stored}
+def list_held(job):
+    return {task.id for task in job.tasks if any(attempt.holders for attempt in task.attempts)}
+
+
+def list_stored(cluster, job):
+    stored = {digest for key, digest in cluster.sink.blobs if key == job.record.key}
+    return {task.id for task in job.tasks if stored.intersection(list_blobs(task.committed_attempt.expected_output))}
 
 
 @LAYOUTS
@@ -53,7 +58,7 @@ def test_identical_job_needs_no_intermediate(partitions):
 
     job, preview = run_next_night(cluster, [first], make_lines(), cached_fraction=0, partitions=partitions)
 
-    assert list_executed(job) == list_stored(job) == set()
+    assert list_executed(job) == list_held(job) == set()
     assert sum_counter(job, "reused_count") == preview.reused_count == 5
 
 
@@ -102,12 +107,13 @@ def test_value_that_commits_with_its_consumer_is_kept_within_a_budget(monkeypatc
     assert list_executed(job) == expected
 
 
-def test_changed_last_step_stores_only_what_it_reads():
+def test_changed_last_step_holds_only_what_it_reads_and_stores_no_intermediate():
     cluster, first = run_first_night(make_lines())
 
     job, preview = run_next_night(cluster, [first], make_lines(report={"version": 2}))
 
-    assert (list_executed(job), list_stored(job)) == ({"report"}, {"call"})
+    assert (list_executed(job), list_held(job), list_stored(cluster, job)) == ({"report"}, {"call"}, {"report"})
+    assert not cluster.counts["checkpoints"]
     assert (preview.reused_count, preview.run_count, preview.conditional_count, preview.cached_count) == (4, 1, 0, 1)
 
 
@@ -134,11 +140,11 @@ def test_tasks_whose_needed_outputs_are_gone_run_afresh_with_other_outputs(parti
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1, 1, 2]], ids=["one partition", "three partitions"])
-def test_result_is_held_while_another_input_of_its_reused_consumer_may_change(partitions):
+def test_commit_is_deferred_while_another_input_of_its_reused_consumer_may_change(partitions):
     """The late sample needs the index, which is gone and comes out differently, so align needs trim after all."""
     options = {"is_dated": True, "report": {"output_bytes": 32}}
     cluster, first = run_first_night(make_lines(**options))
-    cluster.sink.mean_delay_s = 0.3  # The holds are reviewed while the stores try to copy the index.
+    cluster.sink.mean_delay_s = 0.3  # The deferrals are reviewed while the outcome is open.
     lines = make_lines(PIPELINE | {"late": ["index"]}, **options)
 
     job, _ = run_next_night(cluster, [first], lines, cached_fraction=0, partitions=partitions)
@@ -147,7 +153,7 @@ def test_result_is_held_while_another_input_of_its_reused_consumer_may_change(pa
 
 
 @pytest.mark.parametrize("speculation", [True, False])
-def test_result_that_waits_for_its_own_descendant_is_stored(speculation):
+def test_result_that_waits_for_its_own_descendant_is_held(speculation):
     """The reuse of report is certain only once call is verified, which waits for trim, an input of report."""
     graph = PIPELINE | {"report": ["call", "trim"]}
     cluster, first = run_first_night(make_lines(graph))
@@ -155,21 +161,85 @@ def test_result_that_waits_for_its_own_descendant_is_stored(speculation):
     job, _ = run_next_night(cluster, [first], make_lines(graph, call={"duration_s": 1}), speculation=speculation)
 
     assert list_executed(job) == {"call"}
-    assert list_stored(job) == {"align", "trim"}
+    assert list_held(job) == {"align", "trim"}
 
 
-def test_input_of_a_failed_consumer_is_stored_for_the_retry():
-    cluster, first = run_first_night(make_lines(is_dated=True))
-    lines = make_lines(is_dated=True, report={"behavior": Behavior.FAILS_UNTIL_RETRY})
+def fail_last_step(is_dated):
+    """Return the cluster and a failed job that has reused all other tasks. No worker has kept any other file."""
+    cluster, first = run_first_night(make_lines(is_dated=is_dated))
+    lines = make_lines(is_dated=is_dated, report={"behavior": Behavior.FAILS_UNTIL_RETRY})
     job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
     cluster.cached_blobs.clear()
-    for name in cluster.worker_options:
-        cluster.restart_node(name)
+    return cluster, job
+
+
+def test_input_of_a_failed_consumer_is_held_for_the_retry():
+    cluster, job = fail_last_step(is_dated=True)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+
+    assert (list_executed(job), cluster.counts["recomputations"]) == ({"report"}, 0)
+
+
+def test_lost_reused_result_is_recomputed_without_a_second_commit():
+    cluster, job = fail_last_step(is_dated=False)
+    lose_all_blobs(cluster)
 
     cluster.sink.retry_job(job)
     finish_job(cluster, job)
 
     assert list_executed(job) == {"report"}
+    assert {task.id for task in job.tasks if task.recomputation_counts} == {"index", "trim", "align", "call"}
+
+
+def test_lost_reused_result_that_comes_out_differently_fails_its_consumer_until_the_next_submission():
+    cluster, job = fail_last_step(is_dated=True)
+    lose_all_blobs(cluster)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job, "failed")
+
+    assert "cannot be recomputed" in (message := job.get_failures()["report"]) and "--reuse" in message
+    next_job, _ = run_next_night(cluster, [job], make_lines(is_dated=True), cached_fraction=0)
+    assert list_executed(next_job) == PIPELINE.keys()
+
+
+def test_recomputation_reads_reused_inputs_from_the_caches_of_the_earlier_job():
+    cluster, first = run_first_night(make_lines(trim={"is_dated": True}))
+    lines = make_lines(trim={"is_dated": True}, report={"behavior": Behavior.FAILS_UNTIL_RETRY})
+    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
+    lost_digests = list_blobs(job["call"].committed_attempt.expected_output)
+    cluster.cached_blobs -= {each for each in cluster.cached_blobs if each[1] in lost_digests}
+    lose_all_blobs(cluster)
+
+    cluster.sink.retry_job(job)
+    finish_job(cluster, job)
+
+    assert [task.id for task in job.tasks if task.recomputation_counts] == ["call"]
+
+
+def test_recomputation_of_a_reused_result_has_no_injected_fault():
+    lines = make_lines()
+    lines[3] |= {"corrupt_attempts": 1}
+    cluster, first = run_first_night(lines)
+    lines[4] = make_lines(report={"behavior": Behavior.FAILS_UNTIL_RETRY})[4]
+    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
+    cluster.cached_blobs.clear()
+    lose_all_blobs(cluster)
+
+    cluster.sink.retry_job(job)
+
+    finish_job(cluster, job)
+
+
+def test_reused_output_of_an_unreproducible_step_gets_a_checkpoint():
+    cluster, first = run_first_night(make_lines())
+    first.summaries[0].counters.unreproducible_steps = ["call"]
+
+    run_next_night(cluster, [first], make_lines(report={"duration_s": 5}))
+
+    assert cluster.counts["checkpoints"] == 1
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 0, 1, 1, 1]], ids=["one partition", "two partitions"])

@@ -23,6 +23,7 @@ from forerun.messages.worker import (
     ToolVersions,
     ToWorker,
 )
+from forerun.outputs import compute_output_digest
 from forerun.placement.disk import SURPLUS_USAGE
 from forerun.worker.drain import Handover
 from forerun.worker.request import ExecutionError
@@ -224,6 +225,9 @@ class WorkerProcess(Process):
                 self.start_routine(self._replicate_outputs(scheduler, message))
 
     def _replicate_outputs(self, scheduler, request):
-        replicas = yield from self.executor.replicate_outputs(request)
+        copied = yield from self.executor.replicate_outputs(request)
+        present = {*copied, *(each[:2] for each in self.executor.list_replicas(request.partition_key) if each[2])}
+        requested = zip(request.tasks, map(compute_output_digest, request.outputs), strict=True)
+        replicas = [(*each, each in present) for each in requested]
         self.slots.send_message(scheduler, Replicated(request.partition_key, replicas))
         self._run_step()

@@ -369,7 +369,7 @@ class Inventory(Message):
 
 class Replicated(Message):
     partition_key: PartitionKey
-    replicas: list[tuple[int, bytes]]  # Empty after a failure.
+    replicas: list[tuple[int, bytes, bool]]  # As in Inventory, for each requested output. A failure leaves a hold too.
 
 
 class ToolVersions(Message):

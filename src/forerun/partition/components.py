@@ -29,7 +29,7 @@ from forerun.partition.interfaces import Claim, Instructions, Replicas
 from forerun.partition.launch.builder import DispatchBuilder
 from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.launch.throttle import ExposureEstimator
-from forerun.partition.reuse.holds import HoldTable
+from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.specs import SpecTable
@@ -84,12 +84,12 @@ class Components:
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
-        self.holds = holds = HoldTable(tasks, attempts)
+        self.deferrals = deferrals = DeferralTable(tasks, attempts)
         self.commits = commits = CommitPipeline(
             claim, log, tasks, outputs, exports, omissions, statistics, costs, steps, instructions
         )
         self.rollbacks = rollbacks = Rollbacks(
-            tasks, attempts, outputs, holds, exports, commits, statistics, instructions
+            tasks, attempts, outputs, deferrals, exports, commits, statistics, instructions
         )
         settings, has_commands = decode_settings(manifest.settings), bool((graph.flags & COMMAND_FLAG).any())
         self.tools = ToolChecks(settings, has_commands, specs, attempts, rollbacks, instructions)
@@ -114,7 +114,7 @@ class Components:
             instructions,
         )
         self.frontier = Frontier(
-            claim.job.id, tasks, attempts, outputs, holds, commits, publisher, rollbacks, failures, statistics
+            claim.job.id, tasks, attempts, outputs, deferrals, commits, publisher, rollbacks, failures, statistics
         )
         definition = DefinePartition(
             claim.key,

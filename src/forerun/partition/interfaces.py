@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage, StepMessage
-from forerun.messages.worker import Cause, Message, PartitionKey
+from forerun.messages.worker import Cause, DefinePartition, Message, PartitionKey, Replicate
 from forerun.partition.failures.retries import CapableWorker, Site
 from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.steps import StepVerdicts
@@ -90,6 +90,9 @@ class Instructions(Protocol):
     def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
         """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication."""
 
+    def replicate_outputs(self, worker: str, definition: DefinePartition, request: Replicate) -> None:
+        """Send request once to a responsive worker; then PartitionReactor.add_replicas, unless it becomes absent."""
+
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         """Send request once; then CheckpointTable.end_request."""
 
@@ -112,6 +115,8 @@ class Replicas(Protocol):
     def list_sources(self, task: int, digest: bytes) -> list[str]: ...
 
     def get_absent_since(self, task: int, digest: bytes) -> float: ...
+
+    def get_responsive_since(self, worker: str) -> float | None: ...
 
     def has_left_in_drain(self, task: int, digest: bytes) -> bool: ...
 

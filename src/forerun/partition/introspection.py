@@ -88,7 +88,7 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
         yield "Tasks wait for lost outputs to return or be recomputed."
     if parts.publisher.list_attempts():
         yield "Verified outputs are being copied to the stores."
-    if parts.holds.held:
+    if parts.deferrals.deferred:
         yield "Reused results wait until it is known whether a task needs their files."
     elif parts.tasks.live_count and not parts.tasks.running_count:
         yield "Results wait for audits."

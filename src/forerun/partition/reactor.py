@@ -43,7 +43,7 @@ class PartitionReactor:
         self.short_executions = ShortExecutionMeter()
         self._instructions = instructions
         self._survey = StepSurvey(claim.partition, self.parts, instructions)
-        self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts) if stored.reuse_plan else None
+        self._reuse = ResultReuse(claim, stored.reuse_plan, self.parts, instructions) if stored.reuse_plan else None
 
     # Launches
 
@@ -310,6 +310,13 @@ class PartitionReactor:
             self.parts.replicas.add_hold(task, digest, worker, is_complete)
             if not self.parts.outputs.reference_counts[tasks.get_vertex(task)]:
                 self.parts.replicas.release_holds([task])
+
+    def add_replicas(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
+        """Apply Replicated.replicas."""
+        for task, digest, is_complete in replicas:
+            self.add_replica(task, digest, worker, is_complete)
+        if self._reuse:
+            self._reuse.end_hold_request(worker, replicas)
 
     # Other partitions and the sink
 

@@ -137,6 +137,11 @@ class ReplicaIndex:
             return max(absent_since + RECONNECTION_S, registry.outage_ended_at + RETRANSMISSION_S)
         return absent_since + RECONNECTION_S
 
+    def get_responsive_since(self, worker: str) -> float | None:
+        """Return None if the worker is absent or unknown."""
+        found = self._registry.workers.get(worker)
+        return found.returned_at if found and found.is_responsive else None
+
     def has_left_in_drain(self, task: int, digest: bytes) -> bool:
         """Return whether the output has no responsive holder, and had one that was drained."""
         holders = filter(None, map(self._registry.workers.get, self._find_states(task, digest)))

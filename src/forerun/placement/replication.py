@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
-from forerun.outputs import FileSet, compute_output_digest
+from forerun.outputs import FileSet
 from forerun.placement.registry import RECONNECTION_S, Worker
 from forerun.placement.replicas import MAX_LISTED_SOURCES
 from forerun.placement.selection import TRANSFER_BYTES_PER_S
@@ -24,7 +24,6 @@ class _Request(NamedTuple):
     partition_key: PartitionKey
     departing_worker: str
     tasks: list[int]
-    digests: list[bytes]
 
 
 class Replicator:
@@ -49,15 +48,13 @@ class Replicator:
         self._finished.discard(name)
 
     def end_request(self, target: str, reply: Replicated) -> None:
-        request, partition = self._requests.pop(target, None), self._partitions.get(reply.partition_key)
-        if request and not reply.replicas:
-            self._failure_counts[request.departing_worker] += 1
-        if partition:
-            # A failed request leaves holds too, possibly after their Release.
-            is_current = request and request.partition_key == reply.partition_key
-            requested = zip(request.tasks, request.digests, strict=True) if request and is_current else ()
-            for task, digest in reply.replicas or requested:
-                partition.reactor.add_replica(task, digest, target, is_complete=bool(reply.replicas))
+        """reply may also answer a partition's HoldRequests."""
+        request, tasks = self._requests.get(target), [task for task, _, _ in reply.replicas]
+        if request and (request.partition_key, request.tasks) == (reply.partition_key, tasks):
+            del self._requests[target]
+            self._failure_counts[request.departing_worker] += not all(is_complete for *_, is_complete in reply.replicas)
+        if partition := self._partitions.get(reply.partition_key):
+            partition.reactor.add_replicas(target, reply.replicas)
 
     def copy_outputs(self, now: float) -> None:
         self._requests = {name: each for name, each in self._requests.items() if each.partition_key in self._partitions}
@@ -116,9 +113,7 @@ class Replicator:
                 if len(request.tasks) + 1 >= MAX_REQUEST_OUTPUTS or request_bytes[target] >= MAX_REQUEST_BYTES:
                     free.remove(target)
             for target, request in requests.items():
-                self._requests[target] = _Request(
-                    key, departing.name, request.tasks, list(map(compute_output_digest, request.outputs))
-                )
+                self._requests[target] = _Request(key, departing.name, request.tasks)
                 self._tables.outbox.define_partition(target, partition.reactor.get_definition())
                 self._tables.outbox.queue_message(target, request)
         return is_incomplete

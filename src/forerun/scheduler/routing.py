@@ -3,7 +3,7 @@
 from forerun.lineage.tags import create_hub_matcher
 from forerun.messages.checkpoints import SyncCheckpoints
 from forerun.messages.peer import EdgeMessage, Envelope, HubAliases, PeerMessage, StepMessage
-from forerun.messages.worker import Cancel, Cause, Message, Recheck, Revoke
+from forerun.messages.worker import Cancel, Cause, DefinePartition, Message, Recheck, Replicate, Revoke
 from forerun.partition.failures.retries import CapableWorker, Site
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.partition.state.attempts import Attempt, Requirements
@@ -131,6 +131,10 @@ class PartitionRouter:
 
     def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
         self._effects.publish_blobs(self._claim, batch_id, blobs)
+
+    def replicate_outputs(self, worker: str, definition: DefinePartition, request: Replicate) -> None:
+        self._tables.outbox.define_partition(worker, definition)
+        self._tables.outbox.queue_message(worker, request)
 
     def sync_checkpoints(self, store_index: int, request: SyncCheckpoints) -> None:
         self._effects.sync_checkpoints(self._claim, store_index, request)

@@ -128,7 +128,7 @@ class CommitBatch(Struct):
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
     reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
     original_attempts: dict[int, int] = {}  # Reused task -> its attempt in that job, if it differs from attempts.
-    stored: list[int] = []  # Those of tasks that are not published, but whose reused blobs the stores hold.
+    stored: list[int] = []  # Only in version 2: those of tasks whose unpublished, reused blobs the stores hold.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
     step_costs: bytes = b""  # The partition's samples (costs/samples.py), unless they are those of an earlier entry.

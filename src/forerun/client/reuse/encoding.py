@@ -107,4 +107,5 @@ def _build_plan(
         auditors=pack_column(gather_column([each.auditors for each in sources]) + site_offsets),
         job_ids=list(chain.from_iterable(each.job_ids for each in sources)),
         sites=list(chain.from_iterable(each.sites for each in sources)),
+        unreproducible_steps=sorted({name for each in sources for name in each.unreproducible_steps}),
     )

@@ -46,7 +46,8 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         has_candidate: Array = ((reasons == Reason.NONE) & candidate_mask).any(axis=0)
         return has_candidate
 
-    exclude_candidates(is_gone & is_published, Reason.OUTPUT_GONE)
+    # A recomputation of a command's input gives a file, whose size only a kept output can confirm.
+    exclude_candidates(is_gone & (is_published | job.has_command_consumer), Reason.OUTPUT_GONE)
     if len(sources) > 1:
         exclude_candidates(_find_outranked(job, sources, rows, reasons == Reason.NONE), Reason.INPUT_CONTENT)
     lacks_bytes = ~find_tasks(~is_gone)
@@ -60,10 +61,10 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         may_change | (is_published & find_tasks(locations == ON_WORKERS)),
         lambda tasks: np.concatenate([job.list_consumers(tasks), _select_tasks(job.list_inputs(tasks), is_evictable)]),
     )
-    is_held = is_evictable & may_run
+    is_deferred = is_evictable & may_run
     is_read = job.mark_tasks(job.list_inputs(np.flatnonzero(will_run)))
-    is_copied_at_once = is_read | job.is_exported | (job.flags & HUB_FLAG > 0)
-    is_delayed = compute_closure(is_held & ~is_copied_at_once, job.list_consumers)
+    is_requested_at_once = is_read | job.is_exported | (job.flags & HUB_FLAG > 0)
+    is_delayed = compute_closure(is_deferred & ~is_requested_at_once, job.list_consumers)
     preview = ReusePreview(
         task_count=len(job),
         reused_count=int((~may_change).sum()),
@@ -72,7 +73,7 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         cached_count=int((is_evictable & ~may_change)[np.unique(job.list_inputs(np.flatnonzero(may_change)))].sum()),
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
-    flags = ~is_held * np.uint8(UNNEEDED_FLAG) | is_delayed * np.uint8(DELAYED_FLAG)
+    flags = ~is_deferred * np.uint8(UNNEEDED_FLAG) | is_delayed * np.uint8(DELAYED_FLAG)
     # An unchanged reference commits at once, which is sooner than its descendants could be matched one by one.
     is_hub = job.flags & HUB_FLAG > 0
     readers = job.list_consumers(np.flatnonzero(is_hub & (job.levels <= MAX_AWAITED_LEVEL) & ~may_change & ~is_delayed))

@@ -6,16 +6,18 @@ from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, LogColumns
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
-from forerun.sink.records import PinSet
+from forerun.sink.protocol import JobImage
 
 
 class SourceJob:
     """Only the log is read, so a superseded or unverified result is never seen. A *row* is one commit record."""
 
-    def __init__(self, graph: JobGraph, parts: list[LogColumns], pin_sets: dict[str, PinSet] | None = None) -> None:
+    def __init__(self, graph: JobGraph, parts: list[LogColumns], image: JobImage | None = None) -> None:
         tasks = np.concatenate([part.tasks for part in parts])
         self.graph = graph
-        self.pin_sets = pin_sets or {}
+        self.pin_sets = image.pin_sets if image else {}
+        summaries = image.summaries if image else []
+        self.unreproducible_steps = {name for each in summaries for name in each.counters.unreproducible_steps}
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.
         self.rows[tasks] = np.arange(len(tasks))
         self.attempts = np.concatenate([part.attempts for part in parts])

@@ -77,4 +77,4 @@ async def _load_source(sink: SinkClient, job_id: str) -> SourceJob:
 
     graph, columns = await asyncio.gather(load_graph(), load_columns())
     image = await sink.get_job_image(job_id)  # After the logs, so that it has the pins of all their results.
-    return await asyncio.to_thread(SourceJob, graph, columns, image.pin_sets)
+    return await asyncio.to_thread(SourceJob, graph, columns, image)

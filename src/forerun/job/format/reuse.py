@@ -40,6 +40,7 @@ class ReusePlan(Struct):
     job_ids: list[str]
     sites: list[tuple[str, str]]  # (worker name, failure domain)
     tool_sets: ToolSets = {}  # Of commands.
+    unreproducible_steps: list[str] = []  # As the earlier jobs found. Their needed outputs get checkpoints.
 
 
 REUSE_PLAN_FORMAT = StoredFormat("reuse-plan", 2, ReusePlan, oldest_version=1)

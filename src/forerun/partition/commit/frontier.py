@@ -9,7 +9,7 @@ from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.publication import Publisher
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.rollbacks import Rollbacks
-from forerun.partition.reuse.holds import HoldTable
+from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -24,7 +24,7 @@ class Frontier:
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
-        holds: HoldTable,
+        deferrals: DeferralTable,
         commits: CommitPipeline,
         publisher: Publisher,
         rollbacks: Rollbacks,
@@ -35,7 +35,7 @@ class Frontier:
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
-        self._holds = holds
+        self._deferrals = deferrals
         self._commits = commits
         self._publisher = publisher
         self._rollbacks = rollbacks
@@ -56,7 +56,7 @@ class Frontier:
                 self._rollbacks.supersede_attempt(attempt)
 
     def _select_released(self, vertices: list[int]) -> list[int]:
-        live, histories, held = self._attempts.live, self._attempts.histories, self._holds.held
+        live, histories, deferred = self._attempts.live, self._attempts.histories, self._deferrals.deferred
         edges, offsets = self._tasks.inputs, self._tasks.input_offsets
         digests, has_blobs = self._outputs.digests, self._outputs.has_blobs
         released, released_digests = [], []
@@ -73,7 +73,7 @@ class Frontier:
                 self._rejected.append(attempt)
                 continue
             assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
-            if vertex in held or (has_blobs and not self._ensure_published(attempt)):
+            if vertex in deferred or (has_blobs and not self._ensure_published(attempt)):
                 continue
             released.append(vertex)
             released_digests.append(attempt.digest)
@@ -85,8 +85,8 @@ class Frontier:
     def _ensure_published(self, attempt: Attempt) -> bool:
         """Returns whether the stores have every blob that attempt publishes, and no drain has lost its output."""
         vertex = attempt.vertex
-        if attempt.reused_from or not self._outputs.find_blob(vertex):
+        if not self._outputs.find_blob(vertex):
             return True
         if self._tasks.flags[vertex] & PUBLISH_FLAG:
-            return self._publisher.ensure_stored(attempt)
+            return bool(attempt.reused_from) or self._publisher.ensure_stored(attempt)
         return self._publisher.ensure_held(attempt)

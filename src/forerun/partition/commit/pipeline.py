@@ -214,7 +214,7 @@ class CommitPipeline:
     def _build_batch(
         self, attempts: list[Any], vertices: NDArray[np.int32], values: list[Output | None], domains: dict[str, str]
     ) -> CommitBatch:
-        first_task, omissions, flags = self._tasks.first_task, self._omissions, self._tasks.flags
+        first_task, omissions = self._tasks.first_task, self._omissions
         digests, input_digests, workers, auditors, reused, commands, omitted_inputs = [], [], [], [], [], {}, {}
         for attempt in attempts:  # One pass, because the attempts of an entry do not fit the cache.
             digests.append(attempt.digest)
@@ -232,7 +232,6 @@ class CommitPipeline:
         reused_from: dict[str, list[int]] = {}
         for attempt in reused:
             reused_from.setdefault(attempt.reused_from, []).append(first_task + attempt.vertex)
-        stored = filter(self._outputs.is_published, [attempt.vertex for attempt in reused if attempt.file_count])
         commands, tool_sets = split_tool_sets(commands)
         return CommitBatch(
             run=self._claim.job.run,
@@ -258,7 +257,6 @@ class CommitPipeline:
                 for each in reused
                 if each.id in self._original_attempts
             },
-            stored=[first_task + vertex for vertex in stored if not flags[vertex] & PUBLISH_FLAG],
             omitted_inputs=omitted_inputs,
             omissions=omissions.take_unlogged(),
             verified_domains=self._steps.find_new_domains(attempts),
@@ -279,7 +277,7 @@ class CommitPipeline:
         for row, is_needed in enumerate((is_published | (outputs.reference_counts[vertices] > 0)).tolist()):
             if type(values[row]) is not bytes:
                 values[row] = outputs.get_output(vertex := attempts[row].vertex)
-                if is_published[row] or outputs.is_published(vertex):
+                if is_published[row]:
                     published |= outputs.locate_blobs(vertex)
             elif len(values[row]) > max_kept_bytes and not (is_needed or attempts[row].reused_from):
                 values[row] = None

@@ -58,7 +58,7 @@ class Publisher:
         return False
 
     def store_reused(self, attempt: Attempt, is_urgent: bool) -> None:
-        """Copy a reused result's blobs. The stores may have them even if no worker does."""
+        """Copy the blobs of a published, reused result. The stores may have them even if no worker does."""
         self._queue.insert(0 if is_urgent else len(self._queue), attempt)
 
     def retry_stalled(self) -> list[int]:

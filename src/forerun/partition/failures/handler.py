@@ -287,7 +287,8 @@ class FailureHandler:
 
     def _abandon_recomputation(self, vertex: int, cause: str) -> None:
         task_id = self._specs.read_task_id(vertex)
-        self.fail_consumers(vertex, f"The committed output of {task_id!r} was lost and cannot be recomputed: {cause}")
+        message = f"The committed output of {task_id!r} was lost and cannot be recomputed"
+        self.fail_consumers(vertex, f"{message} (a new submission with --reuse runs it afresh): {cause}")
 
     def fail_consumers(self, lost_vertex: int, message: str) -> None:
         for attempt in self._recovery.abandon_output(lost_vertex, message):

@@ -1,12 +1,11 @@
 """Restores outputs that are needed while no reachable worker holds them."""
 
-from collections.abc import Callable
+from typing import Protocol
 
 from forerun.lineage.tags import TASK_MASK
 from forerun.lineage.tasks import AUDITED, COMMITTED, VERIFIED, TaskTable
 from forerun.messages.peer import Missing
 from forerun.messages.worker import AUDIT, RECOMPUTE, Failure
-from forerun.outputs import Output
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
@@ -18,6 +17,17 @@ from forerun.partition.state.outputs import OutputTable
 
 CHECK_INTERVAL_S = 0.25
 MIN_CHECK_INTERVAL_PER_OUTPUT_S = 0.0002  # Keeps checks to a few percent of a core, however much is missing.
+
+
+class ReuseHooks(Protocol):
+    def is_deferred(self, vertex: int) -> bool:
+        """Return whether the output of a live, reused attempt is yet to be found."""
+
+    def restore_result(self, vertex: int) -> bool:
+        """Take the discarded output of a verified task from an earlier job, if that is possible."""
+
+    def discard_candidates(self, attempt: Attempt) -> None:
+        """Supersede a reused attempt whose bytes are gone, and run its task."""
 
 
 class Recovery:
@@ -52,14 +62,10 @@ class Recovery:
         self._suspended_audits: set[Attempt] = set()
         self._uncopied: dict[int, Attempt] = {}  # By vertex: reused attempts whose present holders lack the output.
         self._next_check_at = 0.0
-        self._find_inline_output: Callable[[int, bytes], Output | None] = lambda *_: None
-        self._discard_reused: Callable[[Attempt], None] = rollbacks.supersede_attempt
+        self._reuse: ReuseHooks | None = None
 
-    def set_reuse_hooks(
-        self, find_inline_output: Callable[[int, bytes], Output | None], discard_reused: Callable[[Attempt], None]
-    ) -> None:
-        """The first looks up a discarded value by vertex and digest. The second supersedes a lost reused attempt."""
-        self._find_inline_output, self._discard_reused = find_inline_output, discard_reused
+    def set_reuse_hooks(self, hooks: ReuseHooks) -> None:
+        self._reuse = hooks
 
     def request_reused_output(self, attempt: Attempt) -> None:
         self._uncopied[attempt.vertex] = attempt
@@ -158,19 +164,21 @@ class Recovery:
         return waiting
 
     def _is_copy_expected(self, vertex: int) -> bool:
-        """Return whether a recomputation, an audit or the copying of a reused result will supply the output."""
+        """Return whether a recomputation, an audit or the request for a reused result will supply the output."""
         if (attempt := self._attempts.live.get(vertex)) is None:
             return self._is_recomputing(vertex)
-        if attempt.reused_from:
-            return self._uncopied.get(vertex) is not attempt
+        if self._reuse and attempt.reused_from:
+            return self._reuse.is_deferred(vertex) and self._uncopied.get(vertex) is not attempt
         # Audits that wait for each other's outputs would take one audit delay each.
         return self._tasks.states[vertex] < AUDITED and attempt not in self._suspended_audits
 
     def _restore_output(self, vertex: int) -> None:
         if attempt := self._attempts.live.get(vertex):
-            (self._discard_reused if attempt.reused_from else self._supersede_lost_attempt)(attempt)
-        elif (output := self._find_inline_output(vertex, self._outputs.get_digest(vertex))) is not None:
-            self._outputs.store_output(vertex, output)
+            if self._reuse and attempt.reused_from:
+                self._reuse.discard_candidates(attempt)
+            else:
+                self._supersede_lost_attempt(attempt)
+        elif self._reuse and self._reuse.restore_result(vertex):
             self.resume_if_available(vertex)
         else:
             self._outputs.change_references(self._tasks.get_inputs(vertex).tolist(), 1)

@@ -7,7 +7,7 @@ from forerun.messages.worker import Cause
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.edges.exports import Exports
 from forerun.partition.interfaces import Instructions
-from forerun.partition.reuse.holds import HoldTable
+from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -21,7 +21,7 @@ class Rollbacks:
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
-        holds: HoldTable,
+        deferrals: DeferralTable,
         exports: Exports,
         commits: CommitPipeline,
         statistics: Statistics,
@@ -30,7 +30,7 @@ class Rollbacks:
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
-        self._holds = holds
+        self._deferrals = deferrals
         self._exports = exports
         self._commits = commits
         self._statistics = statistics
@@ -58,7 +58,7 @@ class Rollbacks:
         messages = self._instructions.withdraw_executions(own, cause, self._outputs.has_blobs)
         messages += self._exports.announce_superseded(own, cause)
         self._commits.add_superseded(own, is_urgent=bool(cause.revoked_hubs))
-        self._holds.remove_holds(own_vertices)
+        self._deferrals.remove_deferrals(own_vertices)
         self._outputs.unmark_published(superseded)
         self._outputs.discard_outputs(superseded, kept_replicas=self._attempts.auxiliary)
         self._statistics.record_rollback(cause, len(superseded) - len(roots), broadcast_sizes, messages, started_at)

@@ -9,7 +9,7 @@ from forerun.job.arrays import Array, RaggedArray, compute_offsets
 from forerun.job.format.codec import unpack_column
 from forerun.job.format.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.lineage.tasks import copy_to_array
-from forerun.outputs import DIGEST_BYTES, FileSet, Output
+from forerun.outputs import DIGEST_BYTES, Output
 from forerun.partition.failures.retries import Site
 
 Match = tuple[int, int, bytes]  # A vertex, its candidate's row, and the digest of the inputs that it does not omit.
@@ -49,14 +49,9 @@ class CandidateTable:
                 return row
         return None
 
-    def find_inline_output(self, vertex: int, digest: bytes) -> Output | None:
-        """Return a verified task's value if a candidate holds all of it. The task may no longer reproduce it."""
-        for row in range(self._row_offsets[vertex], self._row_offsets[vertex + 1]):
-            output = self.outputs[row]
-            is_inline = not output.list_blob_digests() if isinstance(output, FileSet) else output is not None
-            if is_inline and self.get_digest(row) == digest:
-                return output
-        return None
+    def list_rows_with_digest(self, vertex: int, digest: bytes) -> list[int]:
+        rows = range(self._row_offsets[vertex], self._row_offsets[vertex + 1])
+        return [row for row in rows if self.get_digest(row) == digest]
 
     # The remaining methods use the first candidate of each of vertices.
 

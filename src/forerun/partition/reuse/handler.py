@@ -16,8 +16,9 @@ from forerun.lineage.tasks import COMMITTED, PRODUCED, SUPERSEDED, VERIFIED, WAI
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
-from forerun.partition.interfaces import Claim
+from forerun.partition.interfaces import Claim, Instructions
 from forerun.partition.reuse.candidates import CandidateTable, Match
+from forerun.partition.reuse.hold_requests import HoldRequests
 from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
 from forerun.sink.records import join_tool_sets
 
@@ -30,7 +31,7 @@ MIN_REVIEW_INTERVAL_PER_ATTEMPT_S = 0.00004  # Keeps reviews to a tenth of a cor
 
 
 class ResultReuse:
-    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components) -> None:
+    def __init__(self, claim: Claim, plan: ReusePlan, parts: Components, instructions: Instructions) -> None:
         self._key = claim.key
         self._plan = plan
         self._parts = parts
@@ -40,14 +41,18 @@ class ResultReuse:
         may_be_needed = ~is_unneeded | (np.frombuffer(parts.tasks.flags, np.uint8) & PUBLISH_FLAG > 0)
         self._may_be_needed = may_be_needed.tobytes()
         is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
-        # On verified inputs, these need no live attempt: nothing holds them, and no other partition reads them.
+        # On verified inputs, these need no live attempt: nothing defers them, and no other partition reads them.
         self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_bytes | ~may_be_needed)
         self._commands = join_tool_sets(plan.commands, plan.tool_sets)
         self._are_mounts_pinned = not plan.mount_fingerprints
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
-        self._needed: list[int] = []  # Held results that are to be copied.
+        self._needed: list[int] = []  # Deferred results whose bytes are to be requested.
         self._next_review_at = 0.0
-        parts.recovery.set_reuse_hooks(candidates.find_inline_output, self._discard_candidates)
+        self._hold_requests = HoldRequests(claim.key, parts, instructions)
+        for step in parts.steps.by_index.values():
+            if step.name in plan.unreproducible_steps:
+                parts.steps.mark_unreproducible(step)
+        parts.recovery.set_reuse_hooks(self)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
 
     def set_mount_fingerprints(self, pinned: dict[str, bytes]) -> None:
@@ -65,12 +70,11 @@ class ResultReuse:
     def _offer_for_execution(self, vertices: list[int]) -> None:
         parts = self._parts
         parts.queue.offer_tasks(vertices)
-        for vertex in dict.fromkeys(vertices) if parts.holds.held else ():
-            self._needed += filter(parts.holds.held.__contains__, parts.tasks.get_inputs(vertex))
+        for vertex in dict.fromkeys(vertices) if parts.deferrals.deferred else ():
+            self._needed += filter(parts.deferrals.deferred.__contains__, parts.tasks.get_inputs(vertex))
 
     def run_tick(self, now: float) -> None:
         parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
-        self._copy_needed()
         self.offer_tasks(parts.take_runnable())
         while self._unmatched and budget > 0 and self._are_mounts_pinned and parts.commits.allows_launches:
             vertices = self._unmatched[: budget * BULK_SPEEDUP]
@@ -79,8 +83,11 @@ class ResultReuse:
             self._match_tasks(others[:budget])
             budget -= len(vertices) // BULK_SPEEDUP + len(others)
             self.offer_tasks(parts.take_runnable())
-        if not (self._unmatched or self._needed) and parts.holds.held and now >= self._next_review_at:
-            self._review_holds(now)
+        self._request_needed()
+        if not self._unmatched and parts.deferrals.deferred and now >= self._next_review_at:
+            self._review_deferrals(now)
+            self._request_needed()
+        self._hold_requests.send_requests()
 
     # Matching
 
@@ -157,7 +164,7 @@ class ResultReuse:
             if (output := self._candidates.outputs[row]) is not None:
                 parts.outputs.store_output(vertex, output)
             if self._may_be_needed[vertex] and (output is None or parts.outputs.find_blob(vertex)):
-                parts.holds.add_hold(vertex)
+                parts.deferrals.defer_commit(vertex)
                 if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
                     self._needed.append(vertex)
         tasks.mark_produced(vertices)
@@ -191,14 +198,14 @@ class ResultReuse:
             attempts.append(attempt)
         return attempts
 
-    # Held results
+    # Deferred results
 
-    def _review_holds(self, now: float) -> None:
+    def _review_deferrals(self, now: float) -> None:
         parts, tasks = self._parts, self._parts.tasks
         if any(each.state is not SubscriptionState.SYNCHRONIZED for each in parts.imports.subscriptions.values()):
             return
         self._next_review_at = now + max(MIN_REVIEW_INTERVAL_S, tasks.live_count * MIN_REVIEW_INTERVAL_PER_ATTEMPT_S)
-        released, boundary = parts.holds.review_holds()
+        released, boundary = parts.deferrals.review_deferrals()
         parts.frontier.release_attempts(released)
         may_wait = bool(released) or self._expects_progress()
         self._needed += [vertex for vertex in boundary if not may_wait or self._has_certain_reader(vertex)]
@@ -210,7 +217,7 @@ class ResultReuse:
         return any(not self._has_candidates[each] or each in lost_vertices for each in consumers)
 
     def _expects_progress(self) -> bool:
-        """Return whether some outcome is due that no hold delays. It may show that a held result is not needed."""
+        """Return whether some outcome is due that no deferral delays. It may show that a result is not needed."""
         parts, task_count = self._parts, self._parts.tasks.task_count
         states = np.frombuffer(parts.tasks.states, np.uint8)
         is_open = (states[:task_count] <= PRODUCED) | (states[:task_count] == SUPERSEDED)
@@ -220,33 +227,65 @@ class ResultReuse:
             (is_open & (np.frombuffer(parts.tasks.unverified_counts, np.int32) == 0)).any()
             or not parts.omissions.lost_vertices.issuperset(awaited_inputs.tolist())
             or parts.publisher.list_attempts()
+            or self._hold_requests.is_pending
         )
 
-    def _copy_needed(self) -> None:
+    def _request_needed(self) -> None:
         parts = self._parts
         needed, self._needed = self._needed, []
         for vertex in needed:
-            if parts.holds.held.get(vertex) is not False:
+            if parts.deferrals.deferred.get(vertex) is not False:
                 continue
             attempt, blob = parts.attempts.live[vertex], parts.outputs.find_blob(vertex)
             assert attempt.worker and attempt.auditor
             if blob is None:
-                self._discard_candidates(attempt)
+                self.discard_candidates(attempt)
                 continue
-            parts.holds.mark_copying(vertex)
+            parts.deferrals.mark_requested(vertex)
             parts.replicas.add_holders(blob.task, blob.digest, [attempt.worker.worker, attempt.auditor.worker])
-            has_consumers = parts.tasks.count_consumers(vertex) or parts.exports.is_exported[vertex]
-            parts.publisher.store_reused(attempt, is_urgent=bool(has_consumers))
+            if parts.tasks.flags[vertex] & PUBLISH_FLAG:
+                has_consumers = parts.tasks.count_consumers(vertex) or parts.exports.is_exported[vertex]
+                parts.publisher.store_reused(attempt, is_urgent=bool(has_consumers))
+            else:
+                self._hold_requests.request_hold(attempt)
 
     def end_copies(self, stored: list[Attempt]) -> None:
-        parts = self._parts
         vertices = [attempt.vertex for attempt in stored if attempt.reused_from]
-        parts.holds.remove_holds(vertices)
         for vertex in vertices:
-            parts.outputs.mark_published(vertex)
-            parts.recovery.resume_if_available(vertex)
+            self._parts.outputs.mark_published(vertex)
+        self._end_deferrals(vertices)
 
-    def _discard_candidates(self, attempt: Attempt) -> None:
-        """Run the task of a reused attempt whose bytes are gone."""
+    def end_hold_request(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
+        vertices = [attempt.vertex for attempt in self._hold_requests.end_request(worker, replicas)]
+        self._end_deferrals(vertices)
+        self._parts.frontier.release_attempts(vertices)
+        self._hold_requests.send_requests()
+
+    def _end_deferrals(self, vertices: list[int]) -> None:
+        self._parts.deferrals.remove_deferrals(vertices)
+        for vertex in vertices:
+            self._parts.recovery.resume_if_available(vertex)
+
+    # ReuseHooks
+
+    def is_deferred(self, vertex: int) -> bool:
+        return vertex in self._parts.deferrals.deferred
+
+    def restore_result(self, vertex: int) -> bool:
+        """The task may no longer reproduce its output, so the plan and the earlier job's workers come first."""
+        parts, candidates = self._parts, self._candidates
+        for row in candidates.list_rows_with_digest(vertex, digest := parts.outputs.get_digest(vertex)):
+            output = candidates.outputs[row]
+            if isinstance(output, FileSet) and output.list_blob_digests():
+                if parts.outputs.values[vertex] is not None or not parts.outputs.has_verified_sizes(vertex, output):
+                    continue
+                workers = [candidates.workers[row].worker, candidates.auditors[row].worker]
+                parts.replicas.add_holders(parts.tasks.get_task(vertex), digest, workers)
+            if output is not None:
+                parts.outputs.store_output(vertex, output)
+                return True
+        return False
+
+    def discard_candidates(self, attempt: Attempt) -> None:
         self._has_candidates[attempt.vertex] = 0
         self._parts.rollbacks.supersede_attempt(attempt)

@@ -66,7 +66,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             self.outcome = structs.replace(outcome, execution=self.id, attempt_id=self.entry.attempt_id)
 
     def draw_corruption(self) -> bytes | None:
-        attempt_number = self.entry.attempt_id >> TASK_BITS
+        attempt_number = self.entry.attempt_id >> TASK_BITS if self.dispatch.role <= AUDIT else None
         return self.partition.injector.draw_corruption(self.spec, attempt_number, self.dispatch.role == AUDIT)
 
     def build_result(self, output: Output, input_digest: bytes, command: CommandRecord | None = None) -> Result:

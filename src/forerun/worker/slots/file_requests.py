@@ -48,13 +48,15 @@ class FileRequests:
         await self._tasks.cancel_tasks()
 
     async def _replicate_outputs(self, scheduler: str, message: Replicate) -> None:
-        replicas = list(zip(message.tasks, map(compute_output_digest, message.outputs), strict=True))
+        key, digests = message.partition_key, map(compute_output_digest, message.outputs)
+        replicas = [(task, digest, True) for task, digest in zip(message.tasks, digests, strict=True)]
         try:
-            await self._executor.replicate_outputs(message.partition_key, message.tasks, message.outputs)
+            await self._executor.replicate_outputs(key, message.tasks, message.outputs)
         except ExecutionError as error:
-            logger.warning("cannot copy %d outputs from other workers: %s", len(replicas), error)
-            replicas = []
-        self._send_reply(scheduler, Replicated(message.partition_key, replicas))
+            logger.warning("cannot get all of %d outputs from other workers: %s", len(replicas), error)
+            present = set(self._executor.list_replicas(*key))
+            replicas = [(task, digest, (task, digest, True) in present) for task, digest, _ in replicas]
+        self._send_reply(scheduler, Replicated(key, replicas))
 
     async def _report_versions(self, scheduler: str, message: GetToolVersions) -> None:
         versions = await self._executor.read_tool_versions(message.tools, message.repeat_count)

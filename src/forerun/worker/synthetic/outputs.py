@@ -32,11 +32,14 @@ class FaultInjector:
         # Big-endian byte strings compare like the numbers that they encode.
         self._threshold = min(int(settings.audit_failure_rate * 2**256), 2**256 - 1).to_bytes(32, "big")
 
-    def draw_corruption(self, spec: TaskSpec, attempt_number: int, is_audit: bool) -> bytes | None:
-        """Return the bytes that corrupt this execution, which no other execution shares, or None."""
+    def draw_corruption(self, spec: TaskSpec, attempt_number: int | None, is_audit: bool) -> bytes | None:
+        """Return the bytes that corrupt this execution, which no other execution shares, or None.
+
+        attempt_number is None for a recomputation, which the job's injected faults do not affect.
+        """
         if self._corrupt_rate and self._rng.random() < self._corrupt_rate:
             return self._rng.randbytes(CORRUPTION_BYTES)
-        if not (self.settings.audit_failure_rate or spec.corrupt_attempts):
+        if attempt_number is None or not (self.settings.audit_failure_rate or spec.corrupt_attempts):
             return None
         draw = sha256(f"{self.settings.seed}\0{spec.id}\0{attempt_number}".encode()).digest()
         injected = draw < self._threshold and draw[-1] % 2 == is_audit
