@@ -208,3 +208,30 @@ def test_invalid_invocation_is_refused_before_a_cluster_starts(tmp_path, text, a
         run_wdl(write_wdl(tmp_path, text), directory=tmp_path, **arguments)
 
     assert not list(tmp_path.glob("*/cluster"))
+
+
+def test_further_job_copies_no_bam_to_the_stores(client, tmp_path):
+    text = """
+        task align { command <<< seq -f bam%g 40000 > a.bam; seq -f part%g 40000 > b.bam >>>
+          output { File bam = "a.bam" Array[File] parts = glob("b*.bam") }
+        }
+        task count {
+          input { File bam }
+          command <<< wc -l < ~{bam} >>>
+          runtime { memory: "~{ceil(size(bam, 'MB')) + 300} MB" }
+          output { Int lines = read_int(stdout()) }
+        }
+        workflow main {
+          call align
+          call count { input: bam = align.bam }
+          scatter (part in align.parts) { call count as count_part { input: bam = part } }
+          output { Array[Int] lines = flatten([[count.lines], count_part.lines]) }
+        }"""
+
+    result = run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+    assert (result.outputs, len(result.job_ids)) == ({"main.lines": [40000, 40000]}, 2)
+    assert read_ledger(result.directory)["align"]["reused_from"] == result.job_ids[0]
+    for file in client.list_outputs(result.job_ids[-1])["align"].files:
+        with pytest.raises(ForerunError):
+            client.read_file(file)
