@@ -18,6 +18,7 @@ from forerun.sink.upload_chains import UploadChains
 from forerun.sink.upload_stream import BLOCK_BYTES, FILE_HEADER, TOKEN_BYTES, UploadStream
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores
+from tests.harness.support import find_paths
 
 GROUP = "0" * 32
 
@@ -37,7 +38,7 @@ def list_receivers(cluster, name):
 
 async def wait_for_cleanup(cluster):
     await wait_until(lambda: not any(list_receivers(cluster, name) for name in cluster.stores))
-    await wait_until(lambda: not list(cluster.directory.glob("data/*/blobs/tmp/*")))
+    await wait_until(lambda: not find_paths(cluster.directory, "data/*/blobs/tmp/*"))
 
 
 @run_async

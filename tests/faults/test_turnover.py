@@ -6,7 +6,7 @@ import pytest
 
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.jobs import SubmittedJob, create_command
-from tests.harness.support import wait_until
+from tests.harness.support import find_paths, wait_until
 
 SIZES = [20_000, 30_000, 3_000_000]
 
@@ -19,7 +19,7 @@ def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluste
     with open_cluster(worker_count=2) as cluster:
 
         def list_checkpoint_files():
-            return [path for path in cluster.directory.glob("**/checkpoints/blobs/*") if path.is_file()]
+            return [path for path in find_paths(cluster.directory, "data/*/checkpoints/blobs/*") if path.is_file()]
 
         job = SubmittedJob(cluster, tasks)
         job.wait_for_commits(len(SIZES))

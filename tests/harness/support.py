@@ -1,5 +1,6 @@
 """Functions that tests on real processes share."""
 
+import glob
 import json
 import shlex
 import subprocess
@@ -10,6 +11,11 @@ from contextlib import contextmanager
 from forerun.workloads import check_ledger
 
 TIMEOUT_S = 180
+
+
+def find_paths(directory, pattern):
+    """Return the matches of pattern in a directory that a node may be changing, which Path.glob does not tolerate."""
+    return [directory / path for path in glob.glob(pattern, root_dir=directory, recursive=True, include_hidden=True)]
 
 
 def run_forerun(*arguments, expected_status=0):

@@ -100,14 +100,15 @@ class Worker:
         paths = [Path(parent, name) for parent, _, names in os.walk(self.data_dir) for name in names]
         return [path.name for path in paths if not os.path.islink(path)]
 
-    def find_marker(self):
-        """Return the file that a command in WAIT_FOR_TEST polls, or None. Emptying it lets the command continue.
+    def find_files(self, name):
+        """Directories of executions may be deleted meanwhile, which os.walk tolerates and Path.rglob does not."""
+        return [Path(parent, name) for parent, _, names in os.walk(self.data_dir) if name in names]
 
-        An earlier execution's directory may be deleted meanwhile. Unlike Path.rglob, os.walk ignores every such error.
-        """
-        for parent, _, _ in os.walk(self.data_dir):
+    def find_marker(self):
+        """Return the file that a command in WAIT_FOR_TEST polls, or None. Emptying it lets the command continue."""
+        for marker in self.find_files("started"):
             with suppress(OSError):
-                if (marker := Path(parent, "started")).stat().st_size:
+                if marker.stat().st_size:
                     return marker
         return None
 

@@ -93,7 +93,7 @@ def test_damaged_image_is_unpacked_again_after_a_failed_audit(harness, tmp_path)
     worker = harness.start_worker(tmp_path / "damaged", disk_mb=None)
     image = store_image(harness, {"marker": b"1"})
     worker.read_stdout("cat /marker", image=image)
-    (marker,) = (tmp_path / "damaged").rglob("marker")
+    (marker,) = worker.find_files("marker")
     marker.write_text("2")
 
     harness.call(worker.executor.recheck_inputs, JOB_KEY, 0, [])

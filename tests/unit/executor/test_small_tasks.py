@@ -15,6 +15,7 @@ from forerun.net.rpc import RpcClient
 from forerun.worker.cache import blobs as cache
 from forerun.worker.cache import packs
 from forerun.worker.request import ExecutionError
+from tests.harness.support import find_paths
 from tests.unit.executor.harness import JOB_KEY, create_command, create_request
 
 SIZE = 16384
@@ -43,7 +44,7 @@ def produce_outputs(harness, worker, count):
 
 def write_packs(harness, worker):
     harness.runner.run(worker.executor._cache.packs.write_changes())
-    return list(worker.data_dir.rglob("pack*"))
+    return find_paths(worker.data_dir, "executor/*/pack*")
 
 
 @pytest.mark.parametrize("corruption", [None, b"x" * 16])

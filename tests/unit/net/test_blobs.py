@@ -22,6 +22,7 @@ from forerun.net.tls import Role
 from tests.harness.blob_files import make_reads_fail, make_reads_hang, write_blob
 from tests.harness.coroutines import wait_until
 from tests.harness.slow_link import run_slow_link
+from tests.harness.support import find_paths
 
 GROUP = "0" * 32
 LARGE_BYTES = 5 * CHUNK_BYTES + 7
@@ -55,7 +56,7 @@ def start_mock_server(network, handlers):
 
 
 def list_files(root):
-    return [path for path in root.rglob("*") if path.is_file()]
+    return [path for path in find_paths(root, "**") if path.is_file()]
 
 
 def corrupt_blob(directory, digest):

@@ -16,6 +16,7 @@ from forerun.messages.checkpoints import Checkpoint, SyncCheckpoints
 from forerun.store.checkpoints import service
 from forerun.store.checkpoints.service import CheckpointService
 from tests.harness.coroutines import run_async
+from tests.harness.support import find_paths
 
 FIRST, SECOND, THIRD = CONTENTS = [letter * 1000 for letter in (b"a", b"b", b"c")]
 
@@ -63,7 +64,7 @@ class Store:
         return await run_reads(lambda: self.service.read_entries(list(map(get_digest, contents))), MAX_READ_S)
 
     def list_files(self):
-        return [path for path in self.root.rglob("*") if path.is_file()]
+        return [path for path in find_paths(self.root, "**") if path.is_file()]
 
 
 @run_async
