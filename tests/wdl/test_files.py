@@ -22,6 +22,15 @@ CASES = {
         1,
         {"a"},
     ),
+    "unused_log_is_not_audited": (
+        """task make {
+          command <<< echo 1 > a; date +%N | tee "run's log" >>>
+          output { File a = "a" File log = "run's log" File printed = stdout() }
+        }
+        workflow main { scatter (index in [0]) { call make } output { Array[File] a = make.a } }""",
+        1,
+        {"a"},
+    ),
     "glob_matches_only_files": (
         """task make {
           command <<< mkdir logs 'sub dir'; date +%N > logs/log; touch a 'sub dir/b'; ln -s absent link >>>
@@ -157,6 +166,15 @@ def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, job_count, publi
     assert len(result.job_ids) == job_count
     assert {path.name for path in (result.directory / "calls").rglob("*") if path.is_file()} == published_names
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
+
+
+def test_unused_output_must_exist(client, tmp_path):
+    path = write_wdl(
+        tmp_path, 'task make { command {} output { File log = "log" } } workflow main { call make output {} }'
+    )
+
+    with pytest.raises(ForerunError, match=r"(?s)make: .*stderr.*output '@work/log' was not created"):
+        run_wdl(path, {}, tmp_path, client=client)
 
 
 def test_workflow_uses_the_files_that_its_user_names(client, tmp_path, monkeypatch):

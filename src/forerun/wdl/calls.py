@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -11,7 +11,7 @@ from WDL import Expr, Tree, Value
 
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import list_inspected_arguments, list_named_outputs, list_own_outputs
-from forerun.wdl.paths import STATUS_PATH, CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
@@ -50,7 +50,9 @@ class TaskCall:
         task: Tree.Task,
         task_id: str,
         inputs: Mapping[str, PartialValue],
+        unused_names: Set[str],
     ) -> None:
+        """unused_names are the outputs that the calling workflow never refers to."""
         self._evaluator, self._task = evaluator, task
         self._scope = scope = TaskScope(evaluator, task, task_id, inputs)
         environment = self._evaluate_declarations()
@@ -61,12 +63,14 @@ class TaskCall:
         scope.start_outputs()
         self._certain_outputs: dict[str, list[CallOutput]] = {}  # Of each output whose value needs the result.
         with evaluator.files.hide_result(task_id):
+            self._discarded = self._find_discarded_outputs(unused_names)
             kept = self._find_kept_outputs()
+        checked_paths = [output.path for output in self._discarded.values()]
         postprocess = options.postprocess.get(task.name)
         self.line: TaskLine = {
             "id": task_id,
             "inputs": list({output.task_id: None for output in map(parse_output_path, input_paths) if output}),
-            "command": render_script(command, input_paths, kept, runtime.return_codes, postprocess),
+            "command": render_script(command, input_paths, kept, checked_paths, runtime.return_codes, postprocess),
             "outputs": format_outputs(kept),
             "files": {
                 name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
@@ -85,7 +89,7 @@ class TaskCall:
         if self._evaluator.files.is_committed(scope.task_id):
             scope.forget_outputs()
             self._set_exit_status()
-        for name in (declaration.name for declaration in self._task.outputs):
+        for name in (each.name for each in self._task.outputs if each.name not in self._discarded):
             if isinstance(value := scope.get_value(name), Unknown):
                 outputs[name] = Unknown(self._certain_outputs.get(name, ()))
             else:
@@ -143,11 +147,21 @@ class TaskCall:
             self._scope.set_task_value(Unknown())
         return [output]
 
+    def _find_discarded_outputs(self, unused_names: Set[str]) -> dict[str, CallOutput]:
+        """Return the unused outputs that are one file of a known name, such as a log. They only have to exist."""
+        discarded = {}
+        for name in sorted(unused_names - _list_output_operands(self._task)):
+            value = self._scope.get_value(name)
+            output = self._scope.find_own_output(value.value) if type(value) is Value.File else None
+            if output and not output.path.startswith(SANDBOX_LINK):
+                discarded[name] = output
+        return discarded
+
     def _find_kept_outputs(self) -> dict[CallOutput, bool]:
         """Return whether each is required."""
         evaluator, scope = self._evaluator, self._scope
         kept = dict.fromkeys(self._set_exit_status(), True)
-        for declaration in self._task.outputs:
+        for declaration in (each for each in self._task.outputs if each.name not in self._discarded):
             assert declaration.expr
             if isinstance(value := scope.get_value(declaration.name), Unknown) or has_optional_paths(declaration.type):
                 parts = [(declaration.expr, declaration.type)]
@@ -173,5 +187,4 @@ def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
 
 @cache_by_identity
 def _list_output_operands(task: Tree.Task) -> set[str]:
-    nodes = (node for each in task.outputs if each.expr for node in iterate_nodes(each.expr))
-    return {node.name for node in nodes if isinstance(node, Expr.Ident)}
+    return {node.name for each in task.outputs for node in iterate_nodes(each) if isinstance(node, Expr.Ident)}

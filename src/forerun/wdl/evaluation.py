@@ -133,9 +133,9 @@ class _Library(StdLib.Base):
         return write_value
 
 
-def iterate_nodes(expression: Expr.Base) -> Iterator[Expr.Base]:
-    yield expression
-    for child in _list_children(expression):
+def iterate_nodes(node: Error.SourceNode) -> Iterator[Error.SourceNode]:
+    yield node
+    for child in node.children:
         yield from iterate_nodes(child)
 
 

@@ -2,15 +2,15 @@
 
 import os
 import re
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Set
 from graphlib import TopologicalSorter
 from typing import NamedTuple, TypeVar
 
-from WDL import Error, Tree, Type, Value
+from WDL import Error, Expr, Tree, Type, Value
 
 from forerun.wdl.calls import CallOptions, TaskCall, TaskLine
 from forerun.wdl.document import describe_error
-from forerun.wdl.evaluation import Evaluator, Scope, list_items
+from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, format_segment
 from forerun.wdl.paths import resolve_host_path
@@ -71,13 +71,19 @@ class Expansion:
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
         self.outputs = self.expand_call(target, inputs, position)
 
-    def expand_call(self, callee: Tree.Workflow | Tree.Task, inputs: Values, position: Position) -> Values:
+    def expand_call(
+        self,
+        callee: Tree.Workflow | Tree.Task,
+        inputs: Values,
+        position: Position,
+        unused_names: Set[str] = frozenset(),
+    ) -> Values:
         defaulted = _list_defaulted_inputs(callee)
         inputs = {
             name: each for name, each in inputs.items() if not (isinstance(each, Value.Null) and name in defaulted)
         }
         if isinstance(callee, Tree.Task):
-            outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position))
+            outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position, unused_names))
             return {each.name: Unknown() for each in callee.outputs} if outputs is None else outputs
         scope = _WorkflowScope(self, callee, callee, inputs, position)
         for path in _sort_nodes(callee):
@@ -95,8 +101,8 @@ class Expansion:
             self.errors.append(f"{position.task_id or 'workflow'}: {describe_error(error)}")
         return None
 
-    def _expand_task(self, task: Tree.Task, inputs: Values, position: Position) -> Values:
-        call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs)
+    def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
+        call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names)
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         return call.evaluate_outputs()
 
@@ -130,6 +136,18 @@ def _index_producers(block: Block) -> dict[str, Tree.WorkflowNode]:
     """Return the node directly in block that defines each name. That of a call's output is the call's name."""
     paths = reversed(list(_iterate_node_paths(block)))  # In draft-2, an output can repeat the name of a declaration.
     return {path[-1].name: path[0] for path in paths if isinstance(path[-1], Tree.Decl | Tree.Call)}
+
+
+@cache_by_identity
+def _index_unused_outputs(workflow: Tree.Workflow) -> dict[str, set[str]]:
+    """Return the outputs of each call that no expression refers to. Without an output section, all are used."""
+    used = {node.name for node in iterate_nodes(workflow) if isinstance(node, Expr.Ident)}
+    used |= {binding.name for binding in workflow.effective_outputs}
+    return {
+        call.name: {each.name.partition(".")[2] for each in call.effective_outputs if each.name not in used}
+        for *_, call in _iterate_node_paths(workflow)
+        if isinstance(call, Tree.Call)
+    }
 
 
 @cache_by_identity
@@ -242,7 +260,9 @@ class _WorkflowScope(Scope):
         }
         prefix = f"{call.name}."
         inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
-        return self._expansion.expand_call(call.callee, inputs, position)
+        return self._expansion.expand_call(
+            call.callee, inputs, position, _index_unused_outputs(self._workflow)[call.name]
+        )
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
         if id(section) not in self._iterations:

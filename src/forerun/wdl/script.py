@@ -20,13 +20,18 @@ def render_script(
     command: str,
     input_paths: Collection[str],
     kept: Mapping[CallOutput, bool],
+    checked_paths: Collection[str],
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
-    """kept says whether each output is required."""
+    """kept says whether each output is required. checked_paths are required files that are not kept."""
     kept_paths = {output.path for output in kept}
-    final_lines = [*([f"(eval {quote(postprocess)})"] if postprocess else []), *iterate_glob_filters(kept, "../")]
-    final_lines += _iterate_link_filters(kept)
+    final_lines = [f"(eval {quote(postprocess)})"] if postprocess else []
+    for path in (each for each in checked_paths if each.startswith(WORK_DIRECTORY)):
+        final_lines.append(
+            f"[ -f ../{quote(path)} ] || {{ echo {quote(f'output {path!r} was not created')} >&2; exit 1; }}"
+        )
+    final_lines += [*iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
         STDERR_PATH in streams
