@@ -70,6 +70,21 @@ these same runs. The window of the rate, from 30 s to the whole run, changed no 
 The commit rate gives nothing before the first commit, and those samples are not in its row. No row knows the critical path, which
 decides the last two columns.
 
+## Running tasks
+
+"Running 3,035" on 60 slots counted every launched task. A scheduler does not know which of its short executions a worker has started.
+
+| Option | Why not |
+| --- | --- |
+| Count the first executions that fit each worker's slots | Each of four schedulers claims the same slot. It also scans the delayed audits, about 100,000 on the main job. |
+| Workers report their running executions | Five more messages a second for each worker and scheduler. |
+| The executions that workers already list after 0.2 s, plus the slot time per second of the shorter ones (Little's law) | Chosen. Exact for long tasks, and an average for short ones. |
+
+Queued tasks count as ready, so the states still add up. On `lab` with 40 slots the figure is 18 to 25; audits take the rest.
+
+The retry that "ran" until 99% of the job was really at the back of its rank's queue, three times over. A task with an error now launches
+first. In a simulated step of 200 tasks, a failure of the 21st was final at 99% before, and is final before 50%.
+
 ## Causes of failure
 
 A diagnosis quotes the command and the sample, so no two are equal. Its first line alone is nearly always "the command failed". The key

@@ -37,8 +37,25 @@ A trial on a real cluster found a third. Two stores were paused three times for 
 store wrote its overdue observations from before the pause, and the survivor took that as proof of its own isolation. A pause now
 counts like a restart.
 
+An operator found a fourth. With store-0 frozen, store-1 spends half of its time waiting for that store's status, and the check for a pause
+came before that wait. Frozen there, store-1 woke up with 22 s old reports of the schedulers, took itself for a continuous observer, and wrote
+"2 schedulers down" over the survivor's outage. The pause is now judged at the instant of the observation, in `monitoring/observer.py`.
+
 A scheduler forgets a lost worker after an hour or a restart. An incident therefore ends only when the worker is seen again, which
 is why a status lists the names of the responsive workers instead of their count.
+
+## Lost workers between jobs
+
+An incident belongs to a job, so on an idle cluster a restart of the schedulers erased a dead worker. A worker that died during the restart was never noticed.
+
+| Option | Why not |
+| --- | --- |
+| Read the history of the last job too | Misses workers that die while no job runs. |
+| A record in the stores for each lost worker | Turnover would write 600 records each time, and every one is pushed to all schedulers. |
+| Each store remembers, in memory, the workers that schedulers have reported | Chosen. It costs one report a second also while idle. |
+
+A worker that the same scheduler process stops listing has drained. One that a new process does not list after 5 s is lost. A restart of
+every store at once still forgets, except for what a running job's history holds.
 
 ## Size and cost
 

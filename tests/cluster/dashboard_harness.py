@@ -75,7 +75,7 @@ class StubMonitor(ClusterMonitor):
             WorkerStatus(f"worker-{index}", f"host-{index // 10}", 1, 1024, "healthy", index % 2, 4000, 0)
             for index in range(1000)
         ]
-        levels = LevelCounts(1_000_000, 31_250, [31_250] * 32, [10] * 32, [5000] * 32, [20_000] * 32)
+        levels = LevelCounts(1_000_000, 31_250, [31_250] * 32, [10] * 32, [5000] * 32, [20_000] * 32, [0] * 32)
         self.partitions = [
             PartitionStatus(1, index, 1, 7, 0, 320, 160_000, 640_000, Counters(), [MARKUP], levels) for index in (0, 1)
         ]

@@ -62,7 +62,7 @@ def test_page_follows_jobs_on_a_real_cluster(shared_cluster, client, tmp_path):
             expect(page.locator("#levels-note")).to_have_text("100 levels")
             level_titles = page.locator("#levels title")
             expect(level_titles).to_have_count(25)
-            expect(level_titles.nth(12)).to_contain_text("2 committed, 2 unverified, 0 launched of 4")
+            expect(level_titles.nth(12)).to_contain_text("2 committed, 2 unverified, 0 launched, 0 blocked of 4")
             page.locator("#timeline svg").hover(
                 position={"x": page.locator("#timeline").bounding_box()["width"] - 2, "y": 99}
             )
@@ -129,7 +129,7 @@ def test_page_shows_turnover_and_opens_every_list_of_workers():
     monitor.history = encode_history(JobHistory(points))
     with serve_monitor(monitor) as url, open_page(url) as page:
         expect(page.locator("#turnover")).to_have_text(
-            "Turnover: 4 workers left, 7 committed outputs recomputed, 2.4 GB checkpointed. "
+            "Turnover: 4 workers departed, 7 committed outputs recomputed, 2.4 GB checkpointed. "
             "Waiting for 1 absent worker: lost-1."
         )
         expect(page.locator("#summary .legend small")).to_contain_text("12 commits per hour")

@@ -25,7 +25,9 @@ def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluste
         job.wait_for_commits(len(SIZES))
         job.stop_nodes(SIGTERM, *cluster.workers)
         assert sorted(path.stat().st_size for path in list_checkpoint_files()) == SIZES
-        expected_line = f"turnover: 2 workers left, 0 committed outputs recomputed, {sum(SIZES):,} bytes checkpointed"
+        expected_line = (
+            f"turnover: 2 workers departed, 0 committed outputs recomputed, {sum(SIZES):,} bytes checkpointed"
+        )
         wait_until(lambda: expected_line in job.run_command("status", job.id))
         with cluster.keep_killed(*(cluster.stores + cluster.schedulers if fault == "restart" else [])):
             for path in list_checkpoint_files() if fault == "corruption" else ():

@@ -39,6 +39,20 @@ def test_first_night_is_uncertain_until_every_step_has_run(cluster):
     assert max(abs(error) for error, is_uncertain in errors if not is_uncertain) < 0.3
 
 
+def test_estimate_is_never_certain_before_the_last_step_has_an_output(cluster):
+    job = cluster.submit_job(make_night(20), partition_count=2)
+    reports, marks = [task for task in job.tasks if task.id.endswith("/report")], set()
+
+    def has_report_output():
+        return any(attempt.primary_digests for task in reports for attempt in task.attempts)
+
+    while not cluster.loop.run_until(has_report_output, 0.1):
+        remaining_s, is_uncertain = read_time_left(cluster, job)
+        marks.add(None if remaining_s is None else is_uncertain)
+
+    assert marks == {None, True}
+
+
 @pytest.mark.parametrize("change", ["samples", "workers", "outage"])
 def test_earlier_night_gives_the_time_left(cluster, change):
     finish_job(cluster, cluster.submit_job(make_night(80), partition_count=2))

@@ -51,7 +51,6 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
         yield f"  reused: {report.reused_count:,} results of earlier jobs"
     if report.transferred_bytes:
         yield f"  transferred: {format_bytes(report.transferred_bytes)} to workers"
-    yield from (f"  {line}" for line in format_turnover(report))
     if report.largest_rollback.invalidated_count:
         yield f"  largest rollback: {format_rollback(report.largest_rollback)}"
     if report.input_mismatch_count:
@@ -61,13 +60,14 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
             f"  warning: step {step!r} passes its audits only after mismatches, so its outputs cannot be recomputed "
             "and are kept in the stores. See docs/reproducible-outputs.md."
         )
-    yield from (f"  {reason}" for reason in report.wait_reasons)
-    yield from _format_incidents(report, show_all)
     yield from (
         ["  `forerun status --steps` shows time and memory by step."]
         if report.steps is None
         else _format_steps(report.steps)
     )
+    # A terminal shows the end of a long report.
+    yield from (f"  {line}" for line in (*format_turnover(report), *report.wait_reasons))
+    yield from _format_incidents(report, show_all)
     if report.failed_count:
         yield f"  failures: {report.failed_count:,} failed, {report.blocked_count:,} blocked by a failed ancestor"
         yield from format_causes(report.failure_causes)
@@ -80,7 +80,7 @@ def format_report(report: Report, show_all: bool = False) -> Iterator[str]:
 def format_turnover(report: Report) -> Iterator[str]:
     if report.departure_count or report.recomputed_count or report.checkpointed_bytes:
         yield (
-            f"turnover: {format_quantity(report.departure_count, 'worker')} left, "
+            f"turnover: {format_quantity(report.departure_count, 'worker')} departed, "
             f"{format_quantity(report.recomputed_count, 'committed output')} recomputed, "
             f"{report.checkpointed_bytes:,} bytes checkpointed"
         )

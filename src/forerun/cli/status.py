@@ -25,7 +25,7 @@ from forerun.cli.reports import (
 from forerun.client.groups.status import GroupStatus, get_group_status
 from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.index import JobIndex
-from forerun.client.status.cluster import ClusterStatus
+from forerun.client.status.cluster import ClusterStatus, SchedulerSummary
 from forerun.client.status.failures import FailureList, select_failures
 from forerun.client.status.lookup import MAX_MATCHES, Lookup, SampleSearch, look_up_name, search_samples
 from forerun.client.status.monitor import DEFAULT_ENDED_JOB_LIMIT, ClusterMonitor
@@ -172,9 +172,7 @@ def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
         for store in status.stores
     ]
     schedulers = [
-        (node.name, node.address, node.state, f"{node.partition_count} partitions, {node.worker_count} workers")
-        if node.state == "ready"
-        else (node.name, node.address, node.state, "")
+        (node.name, node.address, node.state, _describe_scheduler(node) if node.state == "ready" else "")
         for node in status.schedulers
     ]
     yield from format_table(("NODE", "ADDRESS", "STATE", "DETAIL"), [*stores, *schedulers])
@@ -186,6 +184,10 @@ def _format_cluster(status: ClusterStatus, show_all: bool) -> Iterator[str]:
     # A terminal shows the end of a long listing.
     if status.notices or status.problems:
         yield from ["", *(format_notice(each, show_all) for each in status.notices), *status.problems]
+
+
+def _describe_scheduler(node: SchedulerSummary) -> str:
+    return f"{format_quantity(node.partition_count, 'partition')}, {format_quantity(node.worker_count, 'worker')}"
 
 
 def _format_workers(workers: list[WorkerStatus], show_all: bool) -> Iterator[str]:

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from forerun.client.reading.index import JobIndex
 from forerun.client.status.failures import select_failures
@@ -75,6 +75,6 @@ def _merge_levels(partitions: Iterable[PartitionStatus]) -> LevelCounts | None:
     parts = [partition.levels for partition in partitions if partition.levels]
     if not parts:
         return None
-    columns = zip(*((part.total, part.launched, part.unverified, part.committed) for part in parts), strict=True)
+    columns = list(zip(*map(astuple, parts), strict=True))[2:]
     sums = ([sum(counts) for counts in zip(*column, strict=True)] for column in columns)
     return LevelCounts(parts[0].level_count, parts[0].levels_per_bin, *sums)

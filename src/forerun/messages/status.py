@@ -32,6 +32,7 @@ class LevelCounts(Struct):
     launched: list[int]  # Running, or queued for a slot.
     unverified: list[int]
     committed: list[int]
+    blocked: list[int]  # Or failed.
 
 
 class Forecast(Struct):

@@ -71,6 +71,7 @@ def _count_levels(parts: Components) -> LevelCounts:
         launched=by_state[states.RUNNING].tolist(),
         unverified=by_state[states.PRODUCED : states.COMMITTED].sum(axis=0).tolist(),
         committed=by_state[states.COMMITTED].tolist(),
+        blocked=by_state[[states.FAILED, states.BLOCKED]].sum(axis=0).tolist(),
     )
 
 
@@ -81,11 +82,11 @@ def _list_wait_reasons(parts: Components, now: float) -> Iterator[str]:
         yield "A commit waits for a majority of stores."
     if parts.recovery.absent.awaited:
         yield "Tasks wait for outputs that only absent nodes hold, until that has cost as much as redoing them."
+    elif parts.recovery.missing:
+        yield "Tasks wait for lost outputs to return or be recomputed."
     for subscription in parts.imports.subscriptions.values():
         if subscription.state is not SubscriptionState.SYNCHRONIZED:
             yield f"Tasks wait for a snapshot from partition {subscription.partition}."
-    if parts.recovery.missing:
-        yield "Tasks wait for lost outputs to return or be recomputed."
     if parts.publisher.list_attempts():
         yield "Verified outputs are being copied to the stores."
     if parts.deferrals.deferred:

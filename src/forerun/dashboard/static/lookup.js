@@ -57,7 +57,7 @@ function createGroup(jobId, status) {
   const counts = `${formatCount(status.committed_count)} of ${formatQuantity(status.task_count, "task")} committed`;
   return [
     createHeading(`Sample ${status.group}`, status.state, counts),
-    createDependencies(jobId, status.wait_reasons, status, status.state === "waiting"),
+    createDependencies(jobId, [], status, status.state === "waiting"),
   ];
 }
 

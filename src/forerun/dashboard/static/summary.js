@@ -87,7 +87,7 @@ function describeCommitRate(timeline) {
 
 function createTurnover({ departure_count, recomputed_count, checkpointed_bytes, awaited_workers }) {
   const counts = [
-    `${formatQuantity(departure_count, "worker")} left`,
+    `${formatQuantity(departure_count, "worker")} departed`,
     `${formatQuantity(recomputed_count, "committed output")} recomputed`,
     `${formatBytes(checkpointed_bytes)} checkpointed`,
   ];

@@ -6,7 +6,7 @@ import { formatCount, formatQuantity } from "./format.js";
 
 const FAULTY_STATES = ["lost", "quarantined", "unresponsive", "no-sandbox", "probation", "slow"];
 const STATES_BY_SEVERITY = [...FAULTY_STATES, "draining", "healthy"];
-const HEADINGS = ["Worker", "State", "Assigned", "Executions", "Blamed"];
+const HEADINGS = ["Worker", "State", "Slots", "Assigned", "Executions", "Blamed"];
 const FIRST_ROW_COUNT = 5;
 const MAX_LARGE_SQUARES = 100;
 
@@ -67,7 +67,7 @@ function createSquare(worker) {
 }
 
 function createCells(worker) {
-  const counts = [worker.assigned_count, worker.execution_count, worker.blame_count];
+  const counts = [worker.slots, worker.assigned_count, worker.execution_count, worker.blame_count];
   const cells = counts.map((count) => (worker.state === "lost" ? "–" : formatCount(count)));
   return [createTruncatedText(worker.name), createBadge(worker.state), ...cells];
 }
