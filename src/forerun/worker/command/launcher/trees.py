@@ -84,8 +84,6 @@ def clone_file(source_fd: int, destination_fd: int) -> bool:
 
 def remove_directory(path: str, dir_fd: int | None = None) -> None:
     """Delete a tree without following symbolic links. Raises OSError or RecursionError."""
-    with suppress(OSError):  # An empty directory need not be readable.
-        return os.rmdir(path, dir_fd=dir_fd)
     try:
         fd = os.open(path, _DIRECTORY_FLAGS, dir_fd=dir_fd)
     except PermissionError:
@@ -97,6 +95,7 @@ def remove_directory(path: str, dir_fd: int | None = None) -> None:
                 remove_directory(entry.name, fd)
             else:
                 os.unlink(entry.name, dir_fd=fd)
+        # With fd still open, rmdir does not free the block, which can wait for the disk, under the parent's lock.
+        os.rmdir(path, dir_fd=dir_fd)
     finally:
         os.close(fd)
-    os.rmdir(path, dir_fd=dir_fd)
