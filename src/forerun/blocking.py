@@ -1,19 +1,60 @@
 """Runs file I/O off the event loop, with a cancellation that waits for the thread."""
 
 import asyncio
+import math
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import CancelledError, ThreadPoolExecutor
+from concurrent.futures import CancelledError
+from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar, TypeVarTuple
+from queue import SimpleQueue
+from typing import Any, TypeVar, TypeVarTuple
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 CHUNK_BYTES = 1 << 20
 
-# Threads start on demand. The pool is separate from the loop's, so long hashes never delay serving blobs to peers.
-_THREAD_POOL = ThreadPoolExecutor(max_workers=64, thread_name_prefix="executor")
+
+class ThreadPool:
+    """Daemon threads that start on demand. A call costs far less CPU time than with ThreadPoolExecutor's futures."""
+
+    def __init__(self, name: str, max_thread_count: float = math.inf) -> None:
+        self._name = name
+        self._unstarted_count = max_thread_count
+        self._calls: SimpleQueue[tuple[Callable[[], Any], asyncio.Future[Any]]] = SimpleQueue()
+        self._idle_tokens: deque[None] = deque()  # Too many only once every thread has started.
+
+    def start_call(self, function: Callable[[], T]) -> asyncio.Future[T]:
+        """Cancelling the future does not stop the call."""
+        try:
+            self._idle_tokens.pop()
+        except IndexError:
+            if self._unstarted_count > 0:
+                threading.Thread(target=self._run_calls, name=self._name, daemon=True).start()
+                self._unstarted_count -= 1
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._calls.put((function, future))
+        return future
+
+    def _run_calls(self) -> None:
+        while True:
+            self._run_call(*self._calls.get())
+
+    def _run_call(self, function: Callable[[], T], future: asyncio.Future[T]) -> None:
+        setter: Callable[[Any], None] = future.set_result
+        try:
+            value: object = function()
+        except BaseException as error:
+            setter, value = future.set_exception, error
+        self._idle_tokens.append(None)
+        with suppress(RuntimeError):  # The loop is closed.
+            future.get_loop().call_soon_threadsafe(lambda: None if future.done() else setter(value))
+
+
+# The pool is separate from the loop's, so long hashes never delay serving blobs to peers.
+_THREAD_POOL = ThreadPool("executor", 64)
 _thread_state = threading.local()
 
 
@@ -22,14 +63,13 @@ async def run_blocking(function: Callable[[*Arguments], T], *arguments: *Argumen
 
     The caller can therefore delete the files that function uses as soon as this returns or raises.
     """
-    cancellation = threading.Event()
+    cancellations: list[None] = []
 
     def call_function() -> T:
-        _thread_state.cancellation = cancellation
+        _thread_state.cancellations = cancellations
         return function(*arguments)
 
-    future = asyncio.get_running_loop().run_in_executor(_THREAD_POOL, call_function)
-    return await wait_for_completion(future, cancellation.set)
+    return await wait_for_completion(_THREAD_POOL.start_call(call_function), lambda: cancellations.append(None))
 
 
 async def wait_for_completion(future: asyncio.Future[T], on_cancel: Callable[[], None]) -> T:
@@ -48,7 +88,7 @@ async def wait_for_completion(future: asyncio.Future[T], on_cancel: Callable[[],
 
 def raise_if_cancelled() -> None:
     """End the current run_blocking call if it was cancelled."""
-    if _thread_state.cancellation.is_set():
+    if _thread_state.cancellations:
         raise CancelledError
 
 

@@ -44,11 +44,37 @@ def truncate_files(directory: Path) -> None:
                     os.truncate(path, 0)
 
 
-def remove_tree(*paths: Path) -> None:
-    """Delete paths, whatever permissions and nesting depth a command left in them. Symbolic links are not followed."""
-    for path in paths:
+def remove_unlocked_trees(root: Path, names: set[str]) -> set[str]:
+    """Delete those of names that are left in root, except the ones that a supervisor has locked, which are returned.
+
+    If two processes delete one tree, rmdir spins with its parent locked while the other process frees a child's block.
+    """
+    locked_names = set()
+    with suppress(OSError):
+        for name in names.intersection(os.listdir(root)):
+            if _is_locked(root / name):
+                locked_names.add(name)
+            else:
+                remove_tree(root / name)
+    return locked_names
+
+
+def _is_locked(path: Path) -> bool:
+    try:
+        fd = os.open(path, os.O_RDONLY)
         try:
-            remove_directory(str(path))
-        except (OSError, RecursionError):
-            for arguments in (["chmod", "-Rf", "u+rwX"], ["rm", "-rf"]) if os.path.lexists(path) else ():
-                subprocess.run([*arguments, "--", path], check=False)
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        finally:
+            os.close(fd)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+def remove_tree(path: Path) -> None:
+    """Delete path, whatever permissions and nesting depth a command left in it. Symbolic links are not followed."""
+    try:
+        remove_directory(str(path))
+    except (OSError, RecursionError):
+        for arguments in (["chmod", "-Rf", "u+rwX"], ["rm", "-rf"]) if os.path.lexists(path) else ():
+            subprocess.run([*arguments, "--", path], check=False)

@@ -2,8 +2,8 @@
 
 import os
 import stat
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager
+from collections.abc import Iterator
+from contextlib import AsyncExitStack
 
 from forerun.blocking import run_blocking
 from forerun.images.paths import resolve_path
@@ -22,9 +22,8 @@ from forerun.worker.request import ExecutionError
 _UNPACKED_SIZE_FACTOR = 4  # The compressed layers, and their content.
 
 
-@asynccontextmanager
-async def hold_image(cache: BlobCache, trees: SharedTrees, archive: ExternalFile) -> AsyncIterator[Image]:
-    """Yield the image whose archive the caller holds in the cache. It is kept until that is evicted or suspected."""
+async def hold_image(cache: BlobCache, trees: SharedTrees, archive: ExternalFile, holds: AsyncExitStack) -> Image:
+    """Return the image whose archive the caller holds in the cache. It is kept until that is evicted or suspected."""
 
     async def build_tree(tree: SharedTree) -> None:
         async with cache.reserve_space(archive.size * _UNPACKED_SIZE_FACTOR):
@@ -38,8 +37,8 @@ async def hold_image(cache: BlobCache, trees: SharedTrees, archive: ExternalFile
             reason = f"cannot use the image with SHA-256 {archive.digest.hex()}: {error}"
             raise ExecutionError(kind, reason, is_inconclusive=True) from error
 
-    async with trees.hold_tree(archive.digest, [archive.digest], build_tree, is_kept=True) as tree:
-        yield await run_blocking(read_image, tree.path)
+    path = await trees.hold_tree(archive.digest, [archive.digest], build_tree, holds, is_kept=True)
+    return await run_blocking(read_image, path)
 
 
 def plan_image_root(image: Image, mounts: list[Mount], is_layer: bool) -> tuple[list[Entry], list[Mount]]:

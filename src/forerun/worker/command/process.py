@@ -8,8 +8,8 @@ import socket
 import subprocess
 import sys
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager, suppress
+from collections.abc import Callable, Sequence
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -62,13 +62,18 @@ def _build_launcher_environment() -> dict[str, str]:
 
 
 class SupervisorConnection:
-    """A supervisor that waits for its command."""
+    """A supervisor that waits for its command. can_intercept tells whether it will intercept system calls."""
 
     def __init__(self, connection: socket.socket, can_intercept: bool) -> None:
         self.can_intercept = can_intercept
         self._connection = connection
-        self._is_busy = False
+        self._loop = asyncio.get_running_loop()
+        self._received = bytearray()
+        self._has_answer = asyncio.Event()  # Stays set at the end of file.
+        self._has_answer.set()
+        self._is_open = True
         connection.setblocking(False)
+        self._loop.add_reader(connection.fileno(), self._receive_data)
 
     async def prepare_command(self, launch: Launch) -> ProcessResult | None:
         """Have the supervisor stage the files and complete the sandbox. Returns a result only if it could not."""
@@ -85,33 +90,46 @@ class SupervisorConnection:
             return Collection(*fields)
         return Collection([], io_error=f"the supervisor ended during the collection of the outputs: {fields}")
 
-    async def cancel_request(self) -> None:
+    async def close(self) -> None:
         """If the supervisor owes an answer, return once it has stopped writing files and the process tree is gone."""
-        if self._is_busy:
-            self._connection.shutdown(socket.SHUT_WR)
-            await wait_for_completion(asyncio.create_task(self._wait_for_end()), lambda: None)
-
-    async def _wait_for_end(self) -> None:
-        # The supervisor may be stopped, or wait for a process that hangs in a filesystem.
-        with suppress(TimeoutError, ConnectionError):
-            async with asyncio.timeout(_EXIT_TIMEOUT_S):
-                while await asyncio.get_running_loop().sock_recv(self._connection, _RECEIVE_BYTES):
-                    pass
+        try:
+            if not self._has_answer.is_set():
+                self._connection.shutdown(socket.SHUT_WR)
+                # The supervisor may be stopped, or wait for a process that hangs in a filesystem.
+                self._loop.call_later(_EXIT_TIMEOUT_S, self._has_answer.set)
+                await wait_for_completion(asyncio.create_task(self._has_answer.wait()), lambda: None)
+        finally:
+            self._loop.remove_reader(self._connection.fileno())
+            self._connection.close()
 
     async def _exchange_messages(self, message: bytes) -> tuple[Any, ...] | None:
         """Return the fields of the answer to message, or None if the supervisor has died."""
-        loop = asyncio.get_running_loop()
-        self._is_busy = True
-        with suppress(ConnectionError):  # A supervisor without a sandbox answers without reading.
-            await loop.sock_sendall(self._connection, message)
-        reply = bytearray()
-        with suppress(ConnectionError):
-            while data := await loop.sock_recv(self._connection, _RECEIVE_BYTES):
-                reply += data
-                if len(reply) >= LENGTH_BYTES + int.from_bytes(reply[:LENGTH_BYTES]):
-                    self._is_busy = False
-                    return tuple(marshal.loads(reply[LENGTH_BYTES:]))
-        return None
+        if self._is_open and not self._is_complete():  # A supervisor without a sandbox answers without reading.
+            self._has_answer.clear()
+            with suppress(ConnectionError):
+                await self._loop.sock_sendall(self._connection, message)
+            await self._has_answer.wait()
+        if not self._is_complete():
+            return None
+        answer, self._received = self._received, bytearray()
+        return tuple(marshal.loads(answer[LENGTH_BYTES:]))
+
+    def _is_complete(self) -> bool:
+        return len(self._received) >= LENGTH_BYTES + int.from_bytes(self._received[:LENGTH_BYTES])
+
+    def _receive_data(self) -> None:
+        try:
+            data = self._connection.recv(_RECEIVE_BYTES)
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            data = b""
+        self._received += data
+        if not data:
+            self._is_open = False
+            self._loop.remove_reader(self._connection.fileno())
+        if not data or self._is_complete():
+            self._has_answer.set()
 
 
 class Launcher:
@@ -126,31 +144,17 @@ class Launcher:
         self._idle_timer: asyncio.TimerHandle | None = None
         self._stop_tasks = TaskSet()
 
-    @asynccontextmanager
-    async def start_supervisor(self, standard_fds: Sequence[int] = ()) -> AsyncIterator[SupervisorConnection]:
-        """However the block ends, the command's process tree is gone afterwards.
-
-        standard_fds, if given, become the command's stdin, stdout and stderr.
-        """
-        process = None
-        try:
-            connection, supervisor_end = socket.socketpair()
-            with connection:
-                with supervisor_end:
-                    process = await self._pass_descriptors([supervisor_end.fileno(), *standard_fds])
-                self._connection_counts[process] += 1
-                supervisor = SupervisorConnection(connection, process.can_intercept)
-                try:
-                    yield supervisor
-                finally:
-                    await supervisor.cancel_request()
-        finally:
-            if process is not None:
-                self._connection_counts[process] -= 1
-                self._stop_if_replaced(process)
-            if self._idle_timer is not None:
-                self._idle_timer.cancel()
-            self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self.stop_if_idle)
+    async def start_supervisor(self, standard_fds: Sequence[int], holds: AsyncExitStack) -> SupervisorConnection:
+        """The command's process tree is gone once holds has closed. standard_fds, if any, become its fds 0 to 2."""
+        connection, supervisor_end = socket.socketpair()
+        holds.callback(connection.close)
+        with supervisor_end:
+            process = await self._pass_descriptors([supervisor_end.fileno(), *standard_fds])
+        self._connection_counts[process] += 1
+        holds.callback(self._remove_connection, process)
+        supervisor = SupervisorConnection(connection, process.can_intercept)
+        holds.push_async_callback(supervisor.close)
+        return supervisor
 
     def request_refresh(self) -> None:
         """Make the next command see the host's current /etc."""
@@ -165,6 +169,17 @@ class Launcher:
         self._retire_processes(self._processes.copy())
         await self._stop_tasks.wait_for_tasks()
 
+    def _remove_connection(self, process: "_LauncherProcess") -> None:
+        self._connection_counts[process] -= 1
+        if not self._connection_counts[process]:
+            self._stop_if_replaced(process)
+            self._restart_idle_timer()
+
+    def _restart_idle_timer(self) -> None:
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+        self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self.stop_if_idle)
+
     async def _pass_descriptors(self, fds: list[int]) -> "_LauncherProcess":
         """A failed start is not cached, so a repaired host needs no restart of the worker."""
         counts = self._connection_counts
@@ -177,12 +192,13 @@ class Launcher:
                         await process.pass_descriptors(fds)
                         return process
                 self._retire_processes([process])
-            await run_blocking(self._start_process, await asyncio.to_thread(self._build_command))
+            command = await asyncio.to_thread(self._build_command)
+            try:  # The thread adds the process, because a cancelled caller gets no result.
+                await run_blocking(lambda: self._processes.append(_LauncherProcess(command)))
+            finally:
+                self._restart_idle_timer()
             await self._processes[-1].pass_descriptors(fds)
             return self._processes[-1]
-
-    def _start_process(self, command: list[str]) -> None:
-        self._processes.append(_LauncherProcess(command))  # Added here, because a cancelled caller gets no result.
 
     def _retire_processes(self, processes: list["_LauncherProcess"]) -> None:
         for process in processes:

@@ -19,7 +19,7 @@ from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
-from forerun.worker.command.directory import remove_tree, truncate_files
+from forerun.worker.command.directory import remove_tree, remove_unlocked_trees, truncate_files
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import build_io_error, classify_failure, format_failure
@@ -70,8 +70,8 @@ class CommandRunner:
         self._unconfined_launcher = Launcher(build_launcher_command)
         self._method: StagingMethod | None = None
         self._method_lock = asyncio.Lock()
-        self._directory_numbers = itertools.count()
-        self._finished_directories: list[Path] = []
+        self._directory_names = map(str, itertools.count())
+        self._finished_names: set[str] = set()
         self._cleanup_task: asyncio.Task[None] | None = None
 
     async def choose_method(self, is_confined: bool = True) -> StagingMethod:
@@ -87,11 +87,10 @@ class CommandRunner:
         self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
-        directory = self._root / str(next(self._directory_numbers))
+        directory = self._root / next(self._directory_names)
         try:
-            files, record = await self._run_command(request, layouts, method, directory)
-            blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
-            yield ProducedOutput(FileSet(files, request.spec.id), blob_paths, record)
+            async with AsyncExitStack() as holds:
+                yield await self._run_command(request, layouts, method, directory, holds)
         except BaseException as error:
             is_full = isinstance(error, ExecutionError) and error.kind is ErrorKind.OUT_OF_SPACE
             if is_full and method.has_overlay:
@@ -103,7 +102,8 @@ class CommandRunner:
                     raise self._cache.disk.build_full_error(str(error)) from error
             raise
         finally:
-            self._schedule_cleanup(directory)
+            self._finished_names.add(directory.name)
+            self._cleanup_task = self._cleanup_task or asyncio.create_task(self._remove_unused_files())
 
     def stop_idle_launcher(self) -> None:
         self._confined_launcher.stop_if_idle()
@@ -118,8 +118,14 @@ class CommandRunner:
         await run_blocking(remove_tree, self._root)
 
     async def _run_command(
-        self, request: ExecutionRequest, layouts: list[DirectoryLayout], method: StagingMethod, directory: Path
-    ) -> tuple[list[OutputFile], CommandRecord]:
+        self,
+        request: ExecutionRequest,
+        layouts: list[DirectoryLayout],
+        method: StagingMethod,
+        directory: Path,
+        holds: AsyncExitStack,
+    ) -> ProducedOutput:
+        """The supervisor deletes directory when holds closes."""
         spec, image = request.spec, request.settings.image
         assert isinstance(spec, CommandSpec)
         shell = request if isinstance(request, ShellRequest) else None
@@ -129,25 +135,22 @@ class CommandRunner:
             self._confined_launcher.request_refresh()
         result = None
         try:
-            async with AsyncExitStack() as holds:
-                entries, layers = await self._stager.stage_files(request, layouts, method, holds)
-                supervisor = await self._start_supervisor(request, holds)
-                jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
-                launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
-                if (
-                    result := await supervisor.prepare_command(shell.replace_script(launch) if shell else launch)
-                ) is None:
-                    await request.slot.acquire()
-                    with self.startup_window.track_command():
-                        result = await supervisor.run_command()
-                    request.slot.release()
-                    await self.startup_window.wait_until_passed()
-                if shell and result.outcome == "exited" and result.exit_status is not None:
-                    shell.exit_status, files = result.exit_status, []
-                else:
-                    if not _has_succeeded(result):
-                        result = await run_blocking(append_redirected_log, result, spec.command, launch)
-                    files = await self._collect_outputs(supervisor, launch, result)
+            entries, layers = await self._stager.stage_files(request, layouts, method, holds)
+            supervisor = await self._start_supervisor(request, holds)
+            jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
+            launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
+            if (result := await supervisor.prepare_command(shell.replace_script(launch) if shell else launch)) is None:
+                await request.slot.acquire()
+                with self.startup_window.track_command():
+                    result = await supervisor.run_command()
+                request.slot.release()
+                await self.startup_window.wait_until_passed()
+            if shell and result.outcome == "exited" and result.exit_status is not None:
+                shell.exit_status, files = result.exit_status, []
+            else:
+                if not _has_succeeded(result):
+                    result = await run_blocking(append_redirected_log, result, spec.command, launch)
+                files = await self._collect_outputs(supervisor, launch, result)
             if jvm_options:
                 await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)
             if request.corruption:
@@ -158,13 +161,14 @@ class CommandRunner:
             error.args = (format_failure(str(error), spec.command, result),)
             error.command = await self._create_record(result, tools) if result else None
             raise
-        return files, await self._create_record(result, tools)
+        blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
+        return ProducedOutput(FileSet(files, spec.id), blob_paths, await self._create_record(result, tools))
 
     async def _start_supervisor(self, request: ExecutionRequest, holds: AsyncExitStack) -> SupervisorConnection:
         launcher = self._confined_launcher if request.settings.confined else self._unconfined_launcher
         standard_fds = request.standard_fds if isinstance(request, ShellRequest) else ()
         try:
-            return await holds.enter_async_context(launcher.start_supervisor(standard_fds))
+            return await launcher.start_supervisor(standard_fds, holds)
         except LauncherError as error:
             if request.settings.confined:
                 raise build_unavailable_error(str(error)) from error
@@ -193,8 +197,7 @@ class CommandRunner:
         if not any("\n" in each for each in input_ids):
             input_list = "".join(f"{INPUTS_DIRECTORY}/{each}\n" for each in input_ids)
             entries.append((_INPUT_LIST_NAME, FILE_MODES[False], input_list.encode(), None))
-        archive = settings.image
-        image = await holds.enter_async_context(hold_image(self._cache, self._trees, archive)) if archive else None
+        image = await hold_image(self._cache, self._trees, settings.image, holds) if settings.image else None
         visible_root, mounts = "", list[Mount]()
         if not settings.confined:
             visible_root = f"{directory}/{ROOT_NAME}"
@@ -242,7 +245,7 @@ class CommandRunner:
         async def build_tree(tree: SharedTree) -> None:
             await run_blocking(create_tree, str(tree.path), entries, raise_if_cancelled)
 
-        return (await holds.enter_async_context(self._trees.hold_tree(key, [], build_tree))).path.name
+        return (await self._trees.hold_tree(key, [], build_tree, holds)).name
 
     async def _collect_outputs(
         self, supervisor: SupervisorConnection, launch: Launch, result: ProcessResult
@@ -283,7 +286,7 @@ class CommandRunner:
     async def _run_trial(self, method: StagingMethod) -> ProcessResult:
         spec = CommandSpec("trial", 0, 0, TRIAL_SCRIPT, [], [], None)
         request = ExecutionRequest(0, 0, 0, spec, JobSettings(), [], [], 1, 0, None)
-        directory = self._root / str(next(self._directory_numbers))
+        directory = self._root / next(self._directory_names)
         async with AsyncExitStack() as holds:
             holds.push_async_callback(run_blocking, remove_tree, directory)
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
@@ -294,17 +297,14 @@ class CommandRunner:
             supervisor = await self._start_supervisor(request, holds)
             return await supervisor.prepare_command(launch) or await supervisor.run_command()
 
-    def _schedule_cleanup(self, directory: Path) -> None:
-        self._finished_directories.append(directory)
-        self._cleanup_task = self._cleanup_task or asyncio.create_task(self._remove_unused_files())
-
     async def _remove_unused_files(self) -> None:
-        """By the time that a directory is removed, its supervisor has usually emptied it."""
-        while self._finished_directories or self._trees:
-            directories, self._finished_directories = self._finished_directories, []
+        """Delete the expired trees, and what supervisors have left of their directories."""
+        while self._finished_names or self._trees:
+            names, self._finished_names = self._finished_names, set()
             await asyncio.sleep(_CLEANUP_INTERVAL_S)
-            if directories:
-                await run_blocking(remove_tree, *directories)
+            if names:
+                locked_names = await run_blocking(remove_unlocked_trees, self._root, names)
+                self._finished_names |= locked_names
             await self._trees.remove_unused_trees()
         self._cleanup_task = None
 

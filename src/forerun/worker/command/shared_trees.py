@@ -4,8 +4,8 @@ import asyncio
 import itertools
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterable
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable, Hashable, Iterable
+from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -29,6 +29,10 @@ class SharedTree:
     user_count: int = 0
     expires_at: float = 0.0
 
+    def remove_user(self) -> None:
+        self.user_count -= 1
+        self.expires_at = time.monotonic() + self.idle_timeout_s if self.is_built else 0.0
+
 
 class SharedTrees:
     """Builds each tree once, below root. Only the event loop calls its methods."""
@@ -43,29 +47,31 @@ class SharedTrees:
     def __len__(self) -> int:
         return len(self._trees) + len(self._retired_trees)
 
-    @asynccontextmanager
     async def hold_tree(
         self,
         key: Hashable,
         digests: Iterable[bytes],
         build: Callable[[SharedTree], Awaitable[None]],
+        holds: AsyncExitStack,
         is_kept: bool = False,
-    ) -> AsyncIterator[SharedTree]:
-        """Yield the tree of key, which is made from the held blobs digests. Unless is_kept, it expires when idle."""
+    ) -> Path:
+        """Use the tree of key, made from the held blobs digests, until holds closes. It expires unless is_kept."""
         if key in self._trees and not self._is_valid(self._trees[key]):
             self._retired_trees.append(self._trees.pop(key))
         if (tree := self._trees.get(key)) is None:
             path, timeout_s = self._root / f"tree-{next(self._numbers)}", math.inf if is_kept else IDLE_TIMEOUT_S
             tree = self._trees[key] = SharedTree(path, self._blobs.get_copies(digests), timeout_s)
         tree.user_count += 1
-        try:
-            async with tree.lock:
+        holds.callback(tree.remove_user)
+        async with tree.lock:
+            try:
                 if not tree.is_built:
-                    await self._build_tree(tree, build)
-            yield tree
-        finally:
-            tree.user_count -= 1
-            tree.expires_at = time.monotonic() + tree.idle_timeout_s if tree.is_built else 0.0
+                    await build(tree)
+            except BaseException:
+                await run_blocking(self._delete_trees, [tree])
+                raise
+            tree.is_built = True
+        return tree.path
 
     def retire_trees(self) -> None:
         """Have every tree built again before its next use."""
@@ -89,14 +95,6 @@ class SharedTrees:
         return all(
             copy.suspected_at < tree.created_at or digest in tree.lent_paths for digest, copy in tree.sources.items()
         )
-
-    async def _build_tree(self, tree: SharedTree, build: Callable[[SharedTree], Awaitable[None]]) -> None:
-        try:
-            await build(tree)
-        except BaseException:
-            await run_blocking(self._delete_trees, [tree])
-            raise
-        tree.is_built = True
 
     def _delete_trees(self, trees: list[SharedTree]) -> None:
         for tree in trees:

@@ -125,8 +125,7 @@ class Stager:
             async with self._hold_files(request, layer.small_sources):
                 await run_blocking(self._create_layer, tree, layer.files)
 
-        tree = await holds.enter_async_context(self._trees.hold_tree(layer.key, layer.digests, build_tree))
-        return tree.path.name
+        return (await self._trees.hold_tree(layer.key, layer.digests, build_tree, holds)).name
 
     def _create_layer(self, tree: SharedTree, files: list[StagedFile]) -> None:
         """A large blob's own file moves into the first tree that needs it. Other trees get copies."""

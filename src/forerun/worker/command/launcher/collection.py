@@ -1,5 +1,6 @@
 """Turns the files that a command left into an output, in its supervisor. The command's processes must be gone."""
 
+import fcntl
 import os
 import stat
 from collections.abc import Callable
@@ -7,7 +8,7 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun.worker.command.launcher.output_listing import Node, OutputError, OutputLister
-from forerun.worker.command.launcher.protocol import OVERLAY_NAME, ROOT_NAME, CollectedFile, Collection, Launch
+from forerun.worker.command.launcher.protocol import ROOT_NAME, CollectedFile, Collection, Launch
 from forerun.worker.command.launcher.trees import StagedVersion, get_staged_version, remove_directory, write_file
 
 _EMPTY_DIGEST = sha256().digest()  # This also initializes OpenSSL, before the forks.
@@ -32,6 +33,8 @@ class OutputCollector:
 
     def collect_outputs(self) -> Collection:
         try:
+            with suppress(OSError):  # The descriptor stays open until the process ends.
+                fcntl.flock(os.open(self._name, os.O_RDONLY, dir_fd=self._scratch_fd), fcntl.LOCK_SH)
             nodes = OutputLister(self._launch, self._visible_root, self._is_staged).list_outputs()
             return Collection(self._describe_nodes(nodes))
         except OutputError as error:
@@ -42,10 +45,9 @@ class OutputCollector:
             return Collection([], io_error=str(error))
 
     def remove_files(self) -> None:
-        """Delete all but the collected files. The worker deletes whatever this leaves."""
-        for name in (ROOT_NAME, OVERLAY_NAME):
-            with suppress(OSError, RecursionError):
-                remove_directory(f"{self._name}/{name}", self._scratch_fd)
+        """Delete the execution's directory. The worker deletes whatever this leaves, once this process has ended."""
+        with suppress(OSError, RecursionError):
+            remove_directory(self._name, self._scratch_fd)
 
     def _get_host_path(self, path: str) -> str:
         return f"{self._name}/{ROOT_NAME}/{path.removeprefix(self._visible_root)}"

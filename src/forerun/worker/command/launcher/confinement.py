@@ -11,7 +11,7 @@ from contextlib import suppress
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.configuration import ConfigurationCopy
 from forerun.worker.command.launcher.network import NetworkNamespacePool
-from forerun.worker.command.launcher.protocol import OVERLAY_NAME, ROOT_NAME, Launch, Mount
+from forerun.worker.command.launcher.protocol import ROOT_NAME, Launch, Mount
 from forerun.worker.command.launcher.trees import write_file
 
 # The launcher covers this directory with a tmpfs. Every host has it, and no mount of a command lies below it.
@@ -67,8 +67,8 @@ class Confinement:
         # Relative paths need no escapes, and keep the options within their limit of one page.
         parent, name = os.path.split(launch.directory)
         os.chdir(parent)
-        os.mkdir(f"{name}/{OVERLAY_NAME}")
-        directories = f"lowerdir={':'.join(launch.layers)},upperdir={name}/{ROOT_NAME},workdir={name}/{OVERLAY_NAME}"
+        os.mkdir(f"{name}/overlay")
+        directories = f"lowerdir={':'.join(launch.layers)},upperdir={name}/{ROOT_NAME},workdir={name}/overlay"
         # Without volatile, unmounting would flush the worker's whole filesystem.
         linux.mount_filesystem("overlay", _ROOT, f"{directories},userxattr,volatile,index=off,metacopy=off")
         # The first lookup of a merged directory changes its parent's ctime, which fails a tar that is reading that.

@@ -6,8 +6,9 @@ The worker passes one end of a socket pair to the launcher, which forks a superv
 | A Launch | stages the files and enters the sandbox, | None, or a ProcessResult if it cannot |
 | START_MESSAGE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
 | COLLECT_MESSAGE, after a success | hashes the outputs, | A Collection |
+| End of file, once it has taken valid outputs | deletes the execution's directory. | |
 
-End of file from the worker, which its death also causes, makes the supervisor stop and kill the command's processes.
+An earlier end of file, as after the worker's death, makes the supervisor stop and kill the command's processes.
 """
 
 import marshal
@@ -35,7 +36,6 @@ GENERATED_CONFIGURATION = {
 }
 
 ROOT_NAME = "root"  # In an execution's directory, the subdirectory that holds everything that the command writes.
-OVERLAY_NAME = "overlay"  # Likewise, the overlay's workdir.
 TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
 # (kind, source on the host, destination in the sandbox). A "mask" has no source.

@@ -33,7 +33,7 @@ from forerun.worker.command.launcher.supervisor import Supervisor
 from forerun.worker.command.launcher.trees import create_tree
 
 _TIOCSCTTY = 0x540E
-_EXIT_DELAY_S = 0.025  # An exit unmounts the sandbox, which would compete for the CPU with the next command's start.
+_EXIT_DELAY_S = 0.025  # Deleting and unmounting would compete for the CPU with the next command's start.
 _MAX_STARTING_COUNT = 4
 _START_TIMEOUT_S = 1.0  # A supervisor may be a stopped process.
 _SUSPEND_PERMIT, _RESUME_PERMIT = b"s", b"r"
@@ -191,8 +191,8 @@ def _serve_connection(
 
 def _run_command(
     channel: _Channel, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
-) -> OutputCollector:
-    """Follow the protocol to its end, or raise EOFError where the worker leaves it."""
+) -> OutputCollector | None:
+    """Follow the protocol, or raise EOFError where the worker leaves it. Returns None if the outputs are invalid."""
     with _report_errors("no-sandbox"):
         if confinement is not None:
             confinement.create_sandbox()
@@ -215,8 +215,8 @@ def _run_command(
         supervisor.start_script(standard_fds)
     channel.send_message(supervisor.wait_for_result())
     channel.receive_bytes(len(COLLECT_MESSAGE))
-    channel.send_message(collector.collect_outputs())
-    return collector
+    channel.send_message(collection := collector.collect_outputs())
+    return None if collection.violation or collection.io_error or os.read(channel.fd, 1) else collector
 
 
 @contextmanager
