@@ -168,6 +168,19 @@ def test_outputs_equal_those_of_miniwdl(client, tmp_path, text, job_count, publi
     assert verify_ledger(result.directory / "ledger.jsonl", result.directory / "calls").passed
 
 
+@pytest.mark.parametrize("declaration", ['Array[File] x = read_lines("names")', 'Named x = read_json("json")'])
+def test_required_file_in_a_collection_does_not_become_none(client, tmp_path, declaration):
+    text = f"""
+        struct Named {{ File? optional Map[String, File] required }}
+        task make {{
+          command <<< echo absent > names; echo '{{"required": {{"a": "absent"}}, "optional": "a"}}' > json >>>
+          output {{ {declaration} }}
+        }}"""
+
+    with pytest.raises(ForerunError, match=r"make: no such file .*'absent'"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+
 def test_unused_output_must_exist(client, tmp_path):
     path = write_wdl(
         tmp_path, 'task make { command {} output { File log = "log" } } workflow main { call make output {} }'

@@ -193,6 +193,8 @@ def test_text_of_a_command_cannot_name_a_file_of_the_client(client, tmp_path):
         ('task a { command {} runtime { memory: "1 GX" } }', {}, "a: .*'memory' must be a size"),
         ("task a { input { File f } command {} }", {"inputs": {"f": "s3://b/k"}}, "is a URI"),
         ("task a { input { File f } command {} }", {"inputs": {"f": "/absent"}}, "not an existing file"),
+        ('workflow w { File? mate = "/absent" }', {"allowed_paths": ["/"]}, "'/absent' is not an existing file"),
+        ("workflow w { input { String s } Array[File] files = [s] }", {"inputs": {"s": "/absent"}}, "'/absent' is not"),
         ("task a { input { Int n } command {} }", {}, "missing required inputs.*n"),
         ("task a { command {} }", {"inputs": {"a.typo": 1}}, "a.typo"),
         ("task a { command {} }", {"postprocess": {"b": ""}}, r"postprocess names \['b'\]"),

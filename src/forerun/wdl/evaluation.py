@@ -24,6 +24,7 @@ from forerun.wdl.values import (
     has_paths,
     iterate_outputs,
     iterate_paths,
+    iterate_required_paths,
     require_value,
 )
 
@@ -220,14 +221,9 @@ class Evaluator:
         }
         if not missing:
             return value
-        try:
-            return Value.rewrite_paths(value, lambda path: None if path.value in missing else path.value).coerce(
-                value_type
-            )
-        except FileNotFoundError:
-            raise Error.InputError(
-                f"no such file or directory for a value of type {value_type}: {min(missing)!r}"
-            ) from None
+        if required := missing.intersection(iterate_required_paths(value, value_type)):
+            raise Error.InputError(f"no such file or directory for a value of type {value_type}: {min(required)!r}")
+        return Value.rewrite_paths(value, lambda path: None if path.value in missing else path.value)
 
     def _require(self, expression: Expr.Base, scope: Scope) -> Value.Base:
         return require_value(self.evaluate(expression, scope))

@@ -13,7 +13,7 @@ from WDL._util import pathsize
 from forerun.atomic import open_atomically
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.wdl.host_paths import HostPaths
-from forerun.wdl.paths import CallOutput, is_uri, list_ancestors, parse_output_path
+from forerun.wdl.paths import CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.values import PendingError
 
 # Reuse compares the order of the times of a task's files, which must not depend on when an expression was evaluated.
@@ -95,12 +95,10 @@ class RunFiles:
             else:
                 return True
             return bool(entries) and is_directory == (entries[0].path != output.path)
-        if is_uri(path) or (os.path.isdir(path) if is_directory else os.path.isfile(path)):
-            return bool(self._host_paths.check_path(path))
-        return False
+        return self._host_paths.has_path(path, is_directory)
 
     def measure_size(self, path: str) -> int:
-        if not (self.has_path(path, False) or self.has_path(path, True)):
+        if not (self.has_path(path, os.path.isdir(path)) or self.has_path(path, True)):
             raise Error.InputError(f"size(): {path!r} does not exist")
         output = parse_output_path(path)
         return sum(file.size for file in self.list_entries(output)) if output else pathsize(path)

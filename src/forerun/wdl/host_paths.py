@@ -18,6 +18,7 @@ class HostPaths:
 
     def __init__(self) -> None:
         self._roots: set[str] = set()
+        self._allowed_roots: set[str] = set()
         self._named_paths: set[str] = set()
         self._unread_files: list[str] = []
         self._is_sorted = False
@@ -27,6 +28,18 @@ class HostPaths:
             self._unread_files.append(path)
         self._roots.add(path.rstrip("/"))
 
+    def allow_path(self, path: str) -> None:
+        """Unlike below an added path, a file below this one must exist even if it is optional."""
+        self._allowed_roots.add(path.rstrip("/"))
+
+    def has_path(self, path: str, is_directory: bool) -> bool:
+        """Raises for a missing file outside the added directories, so a typo in a sample sheet does not become None."""
+        if is_uri(path) or (os.path.isdir(path) if is_directory else os.path.isfile(path)):
+            return bool(self.check_path(path))
+        if self._roots.isdisjoint(list_ancestors(path)):
+            raise Error.InputError(f"{path!r} is not an existing {'directory' if is_directory else 'file'}")
+        return False
+
     def add_strings(self, strings: Iterable[str]) -> None:
         directory = os.getcwd()
         self._named_paths.update(resolve_host_path(directory, string) for string in strings)
@@ -35,7 +48,8 @@ class HostPaths:
         """Return path, or raise miniwdl's InputError."""
         if is_uri(path):
             raise Error.InputError(f"{path!r} is a URI; download the file and give its path")
-        if self._roots.isdisjoint(list_ancestors(path)) and not (os.path.isfile(path) and self._is_named(path)):
+        is_below_root = any(each in self._roots or each in self._allowed_roots for each in list_ancestors(path))
+        if not (is_below_root or (os.path.isfile(path) and self._is_named(path))):
             raise Error.InputError(
                 f"{path!r} is neither among the workflow's inputs nor an output of a call; --allow-path permits it"
             )

@@ -65,7 +65,7 @@ def run_wdl(
     """
     invocation = Invocation(Path(path), inputs or {}, task)
     for allowed_path in allowed_paths:
-        invocation.host_paths.add_path(os.path.abspath(allowed_path))
+        invocation.host_paths.allow_path(os.path.abspath(allowed_path))
     reuse = [reuse] if isinstance(reuse, str) else reuse
     if reuse and not client:
         raise InvalidInputError(f"reuse={list(reuse)} needs the cluster that holds those jobs")

@@ -1,6 +1,7 @@
 """Values that may depend on results which are not committed yet."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import cycle
 from operator import is_
 from typing import TypeVar
 
@@ -115,6 +116,16 @@ def iterate_paths(value: Value.Base) -> Iterator[PathValue]:
         yield value
     for child in value.children:
         yield from iterate_paths(child)
+
+
+def iterate_required_paths(value: Value.Base, value_type: Type.Base) -> Iterator[str]:
+    """miniwdl's coercion does not notice None within a collection whose type is unchanged."""
+    if isinstance(value, PathValue) and not value_type.optional:
+        yield value.value
+    members = value_type.members if isinstance(value_type, Type.StructInstance) else None
+    types = [members[name] for name in value.value or ()] if members else cycle(value_type.parameters)
+    for child, child_type in zip(value.children, types, strict=False):
+        yield from iterate_required_paths(child, child_type)
 
 
 def rewrite_paths(value: Value.Base, rewrite: Callable[[PathValue], str]) -> Value.Base:
