@@ -69,3 +69,20 @@ def test_single_task_finds_the_two_hosts_that_have_its_program(cluster):
     cluster.wait_until_ready()
     (job := SubmittedJob(cluster, [create_command("task", "genotype > output")])).run_to_end()
     assert job.read_outputs() == {"task": "v1"}
+
+
+@pytest.mark.parametrize("is_installed_first", [False, True])
+def test_job_does_not_mix_hosts_with_and_without_an_optional_program(cluster, is_installed_first):
+    for host in "ab":
+        add_host(cluster, host, "v1" if is_installed_first else None)
+    command = "if command -v genotype; then genotype > output; else printf fallback > output; fi"
+    tasks = [create_command("first", command), create_command("barrier", BARRIER, "touch output")]
+    tasks += [create_command(task_id, command, inputs=["barrier"]) for task_id in TASK_IDS]
+    job = SubmittedJob(cluster, tasks)
+    job.wait_for_commits(1)
+    for host in "cdef":
+        add_host(cluster, host, None if is_installed_first else "v1")
+    cluster.wait_until_ready()
+    assert job.run_to_end().audit_failure_count == 0
+    outputs = job.read_outputs()
+    assert {outputs[task_id] for task_id in ["first", *TASK_IDS]} == {"v1" if is_installed_first else "fallback"}

@@ -75,7 +75,7 @@ class Executor:
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self._holds, self._fetcher, self._address)
-        self._tools = ToolObserver(self._root / "mounts", private_paths)
+        self._tools = ToolObserver(private_paths)
         self._command_runner = CommandRunner(
             self._cache, self._hold_files, self._tools.host_programs, private_paths, scratch_root
         )

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from forerun import host_cache
 from forerun.tools.names import LARGE_FILE, name_large_file
-from forerun.worker.mounts import content, large_files, watcher
+from forerun.worker.mounts import content, watcher
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.test_mounts import (
     create_mounting_command,
@@ -35,10 +35,8 @@ def root(tmp_path, monkeypatch):
 
 @pytest.fixture
 def hashed_names(monkeypatch):
-    names, hash_blocks = [], large_files._hash_blocks
-    monkeypatch.setattr(
-        large_files, "_hash_blocks", lambda path: names.append(os.path.basename(path)) or hash_blocks(path)
-    )
+    names, hash_blocks = [], content._hash_blocks
+    monkeypatch.setattr(content, "_hash_blocks", lambda path: names.append(os.path.basename(path)) or hash_blocks(path))
     return names
 
 
@@ -72,7 +70,7 @@ def test_every_file_is_hashed_without_watches(worker, root, hashed_names, monkey
 
 def test_file_that_is_restored_before_it_is_hashed_is_refused(worker, root, monkeypatch):
     rewrite_file(root / "data/read", "v1", "v2")
-    monkeypatch.setattr(large_files, "_hash_blocks", lambda _: rewrite_file(root / "data/read", "v2", "v1") or bytes(8))
+    monkeypatch.setattr(content, "_hash_blocks", lambda _: rewrite_file(root / "data/read", "v2", "v1") or bytes(8))
     with pytest.raises(ExecutionError, match="was written to while the task ran"):
         worker.run(create_mounting_command(root, f"{root}/data/read > out"))
 
@@ -81,7 +79,7 @@ def test_misread_digest_is_replaced(worker, root, monkeypatch):
     request = create_mounting_command(root, f"{root}/data/read > out")
     ((tool, version),) = get_seen_files(worker, request).items()
     with monkeypatch.context() as patch:
-        patch.setattr(large_files, "_hash_blocks", lambda _: bytes(8))
+        patch.setattr(content, "_hash_blocks", lambda _: bytes(8))
         (root / "data/read").touch()
         assert get_seen_files(worker, request) == {tool: bytes(8)}
     assert [read_version(worker, tool, count) for count in (1, 2)] == [bytes(8), version]
@@ -94,7 +92,7 @@ def test_digest_does_not_depend_on_holes(tmp_path):
         with open(path := tmp_path / "file", "wb", buffering=0) as file:
             file.truncate(9_000_000) if is_sparse else file.write(bytes(9_000_000))
             os.pwrite(file.fileno(), b"x", offset)
-        digests.append(large_files._hash_blocks(bytes(path)))
+        digests.append(content._hash_blocks(bytes(path)))
     assert digests[0] == digests[1] != digests[2]
 
 

@@ -80,3 +80,15 @@ def test_file_that_only_the_worker_can_use_is_refused(worker, tmp_path, name, mo
     assert f"permissions of '{path}'" in str(worker.get_error(command, mounts=mounts))
     path.chmod(0o755)
     assert worker.read_stdout(command, mounts=mounts) == "reads"
+
+
+@pytest.mark.parametrize("name", ["script", "module.py"])
+def test_stamp_follows_the_order_of_directories_but_not_a_new_pycache(harness, worker, tmp_path, name):
+    for index, directory in enumerate("ab"):
+        write_file(tmp_path / "runs" / directory / name)
+        os.utime(tmp_path / "runs" / directory, (index, index))
+    stamp = read_version(worker, tool := f"{STAMP}{tmp_path}/runs")
+    write_file(tmp_path / "runs/a/__pycache__/script.pyc")
+    assert read_version(worker, tool) == read_version(harness.start_worker(), tool) == stamp
+    os.utime(tmp_path / "runs/a", (2, 2))
+    assert read_version(worker, tool) != stamp

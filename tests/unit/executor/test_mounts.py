@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
 from forerun.tools.sets import decode_tool_set
-from forerun.worker.mounts import monitor, scanner, snapshot, tree, watcher
+from forerun.worker.mounts import calls, scanner, snapshot, tree, watcher
 from forerun.worker.request import ExecutionError
 from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 
@@ -172,7 +172,7 @@ def test_mount_may_be_a_file_a_link_or_missing(worker, root, tmp_path, filesyste
 
 
 def test_execution_reports_the_fingerprint_that_it_saw(worker, root, filesystem, monkeypatch):
-    monkeypatch.setattr(monitor, "RECENT_STATE_S", 0)
+    monkeypatch.setattr("forerun.worker.tools.MAX_SNAPSHOT_AGE_S", 0)
     request, fingerprint = create_mounting_command(root, f"{root}/bin/tool > out"), get_fingerprint(worker, root)
     CHANGES["tool"](root)
     assert fingerprint != get_seen_versions(worker, request)[str(root)] == get_fingerprint(worker, root)
@@ -258,7 +258,8 @@ def test_fingerprint_of_a_terabyte_covers_its_programs_and_the_sizes_of_its_data
     assert len({*fingerprints, get_fingerprint(worker, root)}) == 3
 
 
-def test_restarted_worker_reads_only_changed_directories(harness, worker, root, read_sizes):
+def test_restarted_worker_reads_only_changed_directories(harness, worker, root, read_sizes, tmp_path, monkeypatch):
+    monkeypatch.setattr("forerun.host_cache.user_cache_path", lambda _: tmp_path)
     fingerprint = get_fingerprint(worker, root)
     harness.runner.run(worker.executor.close())
     read_sizes.clear()
@@ -267,7 +268,7 @@ def test_restarted_worker_reads_only_changed_directories(harness, worker, root, 
     os.utime(root / "share" / "tool" / "data", (1, 1))
     assert (get_fingerprint(worker, root), read_sizes) == (fingerprint, [4])
 
-    (path,) = (worker.data_dir / "executor" / "mounts").iterdir()
+    (path,) = tmp_path.glob("hosts/*/mount-*")
     path.write_bytes(path.read_bytes()[:-8] + bytes(8))
     harness.runner.run(worker.executor.close())
     assert get_fingerprint(harness.start_worker(worker.data_dir), root) == fingerprint
@@ -302,7 +303,7 @@ def test_callers_share_a_scan_that_starts_after_their_calls(harness, worker, roo
 @pytest.mark.parametrize("filesystem", ["network"], indirect=True)
 def test_hanging_mount_is_unreadable_and_blocks_one_thread(harness, worker, root, filesystem, walk_gate, monkeypatch):
     fingerprint = get_fingerprint(worker, root)
-    monkeypatch.setattr(monitor, "STALL_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(calls, "STALL_TIMEOUT_S", 0.05)
     walk_gate.clear()
     walk_gate.walk_count = 0
     assert [get_fingerprint(worker, root) for _ in range(100)] == [b""] * 100
@@ -325,26 +326,27 @@ def test_large_file_is_revalidated_despite_cached_attributes(worker, root, files
     assert get_fingerprint(worker, root) != fingerprint
 
 
-def test_filesystem_mounted_below_a_watched_mount_is_noticed(root, tmp_path):
+def test_filesystem_mounted_below_a_watched_mount_is_noticed(root):
     script = """if True:
-        import ctypes, sys
-        from pathlib import Path
-        from forerun.worker.mounts.scanner import MountScanner
-        from forerun.worker.mounts.watcher import Watcher
-        scanner = MountScanner(sys.argv[1], [], Path(sys.argv[2]), Watcher(), Watcher())
-        fingerprint = scanner.read_state().fingerprint
-        assert ctypes.CDLL(None).mount(b"none", sys.argv[1].encode() + b"/share", b"tmpfs", 0, None) == 0
-        print(scanner.read_state().fingerprint in (b"", fingerprint))
+        import asyncio, ctypes, sys
+        from forerun.worker.tools import ToolObserver
+        async def compare_fingerprints(path):
+            observer = ToolObserver([])
+            versions = await observer.read_versions([path], 1)
+            assert ctypes.CDLL(None).mount(b"none", path.encode() + b"/share", b"tmpfs", 0, None) == 0
+            print((await observer.read_versions([path], 1))[path] in (b"", versions[path]))
+        asyncio.run(compare_fingerprints(sys.argv[1]))
     """
     # The mount exists only in a private namespace.
     namespace = [find_program("bwrap", "bubblewrap"), "--unshare-user", "--cap-add", "ALL", "--dev-bind", "/", "/"]
-    assert subprocess.check_output([*namespace, sys.executable, "-c", script, root, tmp_path / "digests"]) == b"False\n"
+    assert subprocess.check_output([*namespace, sys.executable, "-c", script, root]) == b"False\n"
 
 
 def test_misread_digest_is_replaced_while_the_scheduler_keeps_asking(harness, tmp_path, monkeypatch):
     monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     root, worker = install_tool(tmp_path / "tools"), harness.start_worker()
     pinned = get_fingerprint(harness.start_worker(), root)
+    (root / "bin" / "tool").touch()
     with monkeypatch.context() as patch:
         patch.setattr(snapshot, "hash_entry", lambda *_: b"misread")
         assert get_fingerprint(worker, root) != pinned

@@ -19,7 +19,7 @@ from forerun.partition.state.specs import SpecTable
 from forerun.partition.tools.table import CapableWorkers, ToolTable
 from forerun.tools.names import ABSENT, LARGE_FILE, PROGRAM, get_requirement, is_mount
 from forerun.tools.sets import decode_tool_set
-from forerun.tools.words import get_search_path, list_command_words
+from forerun.tools.words import list_candidates, list_command_words, list_path_directories
 
 _PINNED_SET_CACHE_BYTES = 1 << 20
 
@@ -156,9 +156,8 @@ class ToolChecks:
         spec = decode_spec(self._specs.read_spec(vertex))
         if not isinstance(spec, CommandSpec) or (settings := get_task_settings(self.table.settings, spec)).image:
             return []
-        search_path = get_search_path(settings.environment, settings.mounts, settings.confined)
-        words = list_command_words(spec.command)
-        return [[PROGRAM + path for path in search_path.list_candidates(word)] for word in words]
+        directories, words = list_path_directories(settings.environment), list_command_words(spec.command)
+        return [[PROGRAM + path for path in list_candidates(word, directories)] for word in words]
 
     def _require_programs(self) -> None:
         self._attempts.require_programs(self.list_required_programs if self.table.disputed_tools else None)

@@ -35,7 +35,7 @@ from forerun.worker.command.shell import ShellRequest
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
 from forerun.worker.command.startup import StartupWindow
 from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
-from forerun.worker.host.monitor import HostPrograms
+from forerun.worker.host.scan import HostPrograms
 from forerun.worker.request import ExecutionError, ExecutionRequest, ProducedOutput
 
 logger = logging.getLogger(__name__)

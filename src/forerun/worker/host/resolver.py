@@ -1,110 +1,184 @@
-"""Finds the programs that a script names. Once they are known, that takes one stat call for each of their files."""
+"""Finds the programs that a command names, directly or through the scripts that it names.
 
-import asyncio
+Once a word is known, that takes one stat call for each of its files. Mounted files get none, because it could hang and
+fingerprints cover them.
+"""
+
 import os
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Hashable
 from contextlib import suppress
-from functools import partial
+from pathlib import Path
 from typing import NamedTuple
 
-from forerun.job.format.spec import JobSettings
+from msgspec import Struct
+from msgspec.structs import replace
+
+from forerun.job.format.spec import ExternalFile, JobSettings
 from forerun.lru import LruCache
+from forerun.tools.names import ABSENT, PROGRAM
 from forerun.tools.sets import Program, ToolSet
-from forerun.tools.words import SearchPath, get_search_path
-from forerun.worker.command.files import is_recently_changed
-from forerun.worker.host.programs import Identity, add_packages, describe_program, read_identity
-from forerun.worker.mounts.layout import is_inside
-from forerun.worker.mounts.threads import DaemonThreadPool
+from forerun.tools.words import (
+    Script,
+    list_candidates,
+    list_path_directories,
+    list_words,
+    may_be_script,
+    parse_command,
+    parse_script,
+)
+from forerun.worker.host.programs import Identities, are_current, describe_program, is_executable, read_identities
+from forerun.worker.mounts.calls import BlockingCalls
+from forerun.worker.mounts.layout import build_view, is_inside, normalize_mount
+
+ReadFile = Callable[[ExternalFile], Awaitable[bytes]]
+
+_MAX_CACHED_WORD_COUNT = 400_000
+_ENTRY_WORD_COUNT = 40  # An entry without words takes as much memory as these.
 
 
 class _Context(NamedTuple):
-    """What decides the programs of a word, besides the host's own files."""
+    """What decides the program of a word, besides the host's own files."""
 
-    search_path: SearchPath
+    directories: tuple[str, ...]  # Of PATH.
     library_path: str
     is_confined: bool
-    mounts: tuple[tuple[str, bytes], ...]  # The real path and the fingerprint of each.
-
-    def is_mounted(self, real_path: str) -> bool:
-        return is_inside(real_path, *(root for root, _ in self.mounts if root))
-
-
-class _Entry(NamedTuple):
-    """Valid while its identities are. Those omit mounted files, which fingerprints cover and a stat could hang on."""
-
-    identities: dict[str, Identity | None]  # None if the file has changed too recently to be recognized.
-    names: frozenset[str] = frozenset()
-    tools: ToolSet = ToolSet()
-
-    def is_current(self) -> bool:
-        return list(map(read_identity, self.identities)) == list(self.identities.values())
+    mounts: tuple[str, ...]
+    mount_roots: tuple[str, ...]  # Their paths, as declared and as resolved.
+    fingerprints: tuple[bytes, ...]
 
 
-class Resolution(NamedTuple):
-    versions: dict[str, bytes]
-    programs: asyncio.Future[dict[str, Program]]  # Shared between executions. Both are as in ToolSet.
+class _Entry(Struct):
+    """What a word or a directory stands for. Valid while its identities are."""
+
+    identities: Identities
+    script: Script = Script()  # A directory's words are its names.
+    versions: dict[str, bytes] = {}
+    program: Program | None = None
 
 
 class ProgramResolver:
-    def __init__(self, threads: DaemonThreadPool) -> None:
-        self._threads = threads
-        self._listings = LruCache[_Context, _Entry](16)
-        self._resolutions = LruCache[tuple[_Context, frozenset[str]], tuple[_Entry, Resolution]](1024)
+    def __init__(self, calls: BlockingCalls) -> None:
+        self._calls = calls
+        self.entries = LruCache[Hashable, _Entry](
+            _MAX_CACHED_WORD_COUNT, lambda entry: len(entry.script.words) + _ENTRY_WORD_COUNT
+        )
 
-    async def resolve_words(self, words: set[str], settings: JobSettings, mounts: dict[str, bytes]) -> Resolution:
-        """mounts has the current fingerprint of each of the task's mounts, by its real path. Raises OSError."""
-        search_path = get_search_path(settings.environment, settings.mounts, settings.confined)
+    async def resolve_script(
+        self, text: str, settings: JobSettings, mounts: dict[str, bytes], files: list[ExternalFile], read_file: ReadFile
+    ) -> tuple[ToolSet, Identities]:
+        """A word names one of files by its base name. mounts has the fingerprints by real path. Raises OSError."""
+        if settings.image or not text:
+            return ToolSet(), {}
+        command = parse_command(text, settings.environment)
+        roots = tuple(filter(None, [*map(normalize_mount, settings.mounts), *mounts]))
         library_path = settings.environment.get("LD_LIBRARY_PATH", "").partition("\0")[0]
-        context = _Context(search_path, library_path, settings.confined, tuple(mounts.items()))
-        if (listing := self._listings.get(context)) is None or not listing.is_current():
-            listing = self._listings[context] = await self._threads.start_call(partial(_list_directories, context))
-        paths = [word for word in words if word[0] == "/" and search_path.list_candidates(word)]
-        key = context, listing.names.intersection(words).union(paths)
-        cached = self._resolutions.get(key)
-        if cached is None or cached[0].names is not listing.names or not cached[0].is_current():
-            entry = await self._threads.start_call(partial(_resolve_words, *key, listing.names))
-            programs = self._threads.start_call(partial(add_packages, entry.tools.programs))
-            cached = self._resolutions[key] = entry, Resolution(entry.tools.versions, programs)
-        return cached[1]
+        directories, fingerprints = list_path_directories(settings.environment), tuple(mounts.values())
+        context = _Context(directories, library_path, settings.confined, tuple(settings.mounts), roots, fingerprints)
+        files_by_name = defaultdict(list)
+        for file in files:
+            files_by_name[file.name.rpartition("/")[2]].append(file)
+        tools, identities = ToolSet(), Identities()
 
-    def clear_cache(self) -> None:
-        self._resolutions.clear()
+        async def get_entry(read_entry: Callable[..., _Entry], *arguments: Hashable) -> _Entry:
+            entry = self.entries.get(key := (read_entry, context, *arguments))
+            if (
+                entry is None
+                or None in entry.identities.values()
+                or not are_current(dict(entry.identities.items() - identities.items()))
+            ):
+                entry = self.entries[key] = await self._calls.run_call(read_entry, context, *arguments)
+            for path, identity in entry.identities.items() - identities.items():
+                identities[path] = None if path in identities else identity
+            return entry
+
+        names = (await get_entry(_list_directories, directories)).script.words
+        pending, seen, scripts = [(command, True)], set[Hashable](), {command}
+        for script, is_listed in pending:
+            is_listed &= not script.changes_path  # Its children inherit the change.
+            paths = {word for word in script.words if word[0] == "/"}
+            for directory in {each for other in scripts for each in other.path_directories}:
+                entries = (await get_entry(_list_directories, (directory,))).script.words
+                words = {word for other in scripts for word in other.words & entries | other.commands}
+                paths.update(f"{directory}/{word}" for word in words if "/" not in word)
+            children = []
+            for word in sorted(script.words & names | script.commands | paths):
+                is_added = word[0] == "/" and word not in script.words
+                if is_added or "/" not in word or list_candidates(word, ()) or is_inside(word, *roots):
+                    entry = await get_entry(_inspect_word, word, is_added or word in script.commands)
+                    tools.versions.update(entry.versions)
+                    if entry.program and not is_added and (is_listed or word[0] == "/"):
+                        tools.programs[word] = entry.program
+                    children.append(entry.script)
+            for word in script.words if files else ():
+                for file in files_by_name.get(word.rpartition("/")[2], ()):
+                    if (cached := self.entries.get(key := (file.digest, file.name))) is None:
+                        text = (await read_file(file)).decode(errors="replace")
+                        cached = self.entries[key] = _Entry({}, parse_script(text, file.name))
+                    children.append(cached.script)
+            new_scripts = {(child, is_listed) for child in children if child.words} - seen
+            pending += new_scripts
+            seen |= new_scripts
+            scripts.update(child for child, _ in new_scripts)
+        harmless_names = {each.name for each in scripts} - {each.name for each in scripts if each.changes_path}
+        if not all(each.sourced_names <= harmless_names for each in scripts):
+            tools = ToolSet(tools.versions, {word: each for word, each in tools.programs.items() if word[0] == "/"})
+        return tools, identities
 
 
-def _list_directories(context: _Context) -> _Entry:
-    identities: dict[str, Identity | None] = {}
-    names = []
-    for path in context.search_path.directories:
-        if not context.is_mounted(os.path.realpath(path)):
-            identity = read_identity(path)
-            identities[path] = None if identity and is_recently_changed(identity[-1]) else identity
+def _list_directories(context: _Context, directories: tuple[str, ...]) -> _Entry:
+    identities, names = _remove_mounted(context, read_identities(directories)), []
+    for path in directories:
         with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
             names += os.listdir(path)
-    return _Entry(identities, frozenset(names))
+    return _Entry(identities, Script(frozenset(names)))
 
 
-def _resolve_words(context: _Context, words: Iterable[str], names: frozenset[str]) -> _Entry:
-    """names are those in the directories of PATH."""
-    entry, pending_words = _Entry({}, names, ToolSet()), sorted(words)
-    for word in pending_words:
-        versions = {}
-        for path in context.search_path.list_candidates(word):
-            files = describe_program(path, context.library_path)
-            versions.update(files.versions)
-            for each, identity in files.identities.items():
-                if not context.is_mounted(files.real_paths[each]) or not context.is_mounted(_resolve_parent(each)):
-                    entry.identities.setdefault(each, identity if files.is_cacheable else None)
-            real_path = files.real_paths[path]
-            is_visible = context.search_path.is_visible(real_path) or context.is_mounted(real_path)
-            if files.program:
-                entry.tools.versions.update(versions)
-            if files.program and (is_visible or not context.is_confined):  # Or else the link dangles in the sandbox.
-                entry.tools.programs[word] = files.program
-                new_words = sorted(set(files.command_words).difference(pending_words))
-                pending_words += [each for each in new_words if each in names or each[0] == "/"]
-                break
-    return entry
+def _inspect_word(context: _Context, word: str, is_command: bool) -> _Entry:
+    """Raises ExecutionError if the command would run something else than its host."""
+    is_path = word[0] == "/"
+    if is_path and not is_command and is_inside(word, *context.mount_roots):  # Its fingerprint is enough for data.
+        return _Entry({}, _read_script(word, is_wrapper=False))
+    candidates = [word] if is_path else list_candidates(word, context.directories)
+    identities = read_identities(candidates)
+    paths = list(filter(os.path.isfile if is_path else is_executable, candidates))
+    view = build_view(context.mounts, None) if context.is_confined else None
+    if view and len(paths) == 1 and not (is_command or is_path or view.find_host_path(view.resolve_path(paths[0]))):
+        paths = []  # Probably an argument. Otherwise the command fails, because no other program has that name.
+    if not paths:
+        is_version = not os.path.isdir(word) if is_path else is_command
+        versions = {PROGRAM + path: ABSENT for path in candidates if is_version and not os.path.isfile(path)}
+        return _Entry(_remove_mounted(context, identities), versions=versions)
+    files = describe_program(path := paths[0], context.library_path)
+    for kind, _, each in (tool.partition(" ") for tool in sorted(files.versions, reverse=True)):
+        if view:
+            view.check_path(each, f"the {kind}")
+    script = _read_script(
+        path, is_wrapper=not is_path or (is_executable(path) and not is_inside(path, *context.mount_roots))
+    )
+    if env_command := {files.env_command} - {""}:
+        script = replace(script, words=script.words | env_command, commands=script.commands | env_command)
+    versions = {PROGRAM + each: ABSENT for each in candidates[: candidates.index(path)] if not os.path.isfile(each)}
+    identities = _remove_mounted(context, files.identities | identities)
+    return _Entry(identities, script, versions | files.versions, files.program)
 
 
-def _resolve_parent(path: str) -> str:
-    return os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path))
+def _read_script(path: str, is_wrapper: bool) -> Script:
+    """A word such as "$HERE/lib/tool.jar" in it stands for a file beside it too."""
+    text = ""
+    with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+        if os.path.isfile(path) and may_be_script(path, os.path.getsize(path), is_executable(path)):
+            text = Path(path).read_text(errors="replace")
+    script = parse_script(text, path, is_wrapper)
+    directory = os.fsencode(os.path.dirname(os.path.realpath(path))).decode(errors="replace")
+    adjacent = {f"{directory}/{word.partition('/')[2] or word}" for word in list_words(text) if "." in word}
+    return replace(script, words=script.words.union(map(os.path.normpath, filter(os.path.isfile, adjacent))))
+
+
+def _remove_mounted(context: _Context, identities: Identities) -> Identities:
+    roots = context.mount_roots
+    return {
+        path: identity
+        for path, identity in identities.items()
+        if not (is_inside(path, *roots) and is_inside(os.path.realpath(path), *roots))
+    }

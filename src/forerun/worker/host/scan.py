@@ -1,18 +1,20 @@
-"""Fingerprints the system directories that commands see. All methods block. See journal/host-programs.md."""
+"""Fingerprints the system directories that commands see. See journal/host-programs.md."""
 
+import asyncio
 import glob
+import logging
 import os
 import re
 import stat
-import subprocess
-import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import suppress
+from functools import partial
 from hashlib import sha256
+from io import BytesIO
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any
 from zlib import crc32
 
 from msgspec import Struct
@@ -22,8 +24,13 @@ from forerun.host_cache import update_cached_value
 from forerun.tools.names import HOST_PROGRAMS
 from forerun.tools.words import PROGRAM_ROOTS
 from forerun.worker.command.launcher.configuration import scan_configuration
+from forerun.worker.host.programs import run_program
 from forerun.worker.listings import save_listing
+from forerun.worker.mounts.calls import BlockingCalls, report_progress
 from forerun.worker.mounts.content import hash_entry
+from forerun.worker.mounts.watcher import Watcher, WatchSet
+
+logger = logging.getLogger(__name__)
 
 HOST_ROOT = ""  # The prefix of every path below.
 
@@ -50,7 +57,9 @@ _SPLIT_DEPTH = 4
 _CONCURRENCY = 16
 _MIN_SCAN_INTERVAL_S = 60.0
 _MAX_SCAN_TIME_SHARE = 0.01
-_LOCK_TIMEOUT_S = 5.0
+_RETRY_DELAY_S = 10.0
+_UNWATCHED_INTERVAL_S = 2.0  # Between the checks of a worker that got no inotify watches.
+_REFRESH_GRACE_PERIOD_S = 30.0  # For this long after a scan expires, results do not wait for the next one.
 
 
 class Scan(Struct):
@@ -63,8 +72,63 @@ class Scan(Struct):
 _SCAN_FORMAT = StoredFormat("host-programs", 4, Scan)
 
 
+class HostPrograms:
+    """Keeps the fingerprint current while commands use it. It is b"" if it is unknown."""
+
+    def __init__(self, private_paths: list[Path], calls: BlockingCalls, get_watcher: Callable[[], Watcher]) -> None:
+        self._private_paths = private_paths
+        self._calls = calls
+        self._get_watcher = get_watcher
+        self._current: asyncio.Task[bytes] | None = None
+        self._latest: asyncio.Task[bytes] | None = None  # The scan that started last.
+        self._watch_set = WatchSet()
+        self._expires_at = self._valid_until = 0.0
+
+    def get_current_scan(self) -> asyncio.Future[bytes]:
+        """Return the future of the fingerprint that applies now, starting a scan if necessary."""
+        if self._current is None or self._current.done():
+            now, has_changed = (
+                time.monotonic(),
+                self._watch_set.paths and not self._get_watcher().is_unchanged(self._watch_set),
+            )
+            if self._current is None or has_changed or now >= self._valid_until:
+                self._current = self._latest = asyncio.create_task(self._read_scan(0))
+            elif now >= self._expires_at and self._latest is self._current:
+                self._latest = asyncio.create_task(self._read_scan(0))
+        return self._current
+
+    async def confirm_fingerprint(self, earlier_scan: asyncio.Future[bytes]) -> bytes:
+        """Return the fingerprint of earlier_scan if it still applies."""
+        fingerprint = await asyncio.shield(self.get_current_scan())
+        return fingerprint if fingerprint == await asyncio.shield(earlier_scan) else b""
+
+    async def read_fingerprint(self) -> bytes:
+        """Return the result of a scan that starts after this call."""
+        self._latest = asyncio.create_task(self._read_scan(time.monotonic()))
+        return await asyncio.shield(self._latest)
+
+    async def _read_scan(self, earliest_start: float) -> bytes:
+        watcher, watch_set = self._get_watcher(), WatchSet()
+        try:
+            add_watch = partial(watcher.add_watch, watch_set)
+            scan = await self._calls.run_call(
+                lambda: HostScanner(self._private_paths).scan_host(earliest_start, add_watch)
+            )
+        except OSError as error:
+            logger.warning("cannot fingerprint the host's programs, so results will not be reused: %s", error)
+            scan = Scan(b"", 0, time.monotonic() + _RETRY_DELAY_S, b"")
+        if asyncio.current_task() is self._latest:
+            self._current, self._expires_at = self._latest, scan.expires_at
+            self._valid_until = scan.expires_at + _REFRESH_GRACE_PERIOD_S
+            if not watch_set.is_complete:
+                self._valid_until = time.monotonic() + _UNWATCHED_INTERVAL_S
+            self._watch_set, watch_set = watch_set, self._watch_set
+        watcher.remove_watches(watch_set)
+        return scan.fingerprint
+
+
 class HostScanner:
-    """The workers of one user and host share scans through a file in the user's cache directory."""
+    """The workers of one user and host share scans through a file in the user's cache directory. All methods block."""
 
     def __init__(self, private_paths: list[Path]) -> None:
         self._roots = [
@@ -75,9 +139,9 @@ class HostScanner:
         self._private_paths = sorted(path for path in map(os.path.realpath, private_paths) if path.startswith(prefixes))
         self._program_directories = sorted({os.path.realpath(HOST_ROOT + name) for name in _PROGRAM_DIRECTORIES})
 
-    def scan_host(self, earliest_start: float, watch_directory: Callable[[str], None]) -> Scan:
+    def scan_host(self, earliest_start: float, add_watch: Callable[[bytes], None]) -> Scan:
         """Return an unexpired scan that began after earliest_start, and after the last change to a watched path."""
-        watched_digest = self._watch_paths(watch_directory)
+        watched_digest = self._watch_paths(add_watch)
 
         def update_scan(scan: Scan | None) -> Scan:
             is_recent = scan and earliest_start <= scan.started_at <= time.monotonic() < scan.expires_at
@@ -92,15 +156,15 @@ class HostScanner:
             Path("/proc/self/uid_map").read_text(),
         )
         name = f"programs-{crc32(ascii(view).encode()):08x}"
-        return update_cached_value(name, _SCAN_FORMAT, update_scan, _LOCK_TIMEOUT_S)
+        return update_cached_value(name, _SCAN_FORMAT, update_scan)
 
-    def _watch_paths(self, watch_directory: Callable[[str], None]) -> bytes:
+    def _watch_paths(self, add_watch: Callable[[bytes], None]) -> bytes:
         configuration = scan_configuration(self._configuration_directory, self._private_paths)
         paths = [self._configuration_directory, *self._program_directories]
         paths += sorted(path for path, status in configuration.items() if stat.S_ISDIR(status.st_mode))
         paths += sorted(path for each in _INSTALLATION_PATTERNS for path in glob.glob(glob.escape(HOST_ROOT) + each))
         for path in paths:
-            watch_directory(path)
+            add_watch(os.fsencode(path))
         paths += sorted(configuration)
         for directory in filter(os.path.isdir, self._program_directories):
             paths += sorted(f"{directory}/{name}" for name in os.listdir(directory))
@@ -137,52 +201,43 @@ class HostScanner:
         for name, status in sorted(scan_configuration(self._configuration_directory, self._private_paths).items()):
             if not stat.S_ISDIR(status.st_mode):
                 hashed_paths.append(os.fsencode(name))
-        with ThreadPoolExecutor(_CONCURRENCY) as executor:
-            return b"".join([listing, *executor.map(_hash_content, hashed_paths)])
+        return bytes(listing) + _map_concurrently(_hash_content, hashed_paths)
 
-    def _list_files(self) -> Iterator[bytes]:
-        """Yield a line for each entry, sorted. Other processes do that without holding this one's GIL."""
+    def _list_files(self) -> Iterable[bytes]:
+        """Return a line for each entry, sorted. Other processes do that without holding this one's GIL."""
         ignored_paths = [*(HOST_ROOT + name for name in _IGNORED_PATHS), *self._private_paths]
-        tests = [
-            *(("-path", glob.escape(path)) for path in ignored_paths),
-            *(("-name", each) for each in _IGNORED_NAMES),
-        ]
-        pruning = ["(", "-false", *(word for test in tests for word in ("-o", *test)), ")", "-prune", "-o"]
+        tests = [word for path in ignored_paths for word in ("-o", "-path", glob.escape(path))]
+        tests += [word for name in _IGNORED_NAMES for word in ("-o", "-name", name)]
+        pruning = ["(", "-false", *tests, ")", "-prune", "-o"]
         listing = [*pruning, *_LISTING_EXPRESSION]
         top_levels = ["find", *self._roots, "-maxdepth", str(_SPLIT_DEPTH)]
-        with ExitStack() as files:
-            (directories,) = _run_programs([[*top_levels, *pruning, "-type", "d", "-printf", r"%d%p\0"]], files)
-            subtrees = [
-                os.fsdecode(each[1:]) for each in directories.read().split(b"\0") if each[:1] == b"%d" % _SPLIT_DEPTH
-            ]
-            parts = filter(None, (subtrees[index::_CONCURRENCY] for index in range(_CONCURRENCY)))
-            commands = [[*top_levels, *listing], *(["find", *part, "-mindepth", "1", *listing] for part in parts)]
-            paths = [f"/proc/{os.getpid()}/fd/{file.fileno()}" for file in _run_programs(commands, files)]
-            (lines,) = _run_programs([["sort", "-S", "256M", *paths]], files)
-            if not (first_line := lines.readline()):
-                raise OSError(f"find has listed nothing in {self._roots}")
-            yield first_line
-            yield from lines
+        directories = _read_output([*top_levels, *pruning, "-type", "d", "-printf", r"%d%p\0"]).split(b"\0")
+        subtrees = [os.fsdecode(each[1:]) for each in directories if each[:1] == b"%d" % _SPLIT_DEPTH]
+        parts = filter(None, (subtrees[index::_CONCURRENCY] for index in range(_CONCURRENCY)))
+        commands = [[*top_levels, *listing], *(["find", *part, "-mindepth", "1", *listing] for part in parts)]
+        if not (lines := _read_output(["sort", "-S", "256M"], _map_concurrently(_read_output, commands))):
+            raise OSError(f"find has listed nothing in {self._roots}")
+        return BytesIO(lines)
 
 
-def _run_programs(commands: list[list[str]], files: ExitStack) -> list[BinaryIO]:
-    """Run commands concurrently, and return their outputs, which files closes."""
-    outputs: list[BinaryIO] = [files.enter_context(tempfile.TemporaryFile()) for _ in commands]  # noqa: SIM115
-    environment = {"PATH": os.defpath, "LC_ALL": "C"}
-    processes = [
-        subprocess.Popen(command, env=environment, stdout=output, stderr=subprocess.DEVNULL)
-        for command, output in zip(commands, outputs, strict=True)
-    ]
+def _map_concurrently(function: Callable[[Any], bytes], values: Iterable[Any]) -> bytes:
+    data = bytearray()
+    with ThreadPoolExecutor(_CONCURRENCY) as executor:
+        for result in executor.map(function, values):
+            data += result
+            report_progress()
+    return bytes(data)
+
+
+def _read_output(command: list[str], data: bytes = b"") -> bytes:
     # find exits with 1 after a directory that this user, and so a command, cannot read.
-    if statuses := {process.wait() for process in processes} - {0, 1}:
-        raise OSError(f"{commands[0][0]} exited with status {statuses.pop()}")
-    for output in outputs:
-        output.seek(0)
-    return outputs
+    if (process := run_program(command, data)).returncode not in (0, 1):
+        raise OSError(f"{command[0]} exited with status {process.returncode}")
+    return process.stdout
 
 
 def _hash_content(path: bytes) -> bytes:
     try:
-        return b"%s\0%s\n" % (path, hash_entry(path, os.lstat(path), False, lambda: None).hex().encode())
+        return b"%s\0%s\n" % (path, hash_entry(path, os.lstat(path)).hex().encode())
     except (FileNotFoundError, PermissionError):
         return path + b"\n"

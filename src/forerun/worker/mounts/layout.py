@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +26,7 @@ class HostMount(NamedTuple):
     destination: str
 
 
-class _View(NamedTuple):
+class SandboxView(NamedTuple):
     """The files of a sandbox."""
 
     image_root: str | None
@@ -41,24 +42,51 @@ class _View(NamedTuple):
         return path if is_inside(path, "/etc", *SYSTEM_DIRECTORIES) else None
 
     def resolve_path(self, path: str) -> str:
-        return resolve_links(path, lambda each: (host_path := self.find_host_path(each)) and read_link(host_path))
+        try:
+            return resolve_links(path, lambda each: (host_path := self.find_host_path(each)) and read_link(host_path))
+        except ValueError as error:
+            raise _build_error(path, str(error)) from error
+
+    def check_path(self, path: str, subject: str) -> None:
+        """Raise ExecutionError if the host has a file at path that a command would not find there. Blocks."""
+        if not os.path.exists(path):
+            return
+        if is_inside(target := os.path.realpath(path), "/dev/shm"):
+            raise ExecutionError(
+                ErrorKind.PERMANENT, f"{subject} {path!r} leads to {target!r}, which cannot be mounted"
+            )
+        shown_path = self.find_host_path(destination := self.resolve_path(path))
+        if shown_path == target or is_reserved_mount(target):
+            return
+        is_in_image = self.image_root and shown_path and is_inside(shown_path, self.image_root)
+        if shown_path and is_in_image and _has_content(shown_path):
+            return  # Such as the interpreter of a virtual environment.
+        needed_path = destination if os.path.realpath(destination) == target else path
+        raise ExecutionError(
+            ErrorKind.PERMANENT,
+            f"{subject} {path!r} is {target!r} on the host, which the command would not see; "
+            f"add {needed_path!r}, or the directory of its installation, to `mounts`",
+        )
 
 
-def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostMount]:
-    """Return the task's mounts that the sandbox does not show anyway, outer ones first. Blocks."""
-    if not (sources := {path: _find_source(path) for path in sorted(map(normalize_mount, request.settings.mounts))}):
-        return []
-    view = _View(image_root, ())
+def build_view(mounts: Iterable[str], image_root: str | None) -> SandboxView:
+    """Its mounts are those that the sandbox does not show anyway, outer ones first. Blocks."""
+    sources = {path: _find_source(path) for path in sorted(map(normalize_mount, mounts))}
+    view = SandboxView(image_root, ())
     for mount in sorted(_resolve_destinations(sources, image_root), key=lambda mount: mount.destination):
         # The sandbox's /etc has only some of the host's files.
         if view.find_host_path(mount.destination) != mount.source or is_inside(mount.destination, "/etc"):
-            view = _View(image_root, (*view.mounts, mount))
+            view = SandboxView(image_root, (*view.mounts, mount))
+    return view
+
+
+def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostMount]:
+    """Return the mounts of build_view, once each of their links and permissions is checked. Blocks."""
+    view = build_view(request.settings.mounts, image_root)
     for path, links in request.mount_links.items():
-        if view not in links.checked_views:
-            for link in links.paths:
-                _check_permissions(normalize_mount(path), link)
-                _check_link(normalize_mount(path), link, view)
-            links.checked_views.add(view)
+        for suffix in () if view in links.checked_views else links.paths:
+            _check_entry(normalize_mount(path), suffix, view)
+        links.checked_views.add(view)
     return list(view.mounts)
 
 
@@ -102,10 +130,7 @@ def _resolve_destinations(sources: dict[str, str], image_root: str | None) -> li
         previous_mounts = mounts.copy()
         for path, source in sources.items():
             mounts.pop(path, None)
-            try:
-                mounts[path] = HostMount(source, _View(image_root, tuple(mounts.values())).resolve_path(path))
-            except ValueError as error:
-                raise _build_error(path, str(error)) from error
+            mounts[path] = HostMount(source, SandboxView(image_root, tuple(mounts.values())).resolve_path(path))
             if is_reserved_mount(mounts[path].destination):
                 raise _build_error(path, f"in the sandbox, it leads to {mounts[path].destination!r}")
         if mounts == previous_mounts:
@@ -113,41 +138,19 @@ def _resolve_destinations(sources: dict[str, str], image_root: str | None) -> li
     return list(mounts.values())
 
 
-def _check_permissions(mount: str, suffix: str) -> None:
+def _check_entry(mount: str, suffix: str, view: SandboxView) -> None:
     if os.path.exists(path := mount + suffix) and (mode := get_denied_access(os.stat(path))) and os.access(path, mode):
         raise _build_error(
             mount,
             f"the permissions of {path!r} admit this worker only as root, and commands have no such privilege; "
             "run `chmod o+rX` on it, mount a path without it, or run the workers as a user who has access",
         )
+    if os.path.islink(path):
+        view.check_path(path, f"cannot mount {mount!r}: its symbolic link")
 
 
-def _check_link(mount: str, suffix: str, view: _View) -> None:
-    if not (os.path.islink(link := mount + suffix) and os.path.exists(link)):
-        return
-    if is_inside(target := os.path.realpath(link), "/dev/shm"):
-        raise _build_error(mount, f"its symbolic link {link!r} leads to {target!r}, which cannot be mounted")
-    if is_reserved_mount(target):
-        return
-    try:
-        shown_path = view.find_host_path(destination := view.resolve_path(link))
-    except ValueError as error:
-        raise _build_error(mount, str(error)) from error
-    if shown_path == target:
-        return
-    is_in_image = view.image_root and shown_path and is_inside(shown_path, view.image_root)
-    if (
-        shown_path
-        and is_in_image
-        and (os.listdir(shown_path) if os.path.isdir(shown_path) else os.path.exists(shown_path))
-    ):
-        return  # Such as the interpreter of a virtual environment.
-    needed_path = destination if os.path.realpath(destination) == target else link
-    raise _build_error(
-        mount,
-        f"its symbolic link {link!r} leads to {target!r}, which the command would not see; "
-        f"add {needed_path!r} to `mounts`",
-    )
+def _has_content(path: str) -> bool:
+    return bool(os.listdir(path)) if os.path.isdir(path) else os.path.exists(path)
 
 
 def _build_error(path: str, reason: str) -> ExecutionError:

@@ -1,19 +1,22 @@
 """Detects the changes of one mount, scanning it only if inotify cannot rule them out."""
 
 import logging
+import operator
 import os
-from collections.abc import Callable, Iterator
+import time
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
-from typing import NamedTuple
 
-from forerun.tools.names import ABSENT, STAMP, VERSION_BYTES
-from forerun.worker.listings import save_listing
+from msgspec.structs import replace
+
+from forerun.messages.fingerprints import EMPTY_FINGERPRINT
+from forerun.tools.names import VERSION_BYTES
+from forerun.worker.mounts.calls import BlockingCalls
 from forerun.worker.mounts.layout import is_reserved_mount
-from forerun.worker.mounts.snapshot import MountSnapshot, SnapshotBuilder
-from forerun.worker.mounts.tree import Directory, FileGroup, is_ignored_name, walk_mount
+from forerun.worker.mounts.snapshot import MountSnapshot, build_snapshot
+from forerun.worker.mounts.tree import is_ignored_name, walk_mount
 from forerun.worker.mounts.watcher import CHANGES, OPENS, Watcher, WatchSet
 
 logger = logging.getLogger(__name__)
@@ -25,175 +28,125 @@ LOCAL_FILESYSTEMS = frozenset(
 # Reproducible images give different files equal inodes and timestamps, so a digest lasts only until an event.
 IMAGE_FILESYSTEMS = frozenset(("squashfs", "erofs", "iso9660"))
 
-_Walk = Callable[[Callable[[bytes, bool], None]], Iterator[Directory | FileGroup]]
-
-
-class MountState(NamedTuple):
-    snapshot: MountSnapshot = MountSnapshot(ABSENT)
-    generation: int = 0  # Grows when files are written.
-    error: str = ""
-    stamp: bytes = (
-        b""  # What a reused result needs to be equal besides the fingerprint. Starts with a listing's digest.
-    )
-
-    @property
-    def fingerprint(self) -> bytes:
-        return self.snapshot.fingerprint
-
-
-class _StatDigests(NamedTuple):
-    writes: bytes = b""  # Of the files' paths, inodes, sizes and mtimes.
-    ctimes: bytes = b""  # Of the modes and ctimes, also of directories.
-    links: bytes = b""  # Of the link counts, ignored names and dangling links, whose changes are no writes.
-
-    def shows_write(self, earlier: "_StatDigests") -> bool:
-        return self.writes != earlier.writes or (self.ctimes != earlier.ctimes and self.links == earlier.links)
-
 
 class MountScanner:
-    """Scans the mount at path, apart from private_paths. Methods block, and one thread at a time may call them.
+    """Scans the mount at path, apart from private_paths.
 
     large_file_watcher has a queue of its own, which other events cannot overflow.
     """
 
     def __init__(
-        self, path: str, private_paths: list[Path], digests_path: Path, watcher: Watcher, large_file_watcher: Watcher
+        self, path: str, private_paths: list[Path], watcher: Watcher, large_file_watcher: Watcher, calls: BlockingCalls
     ) -> None:
-        self.progress_count = 0  # Grows while a scan is not hanging.
-        self.large_file_watcher = large_file_watcher
+        self.read_at = time.monotonic()
         self.large_file_watches = WatchSet(OPENS)
+        self._calls = calls
         self._path = path
         self._private_paths = private_paths
-        self._builder = SnapshotBuilder(digests_path, self._record_progress)
         self._watcher = watcher
+        self._large_file_watcher = large_file_watcher
         self._watch_set = WatchSet()
         self._checked_position = 0  # In _watcher.
-        self._state = MountState()
+        self._snapshot = self._last_answer = MountSnapshot()
         self._identity: list[int] = []
-        self._stat_digests = _StatDigests()  # For which _state is valid.
+        self._digests = [b""] * 3  # Of the writes, ctimes and links for which _snapshot is valid.
         self._needs_scan = self._needs_rehash = False
 
-    @property
-    def is_watched(self) -> bool:
-        return bool(self._watch_set.paths)
-
     def request_scan(self, needs_rehash: bool = False) -> None:
-        """Make read_state scan, and with needs_rehash read every file. Any thread may call this; it does not block."""
+        """Make read_snapshot scan, and with needs_rehash read every file. The links' targets are checked again too."""
         self._needs_rehash |= needs_rehash
         self._needs_scan = True
+        self._snapshot.links.checked_views.clear()
 
-    def read_state(self) -> MountState:
-        """Return a state that reflects every change made before this call."""
+    async def read_snapshot(self, max_age_s: float = 0) -> MountSnapshot:
+        """It reflects every change before this call; without watches, every change that is older than max_age_s."""
+        if self._watch_set.paths or not self._last_answer.fingerprint or time.monotonic() >= self.read_at + max_age_s:
+            try:
+                self._last_answer = await self._calls.run_call(self._update_snapshot)
+            except TimeoutError as error:
+                self._last_answer = MountSnapshot(error=str(error))
+            self.read_at = time.monotonic()
+        return self._last_answer
+
+    def close(self) -> None:
+        self._watcher.remove_watches(self._watch_set)
+        self._large_file_watcher.remove_watches(self.large_file_watches)
+
+    def _update_snapshot(self) -> MountSnapshot:
         try:
-            link, target = (
-                os.lstat(self._path),
-                os.stat(self._path),
-            )  # The path may have come to name another directory.
-            identity = [target.st_dev, target.st_ino, link.st_ino]
+            target = os.stat(self._path)  # The path may have come to name another directory.
+            identity = [target.st_dev, target.st_ino, os.lstat(self._path).st_ino]
             is_unchanged = self._watcher.is_unchanged(self._watch_set) and identity == self._identity
             if self._needs_scan or not (is_unchanged and self._are_opened_files_unchanged()):
                 self._identity, self._needs_scan = identity, False
                 self._scan_mount(is_unchanged)
         except OSError as error:
             self.close()
-            self._stat_digests = _StatDigests()
-            if str(error) != self._state.error:
+            if str(error) != self._snapshot.error:
                 logger.warning("cannot read mount %s: %s", self._path, error)
-            self._state = MountState(generation=self._state.generation + 1, error=str(error))
+            self._snapshot = MountSnapshot(generation=self._snapshot.generation + 1, error=str(error))
         git_times = b""
-        for path in self._state.snapshot.git_paths:  # They have no watches.
+        for path in self._snapshot.git_paths:  # They have no watches.
             with suppress(OSError):
                 git_times += b"%s\0%d\0" % (path, os.stat(path).st_mtime_ns)
-        return self._state._replace(
-            stamp=self._state.stamp + (git_times and sha256(git_times).digest()[:VERSION_BYTES])
-        )
-
-    def close(self) -> None:
-        self._watcher.remove_watches(self._watch_set)
-        self.large_file_watcher.remove_watches(self.large_file_watches)
-
-    def _record_progress(self, *_: object) -> None:
-        self.progress_count += 1
+        git_digest = git_times and sha256(git_times).digest()[:VERSION_BYTES]
+        return replace(self._snapshot, stamp=self._snapshot.stamp + git_digest)
 
     def _are_opened_files_unchanged(self) -> bool:
         """A directory's watch misses a write through a hard link elsewhere. That matters once the file is opened."""
         position, self._checked_position = self._checked_position, self._watcher.read_events()
-        if (paths := self._watcher.list_opened_files(self._watch_set, position)) is None:
-            return False
-        paths = [path for path in paths if not (path.endswith(b".pyc") or is_ignored_name(os.path.basename(path)))]
-        try:
-            return all(self._state.snapshot.has_version(path, os.lstat(path)) for path in paths)
-        except OSError:
-            return False
+        return (paths := self._watcher.list_opened_files(self._watch_set, position)) is not None and all(
+            path.endswith(b".pyc") or is_ignored_name(os.path.basename(path)) or self._snapshot.has_version(path)
+            for path in paths
+        )
 
     def _scan_mount(self, has_no_events: bool) -> None:
-        root = Path(os.path.realpath(self._path))
+        root, previous = Path(os.path.realpath(self._path)), self._snapshot
         private_paths = [Path(os.path.realpath(path)) for path in self._private_paths]
         if is_reserved_mount(root) or any(map(root.is_relative_to, [Path("/sys"), *private_paths])):
-            self._state = MountState(MountSnapshot())  # These never stop changing, and hold no tools.
+            self._snapshot = MountSnapshot(EMPTY_FINGERPRINT)  # These never stop changing, and hold no tools.
             return
         walk = partial(walk_mount, bytes(root), set(map(bytes, private_paths)))
         filesystems = _list_filesystems(root)
-        types = set(filesystems.values())
+        types, image_id = set(filesystems.values()), b""
+        if types & IMAGE_FILESYSTEMS:
+            image_id = (has_no_events and previous.image_id) or os.urandom(8)
         events, self._watch_set = self._watch_set, WatchSet(CHANGES | OPENS)
+        self._watch_set.is_complete = types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS
+        hashers = sha256(repr(self._identity).encode()), sha256(), sha256(image_id)
+        mounted_files = {bytes(path) for path in filesystems if path.is_file()}  # No directory gets their events.
         try:
-            stat_digests = self._hash_stat_data(bytes(root), walk, types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS)
+            for path in mounted_files:
+                self._watcher.add_watch(self._watch_set, path)
+            for batch in walk(partial(self._watcher.add_watch, self._watch_set)):
+                hashers[0].update(batch.encode_writes())
+                hashers[1].update(batch.encode_ctimes())
+                hashers[2].update(batch.encode_links())
         finally:
             self._watcher.remove_watches(events)
         self._checked_position = self._watch_set.gap_position
-        if events.is_complete and not self._watch_set.is_complete:
-            logger.warning("no inotify watches are left for mount %s, so it is scanned after executions", root)
-        snapshot, generation, _, stamp = self._state
-        is_rehash, self._needs_rehash = self._needs_rehash, False
-        is_trusted = snapshot.is_cacheable or (bool(snapshot.image_id) and has_no_events)
-        if is_rehash or stat_digests != self._stat_digests or not is_trusted:
-            has_image = not types.isdisjoint(IMAGE_FILESYSTEMS)
-            walk_silently = partial(walk, self._record_progress)
-            snapshot, listing = self._builder.build_snapshot(bytes(root), walk_silently, has_image, is_rehash)
-            stamp = save_listing(STAMP + self._path, listing)[:VERSION_BYTES]
-        # The opens of a file that is a mount point do not reach the watch of its directory.
-        mounted_files = [bytes(path) for path in filesystems if snapshot.large_files and path.is_file()]
-        self._watch_large_files(
-            {snapshot.root + each.rpartition(b"/")[0] for each in snapshot.large_files}.union(mounted_files)
-        )
-        if snapshot.fingerprint != self._state.fingerprint:
+        snapshot, is_rehash, self._needs_rehash = previous, self._needs_rehash, False
+        digests = [hasher.digest() for hasher in hashers]
+        has_writes, has_ctimes, has_links = map(operator.ne, digests, self._digests)
+        if is_rehash or digests != self._digests or not previous.is_cacheable:
+            snapshot = build_snapshot(self._path, bytes(root), walk, image_id, is_rehash)
+        if snapshot.fingerprint != previous.fingerprint:
             logger.info("mount %s has fingerprint %s", self._path, snapshot.fingerprint.hex())
+        parents = {snapshot.root + each.rpartition(b"/")[0] for each in snapshot.large_files}
+        self._watch_large_files(parents and parents | mounted_files)
         # A new mtime is no write if the fingerprint covers every file's content and no event shows one.
         is_only_touched = events.has_changes and not snapshot.large_files
-        generation += events.has_writes or (stat_digests.shows_write(self._stat_digests) and not is_only_touched)
-        self._stat_digests, self._state = stat_digests, MountState(snapshot, generation, "", stamp)
-
-    def _hash_stat_data(self, root: bytes, walk: _Walk, is_local: bool) -> _StatDigests:
-        """Also add the watches."""
-        write_hasher, ctime_hasher, link_hasher = sha256(repr(self._identity).encode()), sha256(), sha256()
-
-        def visit_path(path: bytes, needs_watch: bool) -> None:
-            self.progress_count += 1
-            if is_local and needs_watch:
-                self._watcher.add_watch(self._watch_set, path)
-
-        for group in walk(visit_path):
-            if isinstance(group, Directory):
-                ctime_hasher.update(b"%s\0%d\0" % (group.path, group.status.st_ctime_ns))
-                link_hasher.update(b"".join(group.ignored_names))
-            else:
-                writes, ctimes = group.encode_stat_data()
-                write_hasher.update(writes)
-                ctime_hasher.update(ctimes)
-                link_hasher.update(b"%d\0" % sum(status.st_nlink for _, status in group.files))
-                link_hasher.update(group.encode_dangling_links(root))
-        return _StatDigests(write_hasher.digest(), ctime_hasher.digest(), link_hasher.digest())
+        is_written = events.has_writes or ((has_writes or (has_ctimes and not has_links)) and not is_only_touched)
+        self._digests, self._snapshot = digests, replace(snapshot, generation=previous.generation + is_written)
 
     def _watch_large_files(self, paths: set[bytes]) -> None:
         """Equal watches are kept, because new ones know nothing of the earlier opens."""
         watches, previous = WatchSet(OPENS), self.large_file_watches
         for path in sorted(paths):
-            self.large_file_watcher.add_watch(watches, path)
+            self._large_file_watcher.add_watch(watches, path)
         if (watches.paths, watches.is_complete) != (previous.paths, previous.is_complete):
-            if not watches.is_complete:
-                logger.warning("no inotify watches are left for mount %s, so all its files are hashed", self._path)
             self.large_file_watches, watches = watches, previous
-        self.large_file_watcher.remove_watches(watches)
+        self._large_file_watcher.remove_watches(watches)
 
 
 def _list_filesystems(root: Path) -> dict[Path, str]:

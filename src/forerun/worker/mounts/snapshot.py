@@ -1,6 +1,5 @@
 """Computes the fingerprint of one mount, reading only the files whose stat data has changed. Everything blocks."""
 
-import logging
 import os
 import stat
 from array import array
@@ -8,121 +7,126 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
 from hashlib import sha256
-from pathlib import Path
+from itertools import takewhile
+from zlib import crc32
 
-from forerun.errors import InvalidInputError
+from msgspec import Struct, field
+
 from forerun.formats import StoredFormat
+from forerun.host_cache import update_cached_value
 from forerun.images.paths import read_link
-from forerun.messages.fingerprints import EMPTY_FINGERPRINT
-from forerun.outputs import DIGEST_BYTES
-from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
+from forerun.tools.names import ABSENT, STAMP, VERSION_BYTES
+from forerun.worker.command.files import get_version, is_recently_changed
+from forerun.worker.listings import save_listing
 from forerun.worker.mounts.content import HashBudget, hash_entry
 from forerun.worker.mounts.layout import get_denied_access
-from forerun.worker.mounts.tree import Directory, FileGroup
-
-logger = logging.getLogger(__name__)
+from forerun.worker.mounts.tree import FileBatch, read_status
+from forerun.worker.request import MountLinks
 
 # A commit or a tag changes one of these, and so what `git describe` prints.
 _GIT_ENTRIES = (b"HEAD", b"logs/HEAD", b"packed-refs", b"refs/heads", b"refs/tags")
-_DIGESTS_FORMAT = StoredFormat("mount-digests", 2, dict[bytes, bytes])
+_CACHE_FILE_COUNT = 1024  # A collision only causes another hash.
 
 
-@dataclass(eq=False)
-class MountSnapshot:
-    """What one scan found in a mount. The defaults describe one without files."""
+class MountSnapshot(Struct, eq=False):
+    """What one scan found in a mount."""
 
-    fingerprint: bytes = EMPTY_FINGERPRINT
+    fingerprint: bytes = ABSENT
     root: bytes = b""
     image_id: bytes = b""  # Random, on a filesystem whose stat data does not identify content.
-    is_cacheable: bool = True  # Whether equal stat data will imply equal content.
+    stamp: bytes = b""  # What reuse compares besides the fingerprint. Starts with a listing's digest.
+    generation: int = 0  # Grows when files are written.
+    error: str = ""
+    is_cacheable: bool = False  # Whether equal stat data will imply equal content.
     versions: Sequence[int] = ()  # Sorted hashes of each file's path and get_version.
-    git_paths: list[bytes] = field(default_factory=list)
-    large_files: dict[bytes, float] = field(default_factory=dict)  # The ctime by path below root, the latest first.
-    links: list[str] = field(default_factory=list)  # As in MountLinks.
+    git_paths: list[bytes] = []
+    large_files: dict[bytes, float] = {}  # The ctime by path below root, the latest first.
+    links: MountLinks = field(default_factory=lambda: MountLinks([]))
 
-    def has_version(self, path: bytes, status: os.stat_result) -> bool:
+    def has_version(self, path: bytes) -> bool:
         """Return whether the file at the absolute path is as the scan found it."""
-        index = bisect_left(self.versions, version := hash((path, get_version(status))))
-        return index < len(self.versions) and self.versions[index] == version
+        with suppress(OSError, IndexError):
+            version = hash((path, get_version(read_status(path))))
+            return self.versions[bisect_left(self.versions, version)] == version
+        return False
 
+    def select_large_files(self, paths: list[bytes] | None, min_ctime: float) -> list[bytes]:
+        """Return the large files among paths, by path below root. None stands for all files.
 
-class SnapshotBuilder:
-    """Saves the digest of each group of files at digests_path, by the digest of its stat data."""
-
-    def __init__(self, digests_path: Path, on_progress: Callable[[], None]) -> None:
-        self._digests_path = digests_path
-        self._on_progress = on_progress
-
-    def build_snapshot(
-        self, root: bytes, walk: Callable[[], Iterator[Directory | FileGroup]], has_image: bool, is_rehash: bool
-    ) -> tuple[MountSnapshot, bytes]:
-        """Also return a listing of what commands can see, but may differ between equal copies.
-
-        With is_rehash, the files are read from the disk again.
+        Those changed since min_ctime are added to any others, or else an update of two files could be pinned for one
+        of them after the job has finished with the other.
         """
-        budget = HashBudget(file for each in walk() if isinstance(each, FileGroup) for file in each.files)
-        snapshot = MountSnapshot(b"", root, os.urandom(8) if has_image else b"", not has_image)
-        saved_digests = {} if has_image or is_rehash else self._load_digests()
-        hasher, listing, versions, digests = sha256(), bytearray(), array("q"), {}
-        directories: defaultdict[bytes, list[tuple[int, bytes]]] = defaultdict(list)  # By parent.
-        for group in walk():
-            if isinstance(group, Directory):
-                if get_denied_access(group.status):
-                    snapshot.links.append(os.fsdecode(group.path.removeprefix(root)))
-                if not group.has_python_source:  # A new __pycache__ would change its mtime.
-                    directories[os.path.dirname(group.path)].append((group.status.st_mtime_ns, group.path))
-                if b".git" in group.ignored_names:
-                    snapshot.git_paths += [group.path + b"/.git/" + name for name in _GIT_ENTRIES]
-                continue
-            large_flags = [budget.is_large(path, status) for path, status in group.files]
-            for (path, status), is_large in zip(group.files, large_flags, strict=True):
-                versions.append(hash((root + path, get_version(status))))
-                listing += b"%s\0%d %d %d\n" % (root + path, status.st_mode, status.st_size, status.st_mtime_ns)
-                if get_denied_access(status) or (stat.S_ISLNK(status.st_mode) and _may_leave_mount(root + path)):
-                    snapshot.links.append(os.fsdecode(path))
-                if is_large:
-                    snapshot.large_files[path] = status.st_ctime
-                elif is_rehash:
-                    drop_cached_pages(root + path)
-            listing += group.encode_dangling_links(root)
-            key = sha256(b"".join(group.encode_stat_data()) + bytes(large_flags)).digest()
-            is_cacheable = not any(is_recently_changed(status.st_ctime_ns) for _, status in group.files)
-            hasher.update(digest := saved_digests.get(key) or self._hash_group(root, group, large_flags))
-            snapshot.is_cacheable &= is_cacheable
-            if is_cacheable:
-                digests[key] = digest
-        if is_rehash or digests != saved_digests:
-            self._save_digests(digests)
-        for siblings in directories.values():  # Their order by age is what `ls -td` shows.
-            listing += b"".join(b"%s/\0%d\n" % (path, rank) for rank, (_, path) in enumerate(sorted(siblings)))
-        snapshot.fingerprint, snapshot.versions = hasher.digest(), array("q", sorted(versions))
-        snapshot.large_files = dict(sorted(snapshot.large_files.items(), key=lambda item: -item[1]))
-        return snapshot, bytes(listing + (snapshot.image_id if snapshot.large_files else b""))
-
-    def _hash_group(self, root: bytes, group: FileGroup, large_flags: list[bool]) -> bytes:
-        hasher = sha256()
-        for (path, status), is_large in zip(group.files, large_flags, strict=True):
-            hasher.update(path + b"\0" + hash_entry(root + path, status, is_large, self._on_progress))
-        return hasher.digest()
-
-    def _load_digests(self) -> dict[bytes, bytes]:
-        with suppress(OSError, InvalidInputError):
-            data = self._digests_path.read_bytes()
-            if sha256(data[DIGEST_BYTES:]).digest() == data[:DIGEST_BYTES]:
-                return _DIGESTS_FORMAT.decode(data[DIGEST_BYTES:])
-        return {}
-
-    def _save_digests(self, digests: dict[bytes, bytes]) -> None:
-        data = _DIGESTS_FORMAT.encode(digests)
-        try:
-            self._digests_path.parent.mkdir(exist_ok=True)
-            self._digests_path.write_bytes(sha256(data).digest() + data)
-        except OSError as error:
-            logger.warning("cannot save the digests of a mount: %s", error)
+        if not (suffixes := {path.removeprefix(self.root) for path in paths or ()} & self.large_files.keys()):
+            return list(self.large_files) if paths is None else []
+        return sorted(suffixes.union(takewhile(lambda each: self.large_files[each] >= min_ctime, self.large_files)))
 
 
-def _may_leave_mount(link: bytes) -> bool:
-    target = read_link(os.fsdecode(link)) or ""
-    return target.startswith("/") or ".." in target
+class _SavedScan(Struct):
+    digests: dict[bytes, bytes] = {}  # Of each batch of files, by the digest of its stat data.
+    # By path: the mtime, the ignored names, and the mtime without the changes that came with those names.
+    directories: dict[bytes, tuple[int, list[bytes], int]] = {}
+
+
+_SCAN_FORMAT = StoredFormat("mount-scan", 1, _SavedScan)
+
+
+def build_snapshot(
+    name: str, root: bytes, walk: Callable[[], Iterator[FileBatch]], image_id: bytes, is_rehash: bool
+) -> MountSnapshot:
+    """The workers of a host share what they have hashed. With is_rehash, the files are read from the disk again."""
+    budget = HashBudget(file for batch in walk() for file in batch.files)
+    snapshot = MountSnapshot(root=root, image_id=image_id, is_cacheable=True)
+    hasher, versions = sha256(), array("q")
+    listing = bytearray()  # What commands can see, but may differ between equal copies.
+
+    def update_scan(saved: _SavedScan | None) -> _SavedScan:
+        saved, scan = saved or _SavedScan(), _SavedScan()
+        for batch in walk():
+            if batch.directory:
+                path, status, names = batch.directory
+                if get_denied_access(status):
+                    snapshot.links.paths.append(os.fsdecode(path.removeprefix(root)))
+                snapshot.git_paths += [path + b"/.git/" + each for each in _GIT_ENTRIES if b".git" in names]
+                mtime_ns, saved_names, age_ns = saved.directories.get(path, (None, names, 0))
+                is_kept = mtime_ns == status.st_mtime_ns or saved_names != names  # As after a new __pycache__.
+                scan.directories[path] = status.st_mtime_ns, names, age_ns if is_kept else status.st_mtime_ns
+            if batch.files:
+                hasher.update(add_files(batch, {} if is_rehash else saved.digests, scan.digests))
+        directories = defaultdict(list)  # By parent. Their order by age is what `ls -td` shows.
+        for path, (_, _, age_ns) in scan.directories.items():
+            directories[os.path.dirname(path)].append((age_ns, path))
+        for siblings in directories.values():
+            listing.extend(b"".join(b"%s/\0%d\n" % (path, rank) for rank, (_, path) in enumerate(sorted(siblings))))
+        return saved if scan == saved else scan
+
+    def add_files(batch: FileBatch, saved_digests: dict[bytes, bytes], digests: dict[bytes, bytes]) -> bytes:
+        files = [(path, status, budget.is_large(path, status)) for path, status in batch.files]
+        for path, status, is_large in files:
+            versions.append(hash((root + path, get_version(status))))
+            listing.extend(b"%s\0%d %d %d\n" % (root + path, status.st_mode, status.st_size, status.st_mtime_ns))
+            target = (stat.S_ISLNK(status.st_mode) and read_link(os.fsdecode(root + path))) or ""
+            if get_denied_access(status) or target.startswith("/") or ".." in target:
+                snapshot.links.paths.append(os.fsdecode(path))
+            if is_large:
+                snapshot.large_files[path] = status.st_ctime
+        listing.extend(batch.encode_dangling_links())
+        key = sha256(batch.encode_writes() + batch.encode_ctimes() + image_id)
+        key.update(bytes(is_large for _, _, is_large in files))
+        entries = (path + b"\0" + hash_entry(root + path, status, large, is_rehash) for path, status, large in files)
+        digest = saved_digests.get(key.digest()) or sha256(b"".join(entries)).digest()
+        if any(is_recently_changed(status.st_ctime_ns) for _, status in batch.files):
+            snapshot.is_cacheable = False
+        else:
+            digests[key.digest()] = digest
+        return digest
+
+    update_cached_value(
+        f"mount-{crc32(b'%s%d' % (root, os.stat(root).st_ino)) % _CACHE_FILE_COUNT}", _SCAN_FORMAT, update_scan
+    )
+    snapshot.fingerprint, snapshot.versions = hasher.digest(), array("q", sorted(versions))
+    snapshot.large_files = dict(sorted(snapshot.large_files.items(), key=lambda item: -item[1]))
+    snapshot.stamp = save_listing(STAMP + name, bytes(listing + (image_id if snapshot.large_files else b"")))[
+        :VERSION_BYTES
+    ]
+    return snapshot

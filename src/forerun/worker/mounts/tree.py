@@ -5,10 +5,12 @@ import os
 import re
 import stat
 from collections import deque
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.concurrency import split_batches
+from forerun.worker.mounts.calls import report_progress
 
 # A directory with this entry is the cache of a worker, perhaps of another worker or cluster.
 CACHE_MARKER = ".forerun-cache"
@@ -17,7 +19,7 @@ CACHE_MARKER = ".forerun-cache"
 # command opened here. Only a file that takes many reads can be overwritten unnoticed while it is open.
 MIN_REVALIDATED_BYTES = 1 << 20
 
-_MAX_GROUP_FILES = 64
+_MAX_BATCH_FILES = 64  # Part of the definition of the fingerprints that the sink has pinned.
 # These differ between equal installations, or come and go while a tool is merely used.
 _IGNORED_NAME_PATTERN = re.compile(
     rb"__pycache__|conda-meta|\.git|lost\+found|\.snapshots?|\.zfs|\.DS_Store"
@@ -32,28 +34,31 @@ _STATX_BYTES = 256
 _LIBC = ctypes.CDLL(None)
 
 
-class Directory(NamedTuple):
-    """No part of a fingerprint, because one that holds only ignored or excluded files may exist on one host alone."""
-
-    path: bytes  # Absolute.
-    status: os.stat_result
-    ignored_names: list[bytes]
-    has_python_source: bool
-
-
-class FileGroup(NamedTuple):
+class FileBatch(NamedTuple):
     """Some regular files and symbolic links of one directory."""
 
-    files: list[tuple[bytes, os.stat_result]]  # Each path is a suffix for the root: empty, or with a leading slash.
+    root: bytes
+    files: list[tuple[bytes, os.stat_result]]  # Each path is a suffix for root: empty, or with a leading slash.
+    # Or else the absolute path, the status and the ignored names of the directory. It is no part of a fingerprint,
+    # because one that holds only ignored or excluded files may exist on one host alone.
+    directory: tuple[bytes, os.stat_result, list[bytes]] | None = None
 
-    def encode_stat_data(self) -> tuple[bytes, bytes]:
-        """Return the paths, inodes, sizes and mtimes of the files, and their modes and ctimes."""
-        writes = (b"%s\0%d %d %d\0" % (path, each.st_ino, each.st_size, each.st_mtime_ns) for path, each in self.files)
-        return b"".join(writes), b"".join(b"%d %d\0" % (each.st_mode, each.st_ctime_ns) for _, each in self.files)
+    def encode_writes(self) -> bytes:
+        """Return the stat data that a write changes, but neither a new hard link nor a new __pycache__."""
+        return b"".join(b"%s\0%d %d %d\0" % (path, s.st_ino, s.st_size, s.st_mtime_ns) for path, s in self.files)
 
-    def encode_dangling_links(self, root: bytes) -> bytes:
+    def encode_ctimes(self) -> bytes:
+        statuses = [self.directory[1]] if self.directory else (status for _, status in self.files)
+        return b"".join(b"%d %d\0" % (s.st_mode, s.st_ctime_ns) for s in statuses)
+
+    def encode_links(self) -> bytes:
+        """Return what changes ctimes, or the stamp, without a write."""
+        link_count = sum(status.st_nlink for _, status in self.files)
+        return b"%d%s" % (link_count, b"".join(self.directory[2]) if self.directory else self.encode_dangling_links())
+
+    def encode_dangling_links(self) -> bytes:
         """Return a line of a listing for each. Its target may appear without any change of the mount."""
-        links = (root + path for path, status in self.files if stat.S_ISLNK(status.st_mode))
+        links = (self.root + path for path, status in self.files if stat.S_ISLNK(status.st_mode))
         return b"".join(b"%s\0dangling\n" % link for link in links if not os.path.exists(link))
 
 
@@ -62,59 +67,49 @@ def is_ignored_name(name: bytes) -> bool:
 
 
 def walk_mount(
-    root: bytes, excluded_paths: Collection[bytes], on_visit: Callable[[bytes, bool], None]
-) -> Iterator[Directory | FileGroup]:
+    root: bytes, excluded_paths: Collection[bytes], add_watch: Callable[[bytes], None] = lambda _: None
+) -> Iterator[FileBatch]:
     """Yield each directory at or below the resolved path root, breadth first, and then its files. Raises OSError.
 
-    on_visit gets each path before it is read, and whether it is a directory or root.
+    add_watch gets root and each directory before it is read.
     """
-    if not stat.S_ISDIR(os.stat(root).st_mode):
-        on_visit(root, True)
-        yield from _group_files(root, [b""])
-        return
-    marker = CACHE_MARKER.encode()
     pending = deque([b""])
     while pending:
-        directory = pending.popleft()
+        add_watch(root + (directory := pending.popleft()))
+        report_progress()
         try:
-            on_visit(root + directory, True)
-            status = os.stat(root + directory)
+            if not (stat.S_ISDIR((status := os.stat(root + directory)).st_mode) or directory):
+                yield _read_batch(root, [b""])
+                continue
             with os.scandir(root + directory) as iterator:
                 entries = {entry.name: entry.is_dir(follow_symlinks=False) for entry in iterator}
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             if not directory:
                 raise
             continue
-        paths, ignored_names = [], []
-        for name in () if marker in entries else sorted(entries):
+        if CACHE_MARKER.encode() in entries:
+            continue
+        paths, ignored_names = list[bytes](), []
+        for name in sorted(entries):
             path = directory + b"/" + name
             is_bytecode = name.endswith(b".pyc") and name[:-1] in entries  # Python 2 keeps it beside the source.
             is_ignored = is_bytecode or is_ignored_name(name) or path.endswith(_FONT_CACHE_SUFFIX)
             if is_ignored or root + path in excluded_paths:
                 ignored_names.append(name)
-            elif entries[name]:
-                pending.append(path)
             else:
-                paths.append(path)
-        if marker not in entries:
-            yield Directory(root + directory, status, ignored_names, any(name.endswith(b".py") for name in entries))
-        for group_paths in split_batches(paths, _MAX_GROUP_FILES):
-            for path in group_paths:
-                on_visit(root + path, False)
-            yield from _group_files(root, group_paths)
+                (pending if entries[name] else paths).append(path)
+        yield FileBatch(root, [], (root + directory, status, ignored_names))
+        yield from (_read_batch(root, batch_paths) for batch_paths in split_batches(paths, _MAX_BATCH_FILES))
 
 
-def _group_files(root: bytes, paths: list[bytes]) -> Iterator[FileGroup]:
+def _read_batch(root: bytes, paths: Sequence[bytes]) -> FileBatch:
     files = []
     for path in paths:
-        try:
-            status = read_status(root + path)
-        except (FileNotFoundError, NotADirectoryError, PermissionError):
-            continue
-        if stat.S_ISREG(status.st_mode) or stat.S_ISLNK(status.st_mode):
-            files.append((path, status))
-    if files:
-        yield FileGroup(files)
+        report_progress()
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            if stat.S_IFMT((status := read_status(root + path)).st_mode) in (stat.S_IFREG, stat.S_IFLNK):
+                files.append((path, status))
+    return FileBatch(root, files)
 
 
 def read_status(path: bytes) -> os.stat_result:

@@ -5,6 +5,7 @@ The kernel queues an inotify event before the system call that causes it returns
 
 import ctypes
 import errno
+import logging
 import os
 import select
 import struct
@@ -12,9 +13,12 @@ import threading
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cache
 from itertools import takewhile
 
 from forerun.worker.mounts.tree import is_ignored_name
+
+logger = logging.getLogger(__name__)
 
 MAX_WATCH_COUNT = 65_536  # Of one WatchSet.
 
@@ -36,7 +40,7 @@ class WatchSet:
 
     mask: int = CHANGES
     paths: dict[int, list[bytes]] = field(default_factory=dict)  # By watch descriptor.
-    is_complete: bool = True  # False once a watch was refused.
+    is_complete: bool = True  # False once a watch was refused. The caller may clear it to prevent any.
     has_changes: bool = False
     has_writes: bool = False  # Whether an event concerned more than timestamps, modes, links and ignored names.
     open_positions: dict[bytes, int] = field(default_factory=dict)  # Of each file's last open, in ascending order.
@@ -48,7 +52,7 @@ class Watcher:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._fd: int = _LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)  # If that fails, every watch is refused.
+        self.fd: int = _LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)  # If that fails, every watch is refused.
         self._mount_table = open("/proc/self/mountinfo", "rb", buffering=0)  # noqa: SIM115
         self._poller = select.poll()
         self._poller.register(self._mount_table, select.POLLPRI)
@@ -59,7 +63,7 @@ class Watcher:
         """Watch path and its entries. If that is refused, watch_set loses all of its watches. May hang."""
         if not watch_set.is_complete:
             return
-        descriptor = _LIBC.inotify_add_watch(self._fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD)
+        descriptor = _LIBC.inotify_add_watch(self.fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD)
         if descriptor >= 0:
             with self._lock:
                 self._watch_sets.setdefault(descriptor, set()).add(watch_set)
@@ -68,6 +72,7 @@ class Watcher:
         # The parent's watch covers a path that is deleted or unreadable.
         is_refused = descriptor < 0 and ctypes.get_errno() not in (errno.ENOENT, errno.EACCES)
         if is_refused or len(watch_set.paths) > MAX_WATCH_COUNT:
+            _report_exhaustion()
             watch_set.is_complete = False
             self.remove_watches(watch_set)
 
@@ -78,7 +83,7 @@ class Watcher:
                 self._watch_sets[descriptor].remove(watch_set)
                 if not self._watch_sets[descriptor]:
                     del self._watch_sets[descriptor]
-                    _LIBC.inotify_rm_watch(self._fd, descriptor)
+                    _LIBC.inotify_rm_watch(self.fd, descriptor)
 
     def read_events(self) -> int:
         """Bring the watch sets up to date, and return the position for list_opened_files."""
@@ -112,7 +117,7 @@ class Watcher:
     def close(self) -> None:
         with self._lock, suppress(OSError):
             self._mount_table.close()
-            fd, self._fd = self._fd, -1
+            fd, self.fd = self.fd, -1
             os.close(fd)
 
     def _record_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
@@ -126,7 +131,7 @@ class Watcher:
     def _read_queue(self) -> Iterator[tuple[int, int, bytes]]:
         for _ in range(_MAX_READ_COUNT):
             try:
-                data = os.read(self._fd, _READ_BYTES)
+                data = os.read(self.fd, _READ_BYTES)
             except BlockingIOError:
                 return
             except OSError:
@@ -137,3 +142,8 @@ class Watcher:
                 offset += _EVENT_HEADER.size + name_length
                 yield descriptor, mask, data[offset - name_length : offset].rstrip(b"\0")
         yield _OVERFLOW_DESCRIPTOR, 0, b""
+
+
+@cache
+def _report_exhaustion() -> None:
+    logger.warning("no inotify watches are left, so results wait for scans of their mounts and hashes of large files")
