@@ -39,7 +39,8 @@ counts like a restart.
 
 An operator found a fourth. With store-0 frozen, store-1 spends half of its time waiting for that store's status, and the check for a pause
 came before that wait. Frozen there, store-1 woke up with 22 s old reports of the schedulers, took itself for a continuous observer, and wrote
-"2 schedulers down" over the survivor's outage. The pause is now judged at the instant of the observation, in `monitoring/observer.py`.
+over the survivor's outage: 1 of 5 trials lost it. The pause is now judged at the instant of the observation, in `monitoring/observer.py`.
+The same trials showed the survivor as "down" for the second in which it was ready last, so a store's fault now counts only once it is seen twice.
 
 A scheduler forgets a lost worker after an hour or a restart. An incident therefore ends only when the worker is seen again, which
 is why a status lists the names of the responsive workers instead of their count.

@@ -60,6 +60,12 @@ def test_duration_is_scaled_by_the_size_of_the_group():
     assert 20 < estimate(cluster, job, "s0/align") <= 50
 
 
+def test_one_outlier_raises_the_size_of_its_group_at_most_threefold():
+    cluster, job = start_samples([40, *[1] * 8])
+    cluster.run_for(90)
+    assert 10 < estimate(cluster, job, "s0/align") <= 30
+
+
 def test_estimates_outlive_a_restart_of_every_scheduler():
     cluster, job = start_samples([1, 1, 1])
     wait_for_commit(cluster, job["s1/align"])

@@ -50,8 +50,7 @@ def assess_health(
     """schedulers are the statuses of those among scheduler_names that have answered in the last timeout_s."""
     faults = [] if has_majority(stores) else [Incident("outage", "", now)]
     # During an outage, the other stores only wait for the failed ones.
-    failed = [store for store in stores if faults and store.state in ("unreachable", "faulty")]
-    for store in failed or stores:
+    for store in [each for each in stores if not faults or each.state in ("unreachable", "faulty")]:
         if not store.is_serving:
             detail = "" if store.state == "unreachable" else f"{store.state}: {store.detail}"[:MAX_DETAIL_LENGTH]
             faults.append(Incident("store", store.name, now, detail=detail))

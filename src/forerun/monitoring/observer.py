@@ -22,7 +22,7 @@ class NodeObserver:
         self._scheduler_names = scheduler_names
         self._observed_at = -math.inf
         self._statuses: dict[str, tuple[float, SchedulerStatus]] = {}  # With the time of their arrival.
-        self._faulty_stores: set[str] = set()
+        self._store_faults: set[str] = set()  # The nodes of the latest ones. A fault counts once it is seen twice.
         self._seen_times: dict[str, float] = {}  # When each worker last responded, unless it has left by a drain.
 
     def record_status(self, status: SchedulerStatus, now: float) -> None:
@@ -53,12 +53,13 @@ class NodeObserver:
     def assess_health(self, stores: Sequence[StoreStatus], now: float) -> ClusterHealth | None:
         """Call this each STATUS_INTERVAL_S. Returns None if a pause of this store can explain a node's silence."""
         if now - self._observed_at > PAUSE_THRESHOLD_S:
-            self.observing_since, self._faulty_stores = now, set()
+            self.observing_since, self._store_faults = now, set()
         self._observed_at = now
-        confirmed, self._faulty_stores = self._faulty_stores, {each.name for each in stores if not each.is_serving}
         schedulers = self.list_schedulers(now)
-        is_incomplete = len(schedulers) < len(self._scheduler_names)
-        if self._faulty_stores - confirmed or (is_incomplete and now - self.observing_since < SCHEDULER_TIMEOUT_S):
-            return None
         health = assess_health(stores, self._scheduler_names, schedulers, now, SCHEDULER_TIMEOUT_S)
+        confirmed = self._store_faults
+        self._store_faults = {fault.node for fault in health.faults if fault.kind in ("outage", "store")}
+        is_incomplete = len(schedulers) < len(self._scheduler_names)
+        if self._store_faults - confirmed or (is_incomplete and now - self.observing_since < SCHEDULER_TIMEOUT_S):
+            return None
         return health._replace(faults=health.faults + self.list_forgotten_workers(now))

@@ -12,7 +12,7 @@ from forerun.partition.components import Components
 WorkerSizes = list[tuple[int, int]]  # The slots and the memory_mb of each worker.
 
 EXECUTIONS_PER_TASK = 2
-LAST_VERDICT_QUANTILE = 0.9
+LAST_VERDICT_QUANTILE = 0.75  # The longest latencies can be those that have spanned an outage.
 
 
 class Forecaster:

@@ -117,6 +117,8 @@ def test_stores_that_were_paused_repeatedly_leave_the_recording_to_the_other():
 def test_store_that_waits_for_dead_ones_is_no_fault():
     stores = [StoreStatus(name, "", "no quorum" if name == "c" else "unreachable") for name in "abc"]
     assert [fault.node for fault in assess_health(stores, [], [], 0).faults] == ["", "a", "b"]
+    electing = [StoreStatus(name, "", "no quorum") for name in "abc"]
+    assert [fault.kind for fault in assess_health(electing, [], [], 0).faults] == ["outage"]
 
 
 @pytest.mark.parametrize("end", [25, 29, 36, 47, 500])

@@ -43,6 +43,15 @@ def test_stores_that_are_paused_in_turn_leave_an_outage_and_no_scheduler_fault()
     ]
 
 
+def test_survivor_that_is_ready_last_after_an_outage_is_no_fault():
+    observer, nodes = NodeObserver([]), set()
+    for time, states in enumerate([("unreachable", "no quorum")] * 3 + [("ready", "no quorum"), ("ready", "ready")]):
+        stores = [StoreStatus(name, "", states[name == "survivor"]) for name in ("a", "b", "survivor")]
+        if health := observer.assess_health(stores, time):
+            nodes |= {fault.node for fault in health.faults}
+    assert nodes == {"", "a", "b"}
+
+
 def test_worker_stays_lost_across_restarts_until_it_returns_or_expires():
     observer = NodeObserver(["scheduler"])
     observer.record_status(create_status("abcd"), 1)

@@ -16,6 +16,7 @@ from forerun.errors import InvalidInputError
 from forerun.sink.records import JobRecord
 
 MAX_MATCHES = 20
+MAX_LISTED_JOBS = 10  # A sample's state in a job that has not succeeded is read from that job's graph.
 
 
 class TaskLookup(Struct):
@@ -48,7 +49,7 @@ class SampleInJob(Struct, frozen=True):
 class SampleSearch(Struct, frozen=True):
     query: str
     job_count: int  # The retained jobs with a group whose name equals the query.
-    jobs: list[SampleInJob]  # The newest MAX_MATCHES of them, the newest first.
+    jobs: list[SampleInJob]  # The newest MAX_LISTED_JOBS of them, the newest first.
     matching_groups: list[str]  # At most MAX_MATCHES other names that contain the query, from the newest jobs.
 
 
@@ -58,7 +59,7 @@ async def search_samples(
     """Search every retained job. open_index is not called for one that has succeeded."""
     found = await search_groups(monitor.sink, reversed(await monitor.sink.list_jobs()), query, MAX_MATCHES)
     jobs, samples = [each.job for each in found if each.has_exact_match], []
-    for job in jobs[:MAX_MATCHES]:
+    for job in jobs[:MAX_LISTED_JOBS]:
         with suppress(InvalidInputError):  # The job was deleted after it was listed.
             state: GroupState = "released"
             if job.state != "succeeded":
