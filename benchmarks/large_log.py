@@ -35,6 +35,7 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, OutputFile, combine_input_digests, compute_output_digest
 from forerun.sink.client import SinkClient
+from forerun.sink.log_index import LogIndexer
 from forerun.sink.records import (
     CommandRecord,
     CommitBatch,
@@ -88,7 +89,13 @@ class LogWriter:
         order = np.lexsort((graph.levels[own_tasks], (own_tasks - own_tasks[0]) // 20_000))
         for tasks in split_batches(own_tasks[order].tolist(), entry_size):
             records = {
-                task: replace(example, duration_s=random.random(), stdout=self._draw_log(), stderr=self._draw_log())
+                task: replace(
+                    example,
+                    logs_digest=b"",
+                    duration_s=random.random(),
+                    stdout=self._draw_log(),
+                    stderr=self._draw_log(),
+                )
                 for task in tasks
             }
             commands, tool_sets = split_tool_sets(records)
@@ -111,11 +118,13 @@ class LogWriter:
     async def write_log(self, partition: int, example: CommandRecord, entry_size: int) -> None:
         ownership = await self._sink.claim_partition(self._job, partition, Ownership(), "scheduler-0", 1)
         assert ownership
-        count, task_count = 0, len(self._graph.list_tasks([partition]))
+        count, task_count, indexer = 0, len(self._graph.list_tasks([partition])), LogIndexer()
         for index, batch in enumerate(self._iterate_batches(partition, example, entry_size)):
             count += len(batch.tasks)
             summary = PartitionSummary(count, 0, 0, count == task_count, time.time(), Counters(command_count=count))
-            await self._sink.append_batch(self._job, partition, ownership, index, batch, summary, {})
+            await self._sink.append_batch(
+                self._job, partition, ownership, index, batch, summary, {}, index=indexer.add_batch(batch)
+            )
 
 
 async def write_logs(directory: Path, example_id: str, job_id: str, log_bytes: int, entry_size: int) -> None:

@@ -58,6 +58,38 @@ def test_fixed_last_step_runs_alone_and_outlives_the_earlier_job(client, tmp_pat
     assert (tmp_path / "out/cohort/summary").read_text() == "1\n"
 
 
+def test_reused_logs_outlive_the_earlier_jobs_and_the_cluster(start_cluster, tmp_path):
+    def build_job(last_word):
+        job = Job("night")
+        noise = "head -c 3000 /dev/urandom | base64"
+        names = [job.add_command(f"loud{index}", f"{noise}; {noise} >&2") for index in range(8)]
+        job.add_command("quiet", "true")
+        job.add_command("last", f"echo {last_word} >&2", inputs=names)
+        return job
+
+    def read_logs(client, job_id):
+        return [client.get_logs(job_id, name) for name in [*(f"loud{index}" for index in range(8)), "quiet", "last"]]
+
+    source, target = start_cluster(), start_cluster()
+    with Client(source.directory) as client:
+        first, _ = run_job(client, build_job("one"))
+        second, _ = run_job(client, build_job("two"), first)
+        expected = read_logs(client, first)[:-1] + read_logs(client, second)[-1:]
+        third = client.submit(build_job("two"), reuse=second)
+        client.delete(first)
+        client.delete(second)
+        assert client.wait(third).execution_count == 0
+    source.stop()
+    source.start()  # Each store has then collected the deleted jobs.
+    run_forerun("backup", tmp_path / "backup", "--cluster", source.directory)
+    run_forerun("restore", tmp_path / "backup", "--cluster", target.directory)
+
+    assert len(expected[0].stdout) > 4000 and (expected[-2].stderr, expected[-1].stderr) == ("", "two\n")
+    for cluster in source, target:
+        with Client(cluster.directory) as client:
+            assert read_logs(client, third) == expected
+
+
 def test_changed_task_with_an_unchanged_output_lets_its_consumers_be_reused(client, tmp_path):
     first, _ = run_job(client, build_night(tmp_path))
     assert run_job(client, build_night(tmp_path, index="seq 1 5000 > index"), first)[1] == {"index"}

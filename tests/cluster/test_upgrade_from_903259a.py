@@ -113,10 +113,15 @@ def test_salvage_of_damaged_data_directories_equals_the_backup(tmp_path):
     def list_pins(image):
         return unpack_pins(b"".join(each.pins for each in image.pin_sets.values()))
 
+    def load_job(backup, digest):
+        """A segment is compared by its entries, because it is written in the current format."""
+        (job, blobs), (_, logs) = backup.load_job(digest), backup.load_logs(digest)
+        other_digests = blobs.keys() - {segment.digest for segments in job.segments for segment in segments}
+        return job.image.assignment.job, list_pins(job.image), logs, other_digests
+
     def load_jobs(name):
         backup = BackupDirectory(tmp_path / name)
-        jobs = (backup.load_job(digest) for _, digest in backup.read_index(backup.list_numbers()[-1]))
-        return [(job.image.assignment.job, list_pins(job.image), job.segments, set(blobs)) for job, blobs in jobs]
+        return [load_job(backup, digest) for _, digest in backup.read_index(backup.list_numbers()[-1])]
 
     extract_archive(tmp_path)
     copy, *others = sorted((tmp_path / "data").iterdir())

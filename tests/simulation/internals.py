@@ -115,7 +115,7 @@ class PartitionProbe:
         """Return the id of the job from which a live or uncommitted attempt is reused, or an empty string."""
         parts = self._parts
         if (vertex := self._table.get_vertex(attempt_id & TASK_MASK)) in parts.commits._verified:
-            return self._candidates.origins[self._candidates.list_first_matches([vertex])[0][1]]
+            return self._candidates.get_origin(self._candidates.list_first_matches([vertex])[0][1])
         attempts = *parts.attempts.live.values(), *(each for each in parts.commits._verified if type(each) is not int)
         return next((each.reused_from for each in attempts if each.id == attempt_id), "")
 

@@ -36,6 +36,7 @@ class Append(Struct):
     batch: CommitBatch
     summary: PartitionSummary
     published: PublishedBlobs
+    index: bytes  # From LogIndexer.
 
 
 class Fleet(NamedTuple):

@@ -287,6 +287,7 @@ class SchedulerServer:
                 append.summary,
                 {digest: sources for digest, (_, sources) in append.published.items()},
                 claim.generation,
+                append.index,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)

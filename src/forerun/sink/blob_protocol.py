@@ -36,6 +36,9 @@ class BlobSet(Struct):
     uploaded: list[Digest] = []  # On some stores already.
     upload_lists: list[Digest] = []  # Uploaded blobs that list further ones, so that a request stays small.
     published: dict[Digest, list[str]] = {}  # On the workers with these addresses.
+    shareable: Digest | None = (
+        None  # One of inline that later jobs may adopt. That copies nothing if it has its own file.
+    )
 
 
 class PrepareUpload(Struct, tag=True):

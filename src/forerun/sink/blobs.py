@@ -95,15 +95,15 @@ class SinkBlobs:
             # A committed blob is on a majority, so one of these stores has it, and supplies the others.
             if missing := set(digests).intersection(*replies.values()):
                 raise InvalidInputError(
-                    f"the stores no longer hold the published file {min(missing).hex()} of a job to reuse; "
+                    f"the stores no longer hold the file or logs {min(missing).hex()} of a job to reuse; "
                     "it was deleted during the submission, or its files are lost"
                 )
 
-        for batch in split_batches(reused_digests, MAX_BATCH_BLOBS):
-            await retry_write(self._outage_timeout_s, partial(adopt_batch, batch))
-        staged = await self._stage_blobs(group, blobs)
-        staged.uploaded += reused_digests
-        return staged
+        async def adopt_with_retries(digests: list[bytes]) -> None:
+            await retry_write(self._outage_timeout_s, partial(adopt_batch, digests))
+
+        await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
+        return await self._stage_blobs(group, blobs, reused_digests)
 
     async def stage_commit(
         self, job: JobRecord, blobs: Mapping[bytes, bytes], published: Mapping[bytes, Sequence[str]]
@@ -169,16 +169,18 @@ class SinkBlobs:
     def _list_sources(self) -> list[str]:
         return [link.address for link in self._pool.rank_links()]
 
-    async def _stage_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> BlobSet:
-        """Return blobs inline if they are small, and otherwise upload them to a majority."""
-        if can_send_inline(blobs):
-            return BlobSet(inline=dict(blobs))
-        lists = {}
-        if len(blobs) > MAX_LISTED_UPLOADS:
-            contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(blobs, MAX_LISTED_UPLOADS))
+    async def _stage_blobs(
+        self, group: str, blobs: Mapping[bytes, bytes | Path], adopted: Sequence[bytes] = ()
+    ) -> BlobSet:
+        """Return blobs inline if they are small, and otherwise upload them to a majority. That has adopted already."""
+        if can_send_inline(blobs) and len(adopted) <= MAX_LISTED_UPLOADS:
+            return BlobSet(inline=dict(blobs), uploaded=list(adopted))
+        lists, digests = {}, [*blobs, *adopted]
+        if len(digests) > MAX_LISTED_UPLOADS:
+            contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
         await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(group, {**blobs, **lists}))
-        return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=list(blobs))
+        return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
     async def _upload_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
         # The first majority to answer receives the upload, and another store replaces one that fails.

@@ -19,6 +19,7 @@ from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_group
 from forerun.sink.blobs import SinkBlobs, can_send_inline
+from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
@@ -272,9 +273,11 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         summary: PartitionSummary,
         published: Mapping[bytes, Sequence[str]],
         generation: int = 0,
+        index: bytes = b"",
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
+        index comes from LogIndexer.
         Raises FencedError, or BlobUnavailableError if no source has a published blob. Neither commits the batch.
         """
         blobs: dict[bytes, bytes] = {}
@@ -285,10 +288,16 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
         list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(sorted(published))) if published else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
-        entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest, failure_digest)
+        logs_digest = None
+        if any(map(has_inline_logs, batch.commands.values())):
+            commands, logs = await asyncio.to_thread(split_logs, batch.commands)
+            batch, logs_digest = replace(batch, commands=commands), add_blob(logs)
+        index_digest = add_blob(index) if index else None
+        entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest, failure_digest, logs_digest, index_digest)
 
         async def append_once() -> None:
             staged = await self.blobs.stage_commit(job, blobs, published)
+            staged.shareable = logs_digest
             request = protocol.AppendBatch(job, partition, ownership, log_index, entry, summary, staged, generation)
             await self._pool.call_any(request, None)
 

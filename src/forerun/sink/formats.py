@@ -6,4 +6,4 @@ from forerun.sink.records import CommitBatch
 
 BATCH_FORMAT = StoredFormat("commit-batch", 3, CommitBatch, oldest_version=1)
 PUBLISHED_LIST_FORMAT = StoredFormat("published-list", 1, list[bytes])
-SEGMENT_FORMAT = StoredFormat("log-segment", 1, list[LogEntry])
+SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)

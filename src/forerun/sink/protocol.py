@@ -193,6 +193,8 @@ class LogEntry(Struct, frozen=True, array_like=True):
     batch_digest: Digest
     published_list_digest: Digest | None  # A blob that lists the digests of the batch's published blobs.
     failure_batch_digest: Digest | None = None  # A CommitBatch with only the batch's diagnoses, which is quick to read.
+    logs_digest: Digest | None = None  # The logs of the commands that were not reused. The manifest has the others.
+    index_digest: Digest | None = None  # See log_index.py.
 
 
 class AppendBatch(Struct, tag=True):

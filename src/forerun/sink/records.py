@@ -56,7 +56,7 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     duration_s: float
     cpu_s: float
     peak_memory_mb: float
-    stdout: bytes  # The end of each stream.
+    stdout: bytes  # The end of each stream. Empty if logs_digest is set.
     stderr: bytes
     tools: bytes  # The image's digest, or the fingerprint of the host's programs. Empty if that changed meanwhile.
     sandbox_version: int
@@ -64,6 +64,8 @@ class CommandRecord(Struct, array_like=True, frozen=True, gc=False):
     pin_sets: tuple[bytes, ...] = ()  # Only commit-batch 2 has this, for the ledger's large_files, and the next.
     file_checksums: tuple[tuple[bytes, bytes], ...] = ()
     tool_set: bytes = b""  # An encoded ToolSet.
+    logs_digest: bytes = b""  # In a stored batch: the blob with both streams. See command_logs.py.
+    logs_index: int = 0
 
 
 Commands = dict[int, CommandRecord]

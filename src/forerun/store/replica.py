@@ -17,7 +17,7 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.files import BlobTarget, DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, SLOW_READ_S
 from forerun.blobs.reads import limit_total_duration
-from forerun.concurrency import BackgroundTasks, run_for_each, split_batches
+from forerun.concurrency import BackgroundTasks, run_for_each, run_until_all, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
 from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploadError, get_parent_group
@@ -30,6 +30,7 @@ from forerun.store.fetchers.pool import FetcherPool
 Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the workers that hold it, if any.
 
 BURST_BLOB_COUNT = 128  # The fetchers start once this many blobs are being pulled at the same time.
+MIN_SHARED_FILE_BYTES = 16 << 10  # Copying a smaller blob costs less than its file and its links would.
 _STALL_TIMEOUT_S = 3.0
 _WRITE_BUFFER_BYTES = 2 << 20  # For each batch.
 _CONCURRENT_BATCHES = 4  # For each request.
@@ -105,9 +106,9 @@ class Replica:
         incarnation = self.incarnation  # Read first: a collection that starts later must revoke this acknowledgement.
         if incarnation is None:
             raise ClusterUnavailableError("the store has not caught up")
-        async with self.open_group(group) as target:
+        async with self.open_group(group):
             if blobs.inline:
-                await target.write_blobs(blobs.inline)
+                await self._write_inline_blobs(group, blobs)
             await self._require_uploads(group, blobs.uploaded + blobs.upload_lists)
             for digest in blobs.upload_lists:
                 await self._require_uploads(group, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))
@@ -188,6 +189,13 @@ class Replica:
         deletion.add_done_callback(lambda _: self._deletions.pop(group))
         await asyncio.shield(deletion)
         return True
+
+    async def _write_inline_blobs(self, group: str, blobs: BlobSet) -> None:
+        digest, others = blobs.shareable, blobs.inline.copy()
+        if digest is None or len(others.get(digest, b"")) < MIN_SHARED_FILE_BYTES:
+            return await self._storage.write_blobs(group, others)
+        data = others.pop(digest)
+        await run_until_all(self._storage.write_file(group, digest, data), self._storage.write_blobs(group, others))
 
     async def _require_uploads(self, group: str, digests: list[bytes]) -> None:
         if missing := await self.pull_blobs(group, dict.fromkeys(digests, ())):

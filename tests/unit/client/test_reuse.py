@@ -161,4 +161,5 @@ def test_each_task_gets_its_own_output_in_any_partition_layout(layout):
 
     plans = [REUSE_PLAN_FORMAT.decode(planned.blobs[digest]) for digest in planned.manifest.reuse_digests]
     expected = [[outputs[name] for name in names if name in outputs] for names in layout.split()]
-    assert [CandidateTable(plan).outputs for plan in plans] == expected
+    rows = [map(CandidateTable(plan).decode_result, range(len(plan.has_short_output))) for plan in plans]
+    assert [[result.output for result in results] for results in rows] == expected

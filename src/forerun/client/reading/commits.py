@@ -2,9 +2,10 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from itertools import chain
+from typing import TypeVar
 
 import numpy as np
 
@@ -18,6 +19,8 @@ from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.outputs import OutputFile
 from forerun.sink.client import SinkClient
 from forerun.sink.records import CommitBatch, JobRecord
+
+T = TypeVar("T")
 
 BATCHES_PER_READ = 32
 FOLLOW_INTERVAL_S = 0.2
@@ -65,7 +68,7 @@ async def iterate_commits(
     """Yield the job's commits at one revision of the sink; with follow, also later ones until the job ends."""
     catalog = await JobCatalog.load(sink, job)
     known_logs: dict[int, list[bytes]] = {partition: [] for partition in range(job.partition_count)}
-    names, logs = await asyncio.gather(catalog.load_all_names(), read_new_digests(sink, job, known_logs))
+    names, logs = await asyncio.gather(catalog.load_all_names(), read_log_tails(sink.read_logs, job, known_logs))
     merger = _LogMerger(sink, catalog, names, follow, track_groups)
     while True:
         async for commits in merger.merge_logs(logs, published_only):
@@ -76,18 +79,22 @@ async def iterate_commits(
         for partition, digests in logs.items():
             known_logs[partition] += digests
         job, _ = await retry_during_outage(catalog.read_progress, FOLLOW_INTERVAL_S)
-        logs = await retry_during_outage(read_new_digests, sink, job, known_logs)
+        logs = await retry_during_outage(read_log_tails, sink.read_logs, job, known_logs)
 
 
-async def read_new_digests(sink: SinkClient, job: JobRecord, known: dict[int, list[bytes]]) -> dict[int, list[bytes]]:
-    """Return the batch digests that follow the known ones of each partition. Raises ReplacedLogError."""
-    logs = await sink.read_logs(job, {partition: max(len(log) - 1, 0) for partition, log in known.items()})
+async def read_log_tails(
+    read_logs: Callable[[JobRecord, dict[int, int]], Awaitable[dict[int, list[T]]]],
+    job: JobRecord,
+    known: dict[int, list[T]],
+) -> dict[int, list[T]]:
+    """Return the items that follow the known ones of each partition. Raises ReplacedLogError."""
+    logs = await read_logs(job, {partition: max(len(log) - 1, 0) for partition, log in known.items()})
     if any(log and logs[partition][:1] != log[-1:] for partition, log in known.items()):
         raise ReplacedLogError(
             f"the stores have continued from disks that lack results of job {job.id!r} which were already read; "
             "read its results again, with a new ledger"
         )
-    return {partition: digests[1:] if known[partition] else digests for partition, digests in logs.items()}
+    return {partition: items[1:] if known[partition] else items for partition, items in logs.items()}
 
 
 class _LogMerger:

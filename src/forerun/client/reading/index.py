@@ -11,11 +11,14 @@ from numpy.typing import NDArray
 from forerun.client.export.entries import create_entries, select_rows
 from forerun.client.export.ledger import LedgerEntry
 from forerun.client.reading.catalog import JobCatalog
-from forerun.client.reading.commits import ReplacedLogError, iterate_batches, read_new_digests
+from forerun.client.reading.commits import BATCHES_PER_READ, ReplacedLogError, iterate_batches, read_log_tails
 from forerun.client.status.failures import FailureLog
 from forerun.client.status.report import Failure
+from forerun.concurrency import run_until_all, split_batches
 from forerun.outputs import DIGEST_BYTES, OutputFile
 from forerun.sink.client import SinkClient
+from forerun.sink.log_index import INDEX_FORMAT
+from forerun.sink.protocol import LogEntry
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
 
 
@@ -25,22 +28,25 @@ class CommittedTask(NamedTuple):
 
 
 class JobIndex:
-    """Maps tasks to log entries. It reads each entry once, and only as far into a log as the requested tasks need."""
+    """Maps tasks to log entries. It reads only the batches that the logs' indexes name or leave out, each once."""
 
     def __init__(self, sink: SinkClient, catalog: JobCatalog) -> None:
         self.catalog = catalog
-        self._sink = sink
+        self.sink = sink
         self._lock = asyncio.Lock()
         self._reset_tables()
 
     def _reset_tables(self) -> None:
         catalog = self.catalog
         self.omitted_inputs: dict[int, list[int]] = {}  # Of the tasks that find_committed has returned, at least.
-        self._logs: list[list[bytes]] = [[] for _ in range(catalog.job.partition_count)]  # Digests of scanned batches.
+        self._logs: list[list[LogEntry]] = [[] for _ in range(catalog.job.partition_count)]
+        self._unindexed: list[set[int]] = [set() for _ in self._logs]  # Log indices that are not read yet either.
+        # 1 plus the log index of the last indexed entry that names the task; 0 if none does, or its failure is read.
+        self._unread_positions = np.zeros(catalog.job.task_count, np.int32)
         self._positions = np.zeros(catalog.job.task_count, np.int32)  # 1 plus the log index; 0 if not found so far.
         self._digests = np.zeros((catalog.job.task_count, DIGEST_BYTES), np.uint8)
         self._failures: defaultdict[int, dict[int, TaskFailure]] = defaultdict(dict)  # By run and task.
-        self._failure_log = FailureLog(self._sink, catalog, catalog.job.run)
+        self._failure_log = FailureLog(self.sink, catalog, catalog.job.run)
 
     async def find_committed(self, tasks: Collection[int]) -> set[int]:
         """Return those of tasks that are committed, at one revision of the sink."""
@@ -65,15 +71,17 @@ class JobIndex:
     async def read_failures(self, run: int, summaries: Sequence[PartitionSummary]) -> dict[int, Failure]:
         """Return all failures of a run by task, without reading the commit records."""
         if self._failure_log.run != run:
-            self._failure_log = FailureLog(self._sink, self.catalog, run)
+            self._failure_log = FailureLog(self.sink, self.catalog, run)
         return await self._failure_log.read_failures(summaries)
 
     async def read_records(self, tasks: Collection[int]) -> AsyncIterator[CommitBatch]:
         """Yield batches whose rows are exactly the committed ones among tasks."""
         committed = await self.find_committed(tasks)
         for partition, indices in self.catalog.split_by_partition(np.fromiter(committed, np.int64)).items():
-            digests = [self._logs[partition][position - 1] for position in np.unique(self._positions[indices])]
-            async for batch in iterate_batches(self._sink, digests):
+            digests = [
+                self._logs[partition][position - 1].batch_digest for position in np.unique(self._positions[indices])
+            ]
+            async for batch in iterate_batches(self.sink, digests):
                 yield select_rows(batch, [row for row, task in enumerate(batch.tasks) if task in committed])
 
     async def read_entries(self, tasks: Collection[int]) -> dict[int, CommittedTask]:
@@ -91,18 +99,38 @@ class JobIndex:
     async def _scan_logs(self, tasks: NDArray[np.int64]) -> None:
         if missing := self.catalog.split_by_partition(tasks[self._positions[tasks] == 0]):
             known = {partition: self._logs[partition] for partition in missing}
-            for partition, digests in (await read_new_digests(self._sink, self.catalog.job, known)).items():
-                await self._scan_log(partition, digests, missing[partition])
+            tails = await read_log_tails(self.sink.read_log_entries, self.catalog.job, known)
+            await run_until_all(*(self._search_log(each, tail, missing[each]) for each, tail in tails.items()))
 
-    async def _scan_log(self, partition: int, digests: list[bytes], tasks: NDArray[np.int64]) -> None:
-        log, unread = self._logs[partition], iter(digests)
-        async for batch in iterate_batches(self._sink, digests):
-            log.append(next(unread))
+    async def _search_log(self, partition: int, new_entries: list[LogEntry], tasks: NDArray[np.int64]) -> None:
+        await self._add_entries(partition, new_entries)
+        positions = np.unique(self._unread_positions[tasks])
+        await self._read_batches(partition, (positions[positions > 0] - 1).tolist())
+        for indices in split_batches(sorted(self._unindexed[partition]), BATCHES_PER_READ):
+            if not len(tasks := tasks[self._positions[tasks] == 0]):
+                return
+            await self._read_batches(partition, indices)
+
+    async def _add_entries(self, partition: int, entries: list[LogEntry]) -> None:
+        log, unindexed = self._logs[partition], self._unindexed[partition]
+        digests = {end: entry.index_digest for end, entry in enumerate(entries, len(log) + 1) if entry.index_digest}
+        blobs = await self.sink.blobs.read_blobs(digests.values()) if digests else {}
+        unindexed.update(range(len(log), len(log) + len(entries)))
+        log += entries
+        for end, digest in digests.items():
+            rows = INDEX_FORMAT.decode(blobs[digest])
+            positions = np.arange(end - len(rows), end).repeat([len(row) // 4 for row in rows]) + 1
+            np.maximum.at(self._unread_positions, np.frombuffer(b"".join(rows), "<i4"), positions.astype(np.int32))
+            unindexed.difference_update(range(end - len(rows), end))
+
+    async def _read_batches(self, partition: int, indices: list[int]) -> None:
+        log, unread = self._logs[partition], iter(indices)
+        async for batch in iterate_batches(self.sink, [log[index].batch_digest for index in indices]):
+            self._unindexed[partition].discard(index := next(unread))
             rows = np.array(batch.tasks, np.int64)
-            self._positions[rows] = len(log)
+            self._positions[rows] = index + 1
             self._digests[rows] = np.frombuffer(batch.digests, np.uint8).reshape(-1, DIGEST_BYTES)
             self.omitted_inputs |= batch.omitted_inputs
             self._failures[batch.run].update((failure.task, failure) for failure in batch.failures)
-            tasks = tasks[self._positions[tasks] == 0]
-            if not len(tasks):
-                return
+            failed = np.array([failure.task for failure in batch.failures], np.int64)
+            self._unread_positions[failed[self._unread_positions[failed] == index + 1]] = 0

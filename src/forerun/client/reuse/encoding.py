@@ -3,26 +3,30 @@
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace as replace_fields
 from hashlib import sha256
-from itertools import accumulate, chain
+from itertools import accumulate, chain, compress
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
 
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.log_columns import IN_SINK, NOT_KEPT
+from forerun.client.reuse.log_columns import IN_SINK
 from forerun.client.reuse.planner import Selection
 from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.tools import ClusterTools
-from forerun.job.arrays import Array
+from forerun.job.arrays import Array, RaggedArray, invert_permutation, sort_indices
 from forerun.job.compile.compiler import CompiledJob
-from forerun.job.format.codec import pack_column
+from forerun.job.format.codec import Column, pack_column
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
-from forerun.sink.records import PinSet, split_tool_sets
+from forerun.outputs import FileSet, Output
+from forerun.sink.records import PinSet
 from forerun.tools.names import compute_pin_key
 from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
+
+T = TypeVar("T")
 
 
 def attach_plans(
@@ -41,11 +45,13 @@ def attach_plans(
     with ThreadPoolExecutor() as executor:
         plans = list(executor.map(encode_plan, range(compiled.manifest.partition_count)))
     file_digests = set(compiled.manifest.file_digests)
-    # The submission refers to the published files, so that deleting their job at once does not take them away.
+    # The submission refers to the logs and published files, so that deleting their job at once does not take them away.
     for source, all_rows in zip(sources, selection.rows, strict=True):
         rows = all_rows[selection.is_certain & (job.flags & PUBLISH_FLAG > 0) & (all_rows >= 0)]
-        for output in source.other_outputs[rows[source.locations[rows] == IN_SINK]]:
-            file_digests.update(output.list_blob_digests())
+        for output in map(source.decode_output, rows[source.locations[rows] == IN_SINK].tolist()):
+            file_digests.update(output.list_blob_digests() if isinstance(output, FileSet) else ())
+        indices = np.unique(source.logs_digest_indices[all_rows[all_rows >= 0]])
+        file_digests.update(filter(None, map(source.logs_digests.__getitem__, indices.tolist())))
     manifest = replace(
         compiled.manifest, file_digests=sorted(file_digests), reuse_digests=[digest for digest, _ in plans]
     )
@@ -73,22 +79,31 @@ def _build_plan(
             values[positions] = column.take(source_rows[positions])
         return values
 
-    site_offsets = np.array([0, *accumulate(len(each.sites) for each in sources)])[source_indices]
-    job_offsets = np.array([0, *accumulate(len(each.job_ids) for each in sources)])[source_indices]
-    command_rows = np.flatnonzero(job.is_command[start + vertices])
-    commands = gather_column([each.commands for each in sources], command_rows)
-    needs_file = job.has_command_consumer[start + vertices]
+    def gather_indices(tables: list[list[T]], columns: list[Array]) -> tuple[list[T], Column]:
+        """Return the items of the sources' tables that the rows refer to, and the index of each row's item."""
+        indices = gather_column(columns) + np.array([0, *accumulate(map(len, tables))], np.int32)[source_indices]
+        is_used = np.bincount(indices) > 0
+        return list(compress(chain.from_iterable(tables), is_used)), pack_column((is_used.cumsum() - 1).take(indices))
+
     is_short = gather_column([each.has_short_output for each in sources])
-    is_packed = is_short & ~needs_file
-    other_rows = np.flatnonzero(~is_packed & (gather_column([each.locations for each in sources]) != NOT_KEPT))
-    short_columns = [each.short_outputs for each in sources]
-    outputs = gather_column([each.other_outputs for each in sources], other_rows)
-    outputs[is_short[other_rows]] = gather_column(short_columns, is_short & needs_file)
-    other_outputs = dict(zip(other_rows.tolist(), outputs.tolist(), strict=True))
-    for row in np.flatnonzero(needs_file & ~job.is_command[start + vertices]).tolist():
-        if type(output := other_outputs.get(row)) is bytes:
+    needs_file = (job.has_command_consumer & ~job.is_command)[start + vertices]
+    other_outputs: dict[int, Output] = {}
+    for row in np.flatnonzero(needs_file).tolist():
+        if type(output := sources[source_indices[row]].decode_output(rows[row])) is bytes:
             other_outputs[row] = wrap_as_file(job.read_task_id(start + vertices[row]), output)
-    records, tool_sets = split_tool_sets(dict(zip(command_rows.tolist(), commands.tolist(), strict=True)))
+    details = RaggedArray.concatenate(
+        [each.details.take_rows(rows[source_indices == index]) for index, each in enumerate(sources)]
+    )
+    if len(sources) > 1:
+        details = details.take_rows(invert_permutation(sort_indices(source_indices)))
+    templates, template_indices = gather_indices(
+        [each.templates for each in sources], [each.template_indices for each in sources]
+    )
+    logs_digests, logs_digest_indices = gather_indices(
+        [each.logs_digests for each in sources], [each.logs_digest_indices for each in sources]
+    )
+    job_ids, origins = gather_indices([each.job_ids for each in sources], [each.origins for each in sources])
+    site_offsets = np.array([0, *accumulate(len(each.sites) for each in sources)])[source_indices]
     return ReusePlan(
         mount_fingerprints=tools.mount_fingerprints,
         is_urgent=not selection.is_certain[start:stop].all() or bool(selection.is_certain.all()),
@@ -96,16 +111,20 @@ def _build_plan(
         row_counts=pack_column(np.bincount(vertices, minlength=stop - start)),
         input_digests=gather_column([each.input_digests for each in sources]).view(np.uint8).data,
         digests=gather_column([each.digests for each in sources]).view(np.uint8).data,
-        has_short_output=is_packed.view(np.uint8).data,
-        short_outputs=gather_column(short_columns, is_packed).view(np.uint8).data,
+        has_short_output=is_short.view(np.uint8).data,
+        short_outputs=gather_column([each.short_outputs for each in sources], is_short).view(np.uint8).data,
         other_outputs=other_outputs,
-        commands=records,
-        tool_sets=tool_sets,
+        detail_sizes=pack_column(details.lengths),
+        details=details.values.data,
+        templates=templates,
+        template_indices=template_indices,
+        logs_digests=logs_digests,
+        logs_digest_indices=logs_digest_indices,
         attempts=pack_column(gather_column([each.attempts for each in sources])),
-        origins=pack_column(gather_column([each.origins for each in sources]) + job_offsets),
+        origins=origins,
         workers=pack_column(gather_column([each.workers for each in sources]) + site_offsets),
         auditors=pack_column(gather_column([each.auditors for each in sources]) + site_offsets),
-        job_ids=list(chain.from_iterable(each.job_ids for each in sources)),
+        job_ids=job_ids,
         sites=list(chain.from_iterable(each.sites for each in sources)),
         unreproducible_steps=sorted({name for each in sources for name in each.unreproducible_steps}),
     )

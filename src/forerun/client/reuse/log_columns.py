@@ -5,12 +5,13 @@ from collections import defaultdict
 from itertools import count
 from typing import Any
 
-from msgspec import msgpack
+from msgspec.structs import replace
 
 from forerun.concurrency import split_batches
+from forerun.job.format.result_details import ResultDetails, encode_details
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
-from forerun.sink.records import CommandRecord, Commands, CommitBatch, ToolSets, join_tool_sets, split_tool_sets
+from forerun.sink.records import CommandRecord, CommitBatch
 
 BATCHES_PER_READ = 64
 SHORT_OUTPUT_BYTES = DIGEST_BYTES  # The size of job.reuse.SHORT_OUTPUT_TYPE.
@@ -32,12 +33,17 @@ class LogColumns:
         self.digests = bytearray()
         self.input_digests = bytearray()
         self.short_outputs = bytearray()  # SHORT_OUTPUT_BYTES per record.
-        self.other_outputs: dict[int, Output] = {}  # By task index.
+        self.has_short_output = bytearray()
+        self.details = bytearray()  # Encoded ResultDetails.
+        self.detail_sizes = array("i")
         self.locations = bytearray()  # IN_SINK is not told from ON_WORKERS.
         self.workers = array("i")  # Values of site_indices, whose keys are (worker name, failure domain).
         self.auditors = array("i")
         self.site_indices: defaultdict[tuple[str, str], int] = defaultdict(count(1).__next__, {("", ""): 0})
-        self.commands: dict[int, CommandRecord] = {}
+        self.template_indices = array("i")  # Values of templates, as in ReusePlan.
+        self.templates: defaultdict[CommandRecord | None, int] = defaultdict(count(1).__next__, {None: 0})
+        self.logs_digest_indices = array("i")  # Values of logs_digests.
+        self.logs_digests: defaultdict[bytes, int] = defaultdict(count(1).__next__, {b"": 0})
         self.reused_from: dict[str, array[int]] = {job_id: array("i")}
         self.batch_sizes: list[int] = []
         self.mount_fingerprints: list[dict[str, bytes]] = []  # By batch.
@@ -45,26 +51,13 @@ class LogColumns:
         self._domains: dict[str, str] = {}
         self._name_indices: dict[str, int] = {}
 
-    def __getstate__(self) -> tuple[dict[str, Any], bytes]:
-        """pickle takes many times as long as MessagePack for a Struct."""
-        state = vars(self).copy()
-        return state, msgpack.encode((state.pop("other_outputs"), *split_tool_sets(state.pop("commands"))))
-
-    def __setstate__(self, state: tuple[dict[str, Any], bytes]) -> None:
-        vars(self).update(state[0])
-        self.other_outputs, commands, tool_sets = msgpack.decode(
-            state[1], type=tuple[dict[int, Output], Commands, ToolSets]
-        )
-        self.commands = join_tool_sets(commands, tool_sets)
-
     def add_batch(self, batch: CommitBatch) -> None:
         self.tasks.fromlist(batch.tasks)
         self.attempts.fromlist(batch.list_executed_attempts())
         self.digests += batch.digests
         self.input_digests += batch.input_digests
-        self._add_outputs(batch)
+        self._add_details(batch)
         self.locations.extend([INLINE if type(each) is bytes else _locate_output(each) for each in batch.outputs])
-        self.commands |= join_tool_sets(batch.commands, batch.tool_sets)
         self.batch_sizes.append(len(batch.tasks))
         self.mount_fingerprints.append(batch.mount_fingerprints)
         self.has_domains.append(bool(batch.domains))
@@ -76,15 +69,37 @@ class LogColumns:
         for indices, names in (self.workers, batch.workers), (self.auditors, batch.auditors):
             indices.fromlist(list(map(self._name_indices.__getitem__, names)) if batch.domains else [0] * len(names))
 
-    def _add_outputs(self, batch: CommitBatch) -> None:
-        short_outputs = self.short_outputs
-        for task, output in zip(batch.tasks, batch.outputs, strict=True):
-            if type(output) is bytes and len(output) == SHORT_OUTPUT_BYTES:
-                short_outputs += output
-            else:
-                short_outputs += _NO_SHORT_OUTPUT
-                if output is not None:
-                    self.other_outputs[task] = output
+    def _add_details(self, batch: CommitBatch) -> None:
+        is_short = [type(output) is bytes and len(output) == SHORT_OUTPUT_BYTES for output in batch.outputs]
+        self.has_short_output += bytes(is_short)
+        short_outputs: list[Any] = [
+            output if flag else _NO_SHORT_OUTPUT for output, flag in zip(batch.outputs, is_short, strict=True)
+        ]
+        self.short_outputs += b"".join(short_outputs)
+        tool_sets = {task: tool_set for tool_set, tasks in batch.tool_sets.items() for task in tasks}
+        sizes, template_indices, logs_digest_indices = (array("i", bytes(4 * len(batch.tasks))) for _ in range(3))
+        for row in [row for row, flag in enumerate(is_short) if not flag and batch.outputs[row] is not None]:
+            details = ResultDetails(batch.outputs[row])
+            if record := batch.commands.get(task := batch.tasks[row]):
+                details = ResultDetails(
+                    details.output, record.duration_s, record.cpu_s, record.peak_memory_mb, record.logs_index
+                )
+                template = replace(
+                    record,
+                    duration_s=0,
+                    cpu_s=0,
+                    peak_memory_mb=0,
+                    tool_set=tool_sets.get(task, b""),
+                    logs_digest=b"",
+                    logs_index=0,
+                )
+                template_indices[row] = self.templates[template]
+                logs_digest_indices[row] = self.logs_digests[record.logs_digest]
+            self.details += (data := encode_details(details))
+            sizes[row] = len(data)
+        self.detail_sizes += sizes
+        self.template_indices += template_indices
+        self.logs_digest_indices += logs_digest_indices
 
 
 async def read_columns(sink: SinkClient, job_id: str, digests: list[bytes]) -> LogColumns:

@@ -1,12 +1,21 @@
 """The committed results of an earlier job, as columns by row."""
 
+from array import array
+from collections.abc import Iterable
+from typing import TypeVar
+
 import numpy as np
 
 from forerun.client.reuse.graph import JobGraph
-from forerun.client.reuse.log_columns import IN_SINK, INLINE, ON_WORKERS, LogColumns
+from forerun.client.reuse.log_columns import IN_SINK, ON_WORKERS, LogColumns
+from forerun.job.arrays import Array, RaggedArray
 from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.job.format.result_details import decode_details
 from forerun.job.format.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
+from forerun.outputs import Output
 from forerun.sink.protocol import JobImage
+
+T = TypeVar("T")
 
 
 class SourceJob:
@@ -28,32 +37,40 @@ class SourceJob:
         self.locations[published[self.locations[published] == ON_WORKERS]] = IN_SINK
 
         self.short_outputs = np.concatenate([part.short_outputs for part in parts]).view(SHORT_OUTPUT_TYPE)
-        self.has_short_output = self.locations == INLINE
-        self.other_outputs = np.full(len(tasks), None, object)
-        for part in parts:
-            rows = self.rows[list(part.other_outputs)]
-            self.other_outputs[rows] = np.fromiter(part.other_outputs.values(), object)
-            self.has_short_output[rows] = False
+        self.has_short_output = np.concatenate([part.has_short_output for part in parts]).view(np.bool_)
+        self.details = RaggedArray(
+            np.concatenate([part.detail_sizes for part in parts]), np.concatenate([part.details for part in parts])
+        )
+        self.templates, self.template_indices = _merge_tables((each.templates, each.template_indices) for each in parts)
+        self.logs_digests, self.logs_digest_indices = _merge_tables(
+            (each.logs_digests, each.logs_digest_indices) for each in parts
+        )
+        self.sites, self.workers = _merge_tables((each.site_indices, each.workers) for each in parts)
+        _, self.auditors = _merge_tables((each.site_indices, each.auditors) for each in parts)
 
         batch_sizes = np.array([size for part in parts for size in part.batch_sizes], np.intp)
         self.batch_indices = np.arange(len(batch_sizes), dtype=np.int32).repeat(batch_sizes)
         self.mount_fingerprints = [each for part in parts for each in part.mount_fingerprints]  # By batch.
         self.has_domains = np.array([each for part in parts for each in part.has_domains], np.bool_)
 
-        self.commands = np.full(len(tasks), None, object)
         self.job_ids: list[str] = []
         self.origins = np.zeros(len(tasks), np.int32)  # Indices into job_ids.
-        site_indices: dict[tuple[str, str], int] = {}
-        workers, auditors = [], []
-        for part in parts:
-            self.commands[self.rows[list(part.commands)]] = np.fromiter(part.commands.values(), object)
-            for job_id, reused_tasks in part.reused_from.items():
-                self.origins[self.rows[np.asarray(reused_tasks)]] = len(self.job_ids)
-                self.job_ids.append(job_id)
-            indices = np.array(
-                [site_indices.setdefault(each, len(site_indices)) for each in part.site_indices], np.int32
-            )
-            workers.append(indices.take(part.workers))
-            auditors.append(indices.take(part.auditors))
-        self.sites = list(site_indices)
-        self.workers, self.auditors = np.concatenate(workers), np.concatenate(auditors)  # Indices into sites.
+        for job_id, reused_tasks in (item for part in parts for item in part.reused_from.items()):
+            self.origins[self.rows[np.asarray(reused_tasks)]] = len(self.job_ids)
+            self.job_ids.append(job_id)
+
+    def decode_output(self, row: int) -> Output | None:
+        if self.has_short_output[row]:
+            short_output: bytes = self.short_outputs[row].tobytes()
+            return short_output
+        return decode_details(self.details.get_row(row).data).output if self.details.lengths[row] else None
+
+
+def _merge_tables(parts: Iterable[tuple[Iterable[T], "array[int]"]]) -> tuple[list[T], Array]:
+    """Each part is a table and a column of indices into it. Return the distinct values, and one column into those."""
+    merged: dict[T, int] = {}
+    columns = [
+        np.array([merged.setdefault(value, len(merged)) for value in table], np.int32).take(indices)
+        for table, indices in parts
+    ]
+    return list(merged), np.concatenate(columns)

@@ -58,7 +58,7 @@ async def _describe_changes(
     monitor: ClusterMonitor, sources: list[SourceJob], tools: ClusterTools, subjects: list[str]
 ) -> list[str]:
     """A worker that never had an earlier state cannot compare listings. Its pinned programs are compared instead."""
-    records = (record for source in sources for record in source.commands.tolist() if record)
+    records = (record for source in sources for record in source.templates if record)
     states = {(record.tools, record.mount_stamps, record.tool_set) for record in records}
     earlier_answers = {each for host, stamps, _ in states for each in (host, *stamps) if each}
     tool_sets = {tool_set for _, _, tool_set in states if HOST_PROGRAMS in subjects}

@@ -30,7 +30,7 @@ def compare_tools(
 ) -> list[Reason]:
     """Return the reason for each of tasks, whose results are at rows. Adds the pins of the candidates to pins."""
     # Programs that the source never ran with may be an upgrade that has not reached every worker yet.
-    has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.commands.tolist() if record})
+    has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.templates if record})
     job_mounts = frozenset(job.settings.mounts)
     source_pins = unpack_pins(b"".join(each.pins or b"" for each in source.pin_sets.values()))
     has_all_pins = all(each.pins is not None for each in source.pin_sets.values())
@@ -73,6 +73,5 @@ def compare_tools(
             return Reason.HOST_PROGRAMS
         return Reason.NONE if add_pins(record.tool_set) else Reason.PINS
 
-    return list(
-        map(compare_result, tasks.tolist(), source.commands[rows].tolist(), source.batch_indices[rows].tolist())
-    )
+    records = map(source.templates.__getitem__, source.template_indices[rows].data)
+    return list(map(compare_result, tasks.data, records, source.batch_indices[rows].data))

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from forerun.client.reading.index import JobIndex
 from forerun.errors import InvalidInputError
+from forerun.sink.command_logs import join_logs
 from forerun.sink.records import CommandRecord
 
 
@@ -28,10 +29,10 @@ async def read_task_logs(index: JobIndex, task_id: str) -> TaskLogs:
     job, _ = await index.catalog.read_progress()
     task = await index.catalog.find_task(task_id)
     if batch := await anext(index.read_records([task]), None):
-        return _add_record(
-            TaskLogs(task_id, "committed", batch.list_executed_attempts()[0], batch.workers[0]),
-            batch.commands.get(task),
-        )
+        record = batch.commands.get(task)
+        if record and record.logs_digest:
+            record = join_logs(record, await index.sink.read_blob(record.logs_digest))
+        return _add_record(TaskLogs(task_id, "committed", batch.list_executed_attempts()[0], batch.workers[0]), record)
     if failure := index.get_failures(job.run).get(task):
         return _add_record(
             TaskLogs(task_id, "failed", failure.attempt, failure.worker, failure.message), failure.command

@@ -1,7 +1,7 @@
 """The earlier results that a partition may take over. The client writes one plan per partition at submission.
 
 A *candidate* is a committed result of a task that was identical in everything but, perhaps, the content of its inputs.
-A plan is self-contained, so the earlier jobs can be deleted.
+A plan refers to no blob but logs, which the job's manifest lists too, so the earlier jobs can be deleted.
 """
 
 import numpy as np
@@ -10,7 +10,7 @@ from msgspec import Struct
 from forerun.formats import StoredFormat
 from forerun.job.format.codec import Column
 from forerun.outputs import DIGEST_BYTES, Output
-from forerun.sink.records import CommandRecord, ToolSets
+from forerun.sink.records import CommandRecord
 
 UNNEEDED_FLAG = 1  # No consumer of the task can come to run, so nothing needs the bytes of its result.
 DELAYED_FLAG = 2  # The task or an ancestor may wait for its consumers before it commits.
@@ -31,15 +31,20 @@ class ReusePlan(Struct):
     digests: memoryview
     has_short_output: memoryview  # One byte per row.
     short_outputs: memoryview  # Of those rows.
-    other_outputs: dict[int, Output]  # By row. Of a row that has neither, only the digest is known.
-    commands: dict[int, CommandRecord]  # By row.
+    other_outputs: dict[int, Output]  # By row. They override the details. Of a row with none, only the digest is known.
     attempts: Column  # In the job that executed the result.
     origins: Column  # Indices into job_ids.
     workers: Column  # Indices into sites.
     auditors: Column
     job_ids: list[str]
     sites: list[tuple[str, str]]  # (worker name, failure domain)
-    tool_sets: ToolSets = {}  # Of commands.
+    commands: dict[int, CommandRecord] = {}  # By row. Only version 1 has them, in place of the next fields.
+    detail_sizes: Column | None = None  # 0 for a row without details.
+    details: memoryview = memoryview(b"")  # Encoded ResultDetails.
+    templates: list[CommandRecord | None] = []  # Without the fields of ResultDetails, and without logs_digest.
+    template_indices: Column | None = None
+    logs_digests: list[bytes] = []
+    logs_digest_indices: Column | None = None
     unreproducible_steps: list[str] = []  # As the earlier jobs found. Their needed outputs get checkpoints.
 
 

@@ -22,6 +22,7 @@ from forerun.partition.state.statistics import Statistics
 from forerun.partition.state.steps import StepTable
 from forerun.partition.takeover.launches import UnloggedLaunches
 from forerun.partition.takeover.replay import ReplayedLog
+from forerun.sink.log_index import LogIndexer
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure, split_tool_sets
 
 MAX_BATCH_TASKS = 8192
@@ -68,6 +69,7 @@ class CommitPipeline:
         self._instructions = instructions
         self._groups = GroupCounter(log.graph, log.committed)
         self._log_length = log.length
+        self._indexer = LogIndexer()
         self._omitting_entries = log.omitting_entries
         self._min_attempt_number = log.min_attempt_number
         self._committed_at = log.committed_at
@@ -198,7 +200,9 @@ class CommitPipeline:
         if summary.settled and summary.committed_count < self._tasks.task_count:
             bitmap = encode_task_bitmap(self._tasks, [VERIFIED, COMMITTED])
             summary = replace(summary, committed_tasks=bitmap if len(bitmap) <= MAX_BITMAP_BYTES else b"")
-        self._instructions.append_batch(Append(self._log_length, batch, summary, published))
+        self._instructions.append_batch(
+            Append(self._log_length, batch, summary, published, self._indexer.add_batch(batch))
+        )
 
     def _list_next_attempts(self) -> list[Attempt | int]:
         entries = self._verified[:MAX_BATCH_TASKS]

@@ -17,10 +17,9 @@ from forerun.outputs import FileSet, combine_input_digests, compute_output_diges
 from forerun.partition.components import Components
 from forerun.partition.edges.imports import SubscriptionState
 from forerun.partition.interfaces import Claim, Instructions
-from forerun.partition.reuse.candidates import CandidateTable, Match
+from forerun.partition.reuse.candidates import CandidateTable, Match, Result
 from forerun.partition.reuse.hold_requests import HoldRequests
 from forerun.partition.state.attempts import CLOSED, REPORTED, Attempt
-from forerun.sink.records import join_tool_sets
 
 MAX_MATCHES_PER_TICK = 12_288  # Bounds the time for which the scheduler answers nothing else.
 BACKGROUND_SHARE = 1 / 16
@@ -42,8 +41,8 @@ class ResultReuse:
         self._may_be_needed = may_be_needed.tobytes()
         is_exported = np.frombuffer(parts.exports.is_exported, np.bool_, parts.tasks.task_count)
         # On verified inputs, these need no live attempt: nothing defers them, and no other partition reads them.
-        self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_bytes | ~may_be_needed)
-        self._commands = join_tool_sets(plan.commands, plan.tool_sets)
+        self._is_simple = (candidates.row_counts == 1) & ~is_exported & (candidates.has_short_output | ~may_be_needed)
+        self._is_undecoded = bytearray(len(parts.outputs.values))  # Verified in bulk, and without a value so far.
         self._are_mounts_pinned = not plan.mount_fingerprints
         self._unmatched: list[int] = []  # Entries are validated when they are taken.
         self._needed: list[int] = []  # Deferred results whose bytes are to be requested.
@@ -70,8 +69,20 @@ class ResultReuse:
     def _offer_for_execution(self, vertices: list[int]) -> None:
         parts = self._parts
         parts.queue.offer_tasks(vertices)
-        for vertex in dict.fromkeys(vertices) if parts.deferrals.deferred else ():
-            self._needed += filter(parts.deferrals.deferred.__contains__, parts.tasks.get_inputs(vertex))
+        inputs = [each for vertex in dict.fromkeys(vertices) for each in parts.tasks.get_inputs(vertex)]
+        self._needed += filter(parts.deferrals.deferred.__contains__, inputs)
+        self._store_undecoded(inputs)
+
+    def _store_undecoded(self, vertices: list[int]) -> None:
+        undecoded = list(dict.fromkeys(filter(self._is_undecoded.__getitem__, vertices)))
+        for vertex, row, _ in self._candidates.list_first_matches(undecoded) if undecoded else ():
+            self._store_result(vertex, row)
+
+    def _store_result(self, vertex: int, row: int) -> Result:
+        result, self._is_undecoded[vertex] = self._candidates.decode_result(row), False
+        if result.output is not None:
+            self._parts.outputs.store_output(vertex, result.output)
+        return result
 
     def run_tick(self, now: float) -> None:
         parts, budget = self._parts, ceil(MAX_MATCHES_PER_TICK * (1 if self._plan.is_urgent else BACKGROUND_SHARE))
@@ -94,7 +105,8 @@ class ResultReuse:
     def _verify_in_bulk(self, vertices: list[int]) -> list[int]:
         """Verify the simple tasks whose candidate read their verified inputs, and return the other tasks.
 
-        Their attempts are created only for the commit, so that the tasks that have to run start first.
+        Their attempts and values are created only for the commit or for an execution, so that the tasks that have to
+        run start first, and the others take no memory.
         """
         parts, tasks = self._parts, self._parts.tasks
         offered = np.unique(np.array(vertices, np.int32))
@@ -111,7 +123,8 @@ class ResultReuse:
         )
         selected = offered[is_selected]
         tasks.verify_reused(selected)
-        parts.outputs.store_verified(selected, *self._candidates.gather_results(selected))
+        parts.outputs.set_digest_column(selected, self._candidates.gather_digests(selected))
+        np.frombuffer(self._is_undecoded, np.bool_)[selected] = True
         parts.commits.add_reused(selected.tolist())
         others: list[int] = offered[~is_selected].tolist()
         return others
@@ -160,10 +173,10 @@ class ResultReuse:
         tasks.open_attempts(vertices)
         for attempt in self._create_attempts(matches, REPORTED):
             parts.attempts.add_reused(attempt)
-        for vertex, row, _ in matches:
-            if (output := self._candidates.outputs[row]) is not None:
-                parts.outputs.store_output(vertex, output)
-            if self._may_be_needed[vertex] and (output is None or parts.outputs.find_blob(vertex)):
+        for vertex in vertices:
+            if self._may_be_needed[vertex] and (
+                parts.outputs.values[vertex] is None or parts.outputs.find_blob(vertex)
+            ):
                 parts.deferrals.defer_commit(vertex)
                 if tasks.flags[vertex] & (PUBLISH_FLAG | HUB_FLAG) or parts.exports.is_exported[vertex]:
                     self._needed.append(vertex)
@@ -173,25 +186,25 @@ class ResultReuse:
         parts.frontier.release_attempts(vertices)
 
     def _create_attempts(self, matches: list[Match], phase: int) -> list[Attempt]:
-        """Create the attempts that the TaskTable has numbered."""
+        """Create the attempts that the TaskTable has numbered, and store their outputs."""
         parts, candidates, key = self._parts, self._candidates, self._key
         first_task, numbers, hubs = parts.tasks.first_task, parts.tasks.attempt_numbers, parts.tasks.hubs
         attempts = []
         for vertex, row, input_digest in matches:
-            output = candidates.outputs[row]
+            output, command = self._store_result(vertex, row)
             attempt = Attempt(
                 vertex,
                 numbers[vertex] << TASK_BITS | first_task + vertex,
                 key,
                 hubs.get(vertex, b""),
                 phase=phase,
-                worker=candidates.workers[row],
-                auditor=candidates.auditors[row],
+                worker=candidates.sites[candidates.workers[row]],
+                auditor=candidates.sites[candidates.auditors[row]],
                 digest=candidates.get_digest(row),
                 input_digest=input_digest,
                 file_count=len(output.files) if type(output) is FileSet else 0,
-                command=self._commands.get(row),
-                reused_from=candidates.origins[row],
+                command=command,
+                reused_from=candidates.get_origin(row),
             )
             if numbers[vertex] != candidates.attempt_numbers[row]:
                 parts.commits.set_original_attempt(attempt.id, candidates.attempt_numbers[row])
@@ -274,12 +287,14 @@ class ResultReuse:
     def restore_result(self, vertex: int) -> bool:
         """The task may no longer reproduce its output, so the plan and the earlier job's workers come first."""
         parts, candidates = self._parts, self._candidates
+        has_tried_holders = parts.outputs.values[vertex] is not None
+        self._store_undecoded([vertex])
         for row in candidates.list_rows_with_digest(vertex, digest := parts.outputs.get_digest(vertex)):
-            output = candidates.outputs[row]
+            output = candidates.decode_result(row).output
             if isinstance(output, FileSet) and output.list_blob_digests():
-                if parts.outputs.values[vertex] is not None or not parts.outputs.has_verified_sizes(vertex, output):
+                if has_tried_holders or not parts.outputs.has_verified_sizes(vertex, output):
                     continue
-                workers = [candidates.workers[row].worker, candidates.auditors[row].worker]
+                workers = [candidates.sites[column[row]].worker for column in (candidates.workers, candidates.auditors)]
                 parts.replicas.add_holders(parts.tasks.get_task(vertex), digest, workers)
             if output is not None:
                 parts.outputs.store_output(vertex, output)

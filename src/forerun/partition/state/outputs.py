@@ -131,13 +131,8 @@ class OutputTable:
             ):
                 self.shared = self.shared | {vertex: output}
 
-    def store_verified(
-        self, vertices: NDArray[np.int32], digests: NDArray[np.void], values: list[Output | None]
-    ) -> None:
+    def set_digest_column(self, vertices: NDArray[np.int32], digests: NDArray[np.void]) -> None:
         np.frombuffer(self.digests, digests.dtype)[vertices] = digests
-        for vertex, value in zip(vertices.tolist(), values, strict=True):
-            if value is not None:
-                self.store_output(vertex, value)
 
     def _store_file_set(self, vertex: int, output: FileSet) -> None:
         self._layouts[vertex] = compute_layout(output)

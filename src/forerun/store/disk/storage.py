@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from forerun.blobs.files import DiskFullError
-from forerun.blobs.protocol import MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
+from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
 from forerun.sink.blob_protocol import get_parent_group
@@ -18,7 +18,7 @@ from forerun.store.disk.batcher import WriteBatcher
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
-from forerun.store.disk.layout import UNGROUPED, Layout
+from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
 from forerun.store.disk.packs import Extent
 from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
 from forerun.store.disk.write_queue import WRITE_TIMEOUT_S, DiskError, WriteQueue
@@ -129,14 +129,17 @@ class BlobStorage:
             while candidates and (copies := await self._run_reads(lambda: self._read_copies(candidates), SLOW_READ_S)):
                 candidates.difference_update(copies)
                 await self.write_blobs(group, {key: copy for key, copy in copies.items() if isinstance(copy, bytes)})
-                for digest, copy in copies.items():
-                    if isinstance(copy, Path):
-                        await self._run_write(group, partial(self._writer.link_file, group, digest, copy))
+                if paths := {key: copy for key, copy in copies.items() if isinstance(copy, Path)}:
+                    await self._run_write(group, partial(self._writer.link_files, group, paths))
         return missing if len(candidates) == len(missing) else await self.find_missing_digests(group, missing)
 
     async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
         if blobs:
             await self._batcher.write_blobs(group, blobs)
+
+    async def write_file(self, group: str, digest: bytes, data: bytes) -> None:
+        """Write a blob of any size outside the packs, so that adopt_blobs links it."""
+        await self._write_batch(group, {digest: data}, max_packed_bytes=0)
 
     async def write_records(self, group: str, records: memoryview, extents: list[Extent]) -> None:
         """Write padded records whose digests were checked, from memory that starts at a page boundary."""
@@ -215,7 +218,8 @@ class BlobStorage:
         copies: dict[bytes, bytes | Path] = {}
         byte_count = 0
         for location, data in self._reader.iterate_intact_copies(digests):
-            copies[location.digest] = self._reader.get_path(location) if data is None else data
+            has_own_file = location.pack == NO_PACK and location.group != UNGROUPED
+            copies[location.digest] = self._reader.get_path(location) if data is None or has_own_file else data
             if (byte_count := byte_count + location.size) >= _MAX_COPY_BYTES:
                 break
         return copies
@@ -240,9 +244,9 @@ class BlobStorage:
         except OSError as error:
             raise DiskError(f"cannot read blobs: {error}") from error
 
-    async def _write_batch(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+    async def _write_batch(self, group: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
         async with self.space.admit_write(sum(map(len, blobs.values()))):
-            await self._run_write(group, lambda: self._writer.write_blobs(group, blobs))
+            await self._run_write(group, lambda: self._writer.write_blobs(group, blobs, max_packed_bytes))
 
     async def _run_write(self, group: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:
         if not self._is_indexed():

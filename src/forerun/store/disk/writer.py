@@ -33,7 +33,7 @@ class BlobWriter:
         # pack of an earlier process may end in a torn record, so it is never continued.
         self._idle_packs: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
 
-    def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+    def write_blobs(self, group: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
         for digest, data in blobs.items():
             check_digest(digest, sha256(data).digest())
         present = self._index.find_locations(blobs, [group])
@@ -41,7 +41,7 @@ class BlobWriter:
         for digest, data in blobs.items():
             if digest in present:
                 continue
-            if len(data) <= CHUNK_BYTES:
+            if len(data) <= max_packed_bytes:
                 small_blobs[digest] = data
                 continue
             with PartialFile(self._layout.temporary_directory) as file:
@@ -67,14 +67,19 @@ class BlobWriter:
         sync_path(directory)
         self._index.add_blobs(group, NO_PACK, [(digest, 0, size)])
 
-    def link_file(self, group: str, digest: bytes, source: Path) -> None:
-        """Share another group's file. The file system frees it when the last of its groups is deleted."""
-        with PartialFile(self._layout.temporary_directory) as file:
-            try:
-                os.link(source, file.path)
-            except OSError:  # The source was deleted, or it has too many links. The blob is then fetched again.
-                return
-            self.install_file(group, digest, file.path)
+    def link_files(self, group: str, sources: Mapping[bytes, Path]) -> None:
+        """Share the durable files of other groups. The file system frees one when the last of its groups is deleted."""
+        directory, extents = self.create_group(group), []
+        for digest, source in sources.items():
+            with PartialFile(self._layout.temporary_directory) as file:
+                try:
+                    os.link(source, file.path)
+                except OSError:  # The source was deleted, or it has too many links. The blob is then fetched again.
+                    continue
+                extents.append((digest, 0, file.path.stat().st_size))
+                forget_reads(file.path.replace(self._layout.get_path(group, NO_PACK, digest)))
+        sync_path(directory)
+        self._index.add_blobs(group, NO_PACK, extents)
 
     def create_group(self, group: str) -> Path:
         directory = self._layout.get_directory(group)
