@@ -2,6 +2,7 @@
 
 import pytest
 
+from forerun.blobs.client import BlobClient
 from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.restore import restore_sink
@@ -112,3 +113,28 @@ async def test_backup_waits_for_no_other_file_system(tmp_path, monkeypatch):
         await cluster.submit_job("job")
         monkeypatch.delattr("os.sync")  # It blocks while any disk of the machine hangs.
         assert (await back_up_sink(cluster.client, tmp_path / "backup")).job_count == 1
+
+
+@run_async
+async def test_restore_sends_each_blob_once(tmp_path, monkeypatch):
+    sent_digests, upload_blobs = [], BlobClient.upload_blobs
+
+    async def record_upload(client, address, group, blobs):
+        sent_digests.extend(blobs)
+        await upload_blobs(client, address, group, blobs)
+
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        for output_bytes in (16, 3 << 20, 16):
+            await writer.append_batch(output_bytes=output_bytes)
+        await cluster.client.cancel_job("job")
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        digests = await writer.read_digests()
+        await cluster.client.delete_job("job")
+        await cluster.restart_stores(*cluster.stores)  # Each has then collected the job.
+        monkeypatch.setattr(BlobClient, "upload_blobs", record_upload)
+
+        await restore_sink(cluster.client, tmp_path / "backup")
+
+        assert [sent_digests.count(digest) for digest in digests] == [1, 1, 1]
+        assert await read_job(cluster) == ("cancelled", 1, writer.batches)

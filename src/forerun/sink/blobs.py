@@ -21,6 +21,7 @@ from forerun.sink.blob_protocol import (
     UPLOAD_LIST_FORMAT,
     BlobSet,
     CheckSpace,
+    CopyBlobs,
     PrepareUpload,
     PublishBlobs,
     get_parent_group,
@@ -186,6 +187,7 @@ class SinkBlobs:
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
         preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
+        file_uploads: dict[bytes, asyncio.Event] = {}  # By digest. Set when the file's first upload has ended.
 
         async def upload_missing_blobs(link: StoreLink) -> None:
             missing: list[bytes] = []
@@ -193,8 +195,23 @@ class SinkBlobs:
             async def prepare_batch(digests: list[bytes]) -> None:
                 missing.extend(await link.call(PrepareUpload(group, digests), list[bytes]))
 
+            async def send_blobs(digests: list[bytes]) -> None:
+                if digests:
+                    await self._blob_client.upload_blobs(link.address, group, {each: blobs[each] for each in digests})
+
             async def upload_batch(digests: list[bytes]) -> None:
-                await self._blob_client.upload_blobs(link.address, group, {digest: blobs[digest] for digest in digests})
+                """A file that is being sent to another store is copied from there, if that succeeds."""
+                others = {digest: file_uploads[digest] for digest in digests if digest in file_uploads}
+                own, ended = [digest for digest in digests if digest not in others], asyncio.Event()
+                file_uploads.update((digest, ended) for digest in own if isinstance(blobs[digest], Path))
+                try:
+                    await send_blobs(own)
+                finally:
+                    ended.set()
+                for upload in set(others.values()):
+                    await upload.wait()
+                if others:
+                    await send_blobs(await link.call(CopyBlobs(group, list(others)), list[bytes]))
 
             await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
             if missing and group == get_parent_group(group):
