@@ -60,10 +60,17 @@ def test_duration_is_scaled_by_the_size_of_the_group():
     assert 20 < estimate(cluster, job, "s0/align") <= 50
 
 
-def test_one_outlier_raises_the_size_of_its_group_at_most_threefold():
-    cluster, job = start_samples([40, *[1] * 8])
-    cluster.run_for(90)
-    assert 10 < estimate(cluster, job, "s0/align") <= 30
+def test_pause_of_the_workers_does_not_lengthen_a_known_step():
+    cluster = start_cluster(make_workers(4, slots=1), tick_interval_s=0.25)
+    job = cluster.submit_job([make_synthetic(f"s{i}/trim", sleep_ms=1000, group=f"s{i}") for i in range(30)])
+    cluster.run_for(4.5)
+    for worker in cluster.list_workers():
+        worker.pause()
+    cluster.run_for(30)
+    for worker in cluster.list_workers():
+        worker.resume()
+    cluster.run_for(3)
+    assert estimate(cluster, job, "s29/trim") == pytest.approx(1, rel=0.05)
 
 
 def test_estimates_outlive_a_restart_of_every_scheduler():

@@ -13,7 +13,6 @@ from forerun.job.format.graph import PartitionGraph
 from forerun.lineage.tasks import narrow_integers
 
 MAX_STEP_COUNT = 512  # Per partition. The steps with the fewest tasks stay unknown.
-MAX_SCALE_RATIO = 3  # A longer sample, such as one of a paused worker, counts as this multiple of its estimate.
 
 
 class CostEstimates:
@@ -123,9 +122,7 @@ class CostEstimates:
     def _scale_groups(self, vertices: NDArray[Any], durations_s: NDArray[Any], means_s: NDArray[Any]) -> None:
         is_grouped = (self.groups[vertices] > 0) & (means_s > 0)
         groups = self.groups[vertices[is_grouped]].astype(np.intp)
-        means_s = means_s[is_grouped]
-        durations_s = np.minimum(durations_s[is_grouped], MAX_SCALE_RATIO * self.group_scales[groups] * means_s)
-        for sums, values in zip(self._group_sums, (1, durations_s, means_s), strict=True):
+        for sums, values in zip(self._group_sums, (1, durations_s[is_grouped], means_s[is_grouped]), strict=True):
             np.add.at(sums, groups, np.asarray(values, np.float32))
         counts, observed_s, expected_s = self._group_sums[:, groups]
         # The prior is one sample of average size.

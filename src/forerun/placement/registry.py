@@ -57,6 +57,7 @@ class Worker:
         self.confinement_error = ""  # Why it cannot run confined commands.
         self.absent_since = inf
         self.returned_at = -inf  # When its latest absence ended.
+        self.absence_s = 0.0  # How long that was known to last.
         self.silent_checks = 0
         self.timeout_checks = TIMEOUT_CHECKS
         self.fault = ""  # Why it gets no executions until backoff_until.
@@ -187,6 +188,7 @@ class WorkerRegistry:
             self.reconnecting_until = now + RECONNECTION_S
             if worker.absent_since < inf or not self._has_had_outage:
                 self.outage_ended_at = now
+        worker.absence_s = max(now - worker.absent_since, 0)
         worker.returned_at = now if worker.absent_since < inf else -inf
         worker.is_responsive, worker.absent_since, worker.silent_checks = True, inf, 0
         self.responsive_count += 1

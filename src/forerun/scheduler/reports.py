@@ -1,10 +1,14 @@
 """Applies what a worker says about a partition to the execution table and to the partition."""
 
+from msgspec.structs import replace
+
+from forerun.costs.estimates import CostEstimates
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
 from forerun.messages.worker import AUDIT, Cancel, ErrorKind, Failure, Inventory, Report, Result
 from forerun.partition.failures.retries import ATTEMPT_LIMITS
 from forerun.partition.state.attempts import Attempt
-from forerun.placement.registry import Worker
+from forerun.placement.executions import Execution
+from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.scheduler.takeover import Takeover
 
@@ -27,10 +31,11 @@ def apply_report(
     if report.results:
         tables.registry.record_outcome(worker, is_error=False)
         ended = executions.end_executions(name, reactor.key, report.results)
-        sample, duration_s = ended[-1], report.results[-1].duration_s
+        results = _discount_absence(reactor.parts.costs, worker, ended, report.results)
+        sample, duration_s = ended[-1], results[-1].duration_s
         if sample and sample.role == AUDIT and duration_s and sample.attempt.duration_s:
             tables.speeds.record_durations(name, duration_s, sample.attempt.duration_s)
-        if refused := reactor.accept_results(worker.site, ended, report.results, now, is_inventory):
+        if refused := reactor.accept_results(worker.site, ended, results, now, is_inventory):
             tables.outbox.discard_executions(name, refused)
             stale_count = len(refused)
     for failure in report.failures:
@@ -46,6 +51,20 @@ def apply_report(
         reactor.parts.statistics.add_counts(transferred_bytes=report.transferred_bytes)
         tables.loads.set_has_transfers(True)
     return stale_count
+
+
+def _discount_absence(
+    costs: CostEstimates, worker: Worker, executions: list[Execution | None], results: list[Result]
+) -> list[Result]:
+    """The worker may have been paused, so its absence explains that much of a duration beyond the estimate."""
+    if not worker.absence_s:
+        return results
+    results, pause_s = results.copy(), worker.absence_s + worker.timeout_checks * LIVENESS_INTERVAL_S
+    for index, execution in enumerate(executions):
+        if execution and execution.changed_at < worker.returned_at and (duration_s := results[index].duration_s):
+            expected_s = costs.estimate_duration_s(execution.attempt.vertex) or duration_s
+            results[index] = replace(results[index], duration_s=min(duration_s, max(expected_s, duration_s - pause_s)))
+    return results
 
 
 def _record_worker_fault(tables: PlacementTables, worker: Worker, attempt: Attempt, failure: Failure) -> None:
