@@ -84,13 +84,15 @@ def test_temporary_directories_are_distinct(worker):
 
 def test_command_has_no_privileges_and_cannot_change_the_kernel_or_a_device(harness, worker):
     command = """
-        grep -E '^(Cap|NoNewPrivs)' /proc/self/status /proc/1/status | cut -f 2 | sort -u
+        grep -E '^(Cap|NoNewPrivs)' /proc/self/status /proc/1/task/2/status | cut -f 2 | sort -u
         find /proc/sys /proc/sysrq-trigger /proc/irq /proc/bus -type f -writable || true
-        readlink /proc/1/fd/* || echo hidden
+        readlink /proc/1/{,task/*/}{fd/*,root,cwd} || echo hidden
+        for path in /proc/1/{,task/*/}{mem,environ}; do (: < $path) && echo opened; done 2> /dev/null
+        cut -d ' ' -f 2 /proc/1/mounts
         echo /proc/[0-9]*
     """
     for files in ([], [harness.store_file("stored", bytes(5_000_000))]):
-        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/proc/1", "/proc/2"]
+        assert worker.read_stdout(command, files=files).split() == ["0" * 16, "1", "hidden", "/", "/proc/1", "/proc/3"]
     assert " ro," in worker.read_stdout("grep ' /dev/null ' /proc/self/mountinfo")
 
 

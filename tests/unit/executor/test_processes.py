@@ -1,7 +1,6 @@
 """Failures, limits and the lifetime of a command's process tree."""
 
 import asyncio
-import fcntl
 import multiprocessing
 import os
 import signal
@@ -13,7 +12,6 @@ import pytest
 
 from forerun.messages.worker import ErrorKind
 from forerun.worker.command import runner
-from forerun.worker.command.directory import remove_unlocked_trees
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.process_tree import Usage
 from tests.harness.programs import require_programs
@@ -274,17 +272,6 @@ def test_shared_memory_directory_is_a_tmpfs_that_counts_as_memory(worker):
     assert worker.read_stdout("stat -fc %T /dev/shm") == "tmpfs\n"
     error = worker.get_error("head -c 100M /dev/zero > /dev/shm/file; sleep 600", memory_mb=50)
     assert error.kind == ErrorKind.OUT_OF_MEMORY
-
-
-def test_worker_deletes_a_finished_directory_only_once_its_supervisor_has_unlocked_it(tmp_path):
-    for name in ("locked", "left", "running"):
-        (tmp_path / name / "root").mkdir(parents=True)
-    fcntl.flock(fd := os.open(tmp_path / "locked", os.O_RDONLY), fcntl.LOCK_SH)
-    assert remove_unlocked_trees(tmp_path, {"locked", "left", "deleted"}) == {"locked"}
-    assert sorted(os.listdir(tmp_path)) == ["locked", "running"]
-    os.close(fd)
-    assert remove_unlocked_trees(tmp_path, {"locked"}) == set()
-    assert os.listdir(tmp_path) == ["running"]
 
 
 @pytest.mark.parametrize("script", ["mkdir d; touch d/f; chmod 500 d", "mkdir -p $(printf 'd/%.0s' {1..1500})"])

@@ -1,134 +1,82 @@
-"""How many supervisors a launcher starts, and what its sandboxes reuse."""
+"""How many supervisors a launcher starts, and what a command can see of an earlier one of its supervisor."""
 
-import itertools
-import marshal
-import socket
-import subprocess
-import sys
-from contextlib import ExitStack
+import asyncio
 
 import psutil
 import pytest
 
-from forerun.worker.command.launcher import server
-from forerun.worker.command.launcher.protocol import (
-    FORK_MESSAGE,
-    LENGTH_BYTES,
-    START_MESSAGE,
-    Launch,
-    ProcessResult,
-    encode_message,
-)
-
-# Each supervisor waits in blocking_method, as if for the kernel's mount lock, until it reads a byte from the socket
-# that is its stdout. That socket reports that a supervisor blocks (b), and that the launcher waits for a permit (w).
-BLOCKING_LAUNCHER_SCRIPT = """
-import os
-from unittest.mock import Mock
-from forerun.worker.command.launcher import server
-
-def block_supervisor(*_):
-    os.write(1, b"b")
-    os.read(1, 1)
-
-def report_wait(limiter, timeout_s, update_permits=server._StartLimiter._update_permits):
-    if timeout_s:
-        os.write(1, b"w")
-    update_permits(limiter, timeout_s)
-
-server.Confinement = lambda *_: Mock(fork_supervisor=os.fork, {blocking_method}=block_supervisor)
-server._StartLimiter._update_permits, server._START_TIMEOUT_S = report_wait, {timeout_s}
-server.serve_worker(["/etc"])
-"""
+from forerun.worker.command import process
+from tests.unit.executor.harness import count_processes, create_command, create_sleep_command
 
 
-class BlockingLauncher:
-    def __init__(self, stack, directory, blocking_method, timeout_s):
-        (self._requests, stdin), (self._events, stdout) = socket.socketpair(), socket.socketpair()
-        script = BLOCKING_LAUNCHER_SCRIPT.format(blocking_method=blocking_method, timeout_s=timeout_s)
-        with stdin, stdout:
-            stack.enter_context(subprocess.Popen([sys.executable, "-c", script], stdin=stdin, stdout=stdout))
-        for each in (self._requests, self._events):
-            stack.enter_context(each).settimeout(60)
-        self._stack = stack
-        self._directories = (str(directory / str(index)) for index in itertools.count())
-
-    def request_supervisor(self, sends_launch=True):
-        connection, supervisor_end = socket.socketpair()
-        with supervisor_end:
-            socket.send_fds(self._requests, [FORK_MESSAGE], [supervisor_end.fileno()])
-        connection.settimeout(60)
-        if sends_launch:
-            launch = Launch(["/bin/true"], {}, "/", None, 1, 0, 10, [], next(self._directories), [], [])
-            connection.sendall(encode_message(launch))
-        return self._stack.enter_context(connection)
-
-    def read_events(self, count):
-        return b"".join(self._events.recv(1) for _ in range(count)).decode()
-
-    def unblock_supervisors(self, count):
-        self._events.sendall(bytes(count))
-
-    def take_all_permits(self):
-        for _ in range(server._MAX_STARTING_COUNT):
-            self.request_supervisor()
-        assert self.read_events(server._MAX_STARTING_COUNT) == "b" * server._MAX_STARTING_COUNT
-
-    def read_remaining_events(self):
-        self._events.shutdown(socket.SHUT_RD)
-        return self._events.recv(4096).decode()
-
-
-def run_script(connection):
-    connection.sendall(START_MESSAGE)
-    with connection.makefile("rb") as stream:
-        stream.read(len(encode_message(None)) + LENGTH_BYTES)
-        return ProcessResult(*marshal.load(stream)).exit_status
-
-
-@pytest.fixture(params=["create_sandbox", "enter_sandbox"])
-def start_launcher(request, tmp_path):
-    with ExitStack() as stack:
-        yield lambda timeout_s=600: BlockingLauncher(stack, tmp_path, request.param, timeout_s)
-
-
-def test_launcher_at_the_limit_forks_only_after_a_sandbox_is_complete(start_launcher):
-    launcher = start_launcher()
-    launcher.take_all_permits()
-    launcher.request_supervisor()
-    assert launcher.read_events(1) == "w"
-    launcher.unblock_supervisors(1)
-    assert "b" in iter(lambda: launcher.read_events(1), "")
-
-
-def test_request_that_is_cancelled_in_the_queue_gets_no_supervisor(start_launcher):
-    launcher = start_launcher()
-    launcher.take_all_permits()
-    for _ in range(20):
-        launcher.request_supervisor().close()
-    launcher.unblock_supervisors(100)
-    assert run_script(launcher.request_supervisor()) == 0
-    assert launcher.read_remaining_events().count("b") == 1
-
-
-def test_stopped_supervisors_delay_the_next_one_only_until_the_timeout(start_launcher):
-    launcher = start_launcher(timeout_s=0.01)
-    launcher.take_all_permits()
-    launcher.request_supervisor()
-    assert "b" in iter(lambda: launcher.read_events(1), "")
-
-
-def test_supervisor_that_waits_for_staging_holds_no_permit(start_launcher):
-    launcher = start_launcher()
-    launcher.unblock_supervisors(100)
-    for _ in range(2 * server._MAX_STARTING_COUNT):
-        launcher.request_supervisor(sends_launch=False)
-    assert run_script(launcher.request_supervisor()) == 0
+def get_launcher(worker):
+    return worker.executor._command_runner._confined_launcher
 
 
 def wait_for_supervisors(harness, worker):
-    bubblewrap = psutil.Process(worker.executor._command_runner._confined_launcher._processes[0]._process.pid)
-    harness.wait_until(lambda: len(bubblewrap.children(recursive=True)) == 1)
+    """Return once every supervisor is idle or gone."""
+    harness.wait_until(lambda: not get_launcher(worker)._end_tasks)
+
+
+def test_no_command_is_prepared_while_too_many_are_aborting(harness, worker, monkeypatch):
+    monkeypatch.setattr(process, "MAX_ABORTING_COUNT", 1)
+    monkeypatch.setattr(process, "_EXIT_TIMEOUT_S", 600)
+    aborted = harness.start_task(worker.executor.run_request(create_command(command := create_sleep_command())))
+    harness.wait_until(lambda: count_processes(command))
+    (launcher,) = psutil.Process(get_launcher(worker)._process._process.pid).children()
+    (supervisor,) = launcher.children()
+    supervisor.suspend()
+    try:
+        harness.wait_until(lambda: all(psutil.Process(each.id).status() == "stopped" for each in supervisor.threads()))
+        aborted.cancel()
+        harness.wait_until(lambda: get_launcher(worker)._aborts)
+        delayed = harness.start_task(worker.executor.run_request(create_command("touch out")))
+        harness.wait_until(get_launcher(worker)._lock.locked)
+        harness.runner.run(asyncio.sleep(0.1))
+        assert launcher.children() == [supervisor]
+    finally:
+        supervisor.resume()
+    harness.wait_until(lambda: aborted.cancelled() and delayed.done())
+    assert [file.path for file in delayed.result().output.files] == ["out"]
+
+
+PRINT_SUPERVISOR = "cut -d ' ' -f 22 /proc/1/stat; readlink /proc/self/ns/pid"
+DESCRIBE_SANDBOX = """
+    echo $$ /proc/[0-9]* /proc/1/task/*; ulimit -a; umask; nice; cat /proc/self/oom_score_adj /proc/sysvipc/*
+    grep -E '^(Sig[BIP]|ShdPnd|Seccomp)' /proc/self/status; ls -A /proc/self/fd/ / /tmp /var/tmp /dev/shm /dev/pts ..
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "is_reused"),
+    [
+        ("touch /x /tmp/x /var/tmp/x /dev/shm/x ../x; chmod 700 /; ipcmk -M 4096; ipcmk -Q; ipcmk -S 1", True),
+        ("(setsid sleep 600 &); seq 30 | xargs -n 1 true; false", True),
+        ("kill -TERM 1 2; kill -STOP 1 2; kill -KILL 1 2; renice -n 19 1 2; ionice -c 3 -p 1; false", True),
+        ("prlimit --pid 1 --nofile=500", False),
+    ],
+    ids=["files", "processes", "signals", "limits"],
+)
+def test_next_command_of_a_supervisor_sees_nothing_of_an_earlier_one(harness, worker, script, is_reused):
+    def read_stdout(command):
+        wait_for_supervisors(harness, worker)
+        return worker.read_stdout(command)
+
+    supervisor, expected = read_stdout(PRINT_SUPERVISOR), read_stdout(DESCRIBE_SANDBOX)
+    read_stdout("true")
+    wait_for_supervisors(harness, worker)
+    assert "exit status: 1" in str(worker.get_error(f"set +e; {script}; exit 1"))
+    assert read_stdout(DESCRIBE_SANDBOX) == expected
+    assert read_stdout(PRINT_SUPERVISOR) == supervisor or not is_reused
+
+
+def test_usage_of_an_earlier_command_is_not_counted_again(harness, worker):
+    script = "dd if=/dev/zero of=/dev/null bs=100M count=1; timeout 0.2 yes > /dev/null || true"
+    first = worker.run(create_command(script, outputs=[])).command
+    wait_for_supervisors(harness, worker)
+    second = worker.run(create_command("true", outputs=[])).command
+    assert second.peak_memory_mb < 100 <= first.peak_memory_mb
+    assert second.cpu_s < first.cpu_s
 
 
 PRINT_NAMESPACE = "readlink /proc/self/ns/net"
@@ -175,10 +123,3 @@ def test_nested_namespaces_work_and_reach_no_mount_of_the_host(worker):
         test "$(ls -A /..)" = "$(ls -A /)" && test -d /../forerun
     '"""
     assert worker.read_stdout(command).split() == ["mounted", "locked", "refused"]
-
-
-def test_busy_launcher_gets_a_peer(harness, worker, monkeypatch):
-    monkeypatch.setattr("forerun.worker.command.process.MAX_SUPERVISORS_PER_LAUNCHER", 1)
-    with harness.pause_command(worker, "readlink /proc/self/ns/user > out") as task:
-        (namespace,) = {worker.read_stdout("readlink /proc/self/ns/user") for _ in range(3)}
-    assert worker.read_file(task.result().output.files[0]).decode() != namespace

@@ -2,7 +2,6 @@
 
 import fcntl
 import os
-import stat
 import struct
 import subprocess
 from contextlib import suppress
@@ -33,42 +32,6 @@ def _spread_subdirectories(path: Path) -> None:
         fcntl.ioctl(fd, _FS_IOC_SETFLAGS, _FLAGS.pack(flags | _FS_TOPDIR_FL))
     finally:
         os.close(fd)
-
-
-def truncate_files(directory: Path) -> None:
-    """Free the space of a confined command's files. Its overlay would keep deleted ones until it is unmounted."""
-    for parent, _, names in os.walk(directory):
-        for name in names:
-            with suppress(OSError):
-                if stat.S_ISREG(os.lstat(path := f"{parent}/{name}").st_mode):
-                    os.truncate(path, 0)
-
-
-def remove_unlocked_trees(root: Path, names: set[str]) -> set[str]:
-    """Delete those of names that are left in root, except the ones that a supervisor has locked, which are returned.
-
-    If two processes delete one tree, rmdir spins with its parent locked while the other process frees a child's block.
-    """
-    locked_names = set()
-    with suppress(OSError):
-        for name in names.intersection(os.listdir(root)):
-            if _is_locked(root / name):
-                locked_names.add(name)
-            else:
-                remove_tree(root / name)
-    return locked_names
-
-
-def _is_locked(path: Path) -> bool:
-    try:
-        fd = os.open(path, os.O_RDONLY)
-        try:
-            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        finally:
-            os.close(fd)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
 
 
 def remove_tree(path: Path) -> None:

@@ -19,7 +19,7 @@ from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
-from forerun.worker.command.directory import remove_tree, remove_unlocked_trees, truncate_files
+from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import build_io_error, classify_failure, format_failure
@@ -42,7 +42,6 @@ logger = logging.getLogger(__name__)
 
 IDLE_TIMEOUT_S = 10.0  # For the processes that outlive a script.
 
-_CLEANUP_INTERVAL_S = 0.25
 _SCRIPT_NAME = f"{TASK_DIRECTORY}/command.sh"
 _INPUT_LIST_NAME = f"{TASK_DIRECTORY}/inputs.txt"
 
@@ -71,8 +70,6 @@ class CommandRunner:
         self._method: StagingMethod | None = None
         self._method_lock = asyncio.Lock()
         self._directory_names = map(str, itertools.count())
-        self._finished_names: set[str] = set()
-        self._cleanup_task: asyncio.Task[None] | None = None
 
     async def choose_method(self, is_confined: bool = True) -> StagingMethod:
         """Return the first method that passes its trial, which then stays. Raises ExecutionError if there is none."""
@@ -91,30 +88,20 @@ class CommandRunner:
         try:
             async with AsyncExitStack() as holds:
                 yield await self._run_command(request, layouts, method, directory, holds)
-        except BaseException as error:
-            is_full = isinstance(error, ExecutionError) and error.kind is ErrorKind.OUT_OF_SPACE
-            if is_full and method.has_overlay:
-                await run_blocking(truncate_files, directory)
-            await run_blocking(remove_tree, directory)  # Frees a full disk before the next execution starts.
-            if is_full:
+        except ExecutionError as error:
+            if error.kind is ErrorKind.OUT_OF_SPACE:
                 await self._trees.remove_unused_trees(is_forced=True)
                 if not isinstance(error, DiskSpaceError):
                     raise self._cache.disk.build_full_error(str(error)) from error
             raise
-        finally:
-            self._finished_names.add(directory.name)
-            self._cleanup_task = self._cleanup_task or asyncio.create_task(self._remove_unused_files())
 
     def stop_idle_launcher(self) -> None:
         self._confined_launcher.stop_if_idle()
 
     async def close(self) -> None:
         """The caller has ended its executions."""
-        if self._cleanup_task is not None:
-            self._cleanup_task.cancel()
-            await asyncio.wait([self._cleanup_task])
         await asyncio.gather(self._confined_launcher.close(), self._unconfined_launcher.close())
-        await self._trees.remove_unused_trees(is_forced=True)
+        await self._trees.close()
         await run_blocking(remove_tree, self._root)
 
     async def _run_command(
@@ -131,12 +118,13 @@ class CommandRunner:
         shell = request if isinstance(request, ShellRequest) else None
         tools = b"" if shell else image.digest if image else self._host_programs.get_current_scan()
         if isinstance(tools, asyncio.Future) and tools is not self._host_scan:  # /etc must not be older than the scan.
-            self._host_scan = tools
-            self._confined_launcher.request_refresh()
+            previous, self._host_scan = self._host_scan, tools
+            if not (previous and previous.done() and tools.done() and previous.result() == tools.result()):
+                self._confined_launcher.request_refresh()
         result = None
         try:
             entries, layers = await self._stager.stage_files(request, layouts, method, holds)
-            supervisor = await self._start_supervisor(request, holds)
+            supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
             if (result := await supervisor.prepare_command(shell.replace_script(launch) if shell else launch)) is None:
@@ -164,11 +152,13 @@ class CommandRunner:
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
         return ProducedOutput(FileSet(files, spec.id), blob_paths, await self._create_record(result, tools))
 
-    async def _start_supervisor(self, request: ExecutionRequest, holds: AsyncExitStack) -> SupervisorConnection:
+    async def _take_supervisor(
+        self, request: ExecutionRequest, directory: Path, holds: AsyncExitStack
+    ) -> SupervisorConnection:
         launcher = self._confined_launcher if request.settings.confined else self._unconfined_launcher
         standard_fds = request.standard_fds if isinstance(request, ShellRequest) else ()
         try:
-            return await launcher.start_supervisor(standard_fds, holds)
+            return await launcher.take_supervisor(directory, standard_fds, holds)
         except LauncherError as error:
             if request.settings.confined:
                 raise build_unavailable_error(str(error)) from error
@@ -288,25 +278,13 @@ class CommandRunner:
         request = ExecutionRequest(0, 0, 0, spec, JobSettings(), [], [], 1, 0, None)
         directory = self._root / next(self._directory_names)
         async with AsyncExitStack() as holds:
-            holds.push_async_callback(run_blocking, remove_tree, directory)
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
             layers = [] if method is StagingMethod.COPY else [await self._hold_layer("trial", TRIAL_ENTRIES, holds)]
             launch = await self._build_launch(
                 request, method, directory, [] if layers else TRIAL_ENTRIES[1:], layers, "", holds
             )
-            supervisor = await self._start_supervisor(request, holds)
+            supervisor = await self._take_supervisor(request, directory, holds)
             return await supervisor.prepare_command(launch) or await supervisor.run_command()
-
-    async def _remove_unused_files(self) -> None:
-        """Delete the expired trees, and what supervisors have left of their directories."""
-        while self._finished_names or self._trees:
-            names, self._finished_names = self._finished_names, set()
-            await asyncio.sleep(_CLEANUP_INTERVAL_S)
-            if names:
-                locked_names = await run_blocking(remove_unlocked_trees, self._root, names)
-                self._finished_names |= locked_names
-            await self._trees.remove_unused_trees()
-        self._cleanup_task = None
 
 
 def _has_succeeded(result: ProcessResult) -> bool:

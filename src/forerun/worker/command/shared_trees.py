@@ -10,11 +10,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from forerun.blocking import run_blocking
+from forerun.concurrency import cancel_tasks
 from forerun.worker.cache.blob_files import BlobCopy, BlobFiles
 from forerun.worker.command.directory import remove_tree
 
 IDLE_TIMEOUT_S = 30.0
 MAX_AGE_S = 12 * 3600.0  # Reads through an overlay update no access time, by which sites purge scratch space.
+
+_EXPIRY_INTERVAL_S = 0.25
 
 
 @dataclass(eq=False)
@@ -43,9 +46,7 @@ class SharedTrees:
         self._trees: dict[Hashable, SharedTree] = {}
         self._retired_trees: list[SharedTree] = []  # No further execution gets one of these.
         self._numbers = itertools.count()
-
-    def __len__(self) -> int:
-        return len(self._trees) + len(self._retired_trees)
+        self._expiry_task: asyncio.Task[None] | None = None
 
     async def hold_tree(
         self,
@@ -61,6 +62,7 @@ class SharedTrees:
         if (tree := self._trees.get(key)) is None:
             path, timeout_s = self._root / f"tree-{next(self._numbers)}", math.inf if is_kept else IDLE_TIMEOUT_S
             tree = self._trees[key] = SharedTree(path, self._blobs.get_copies(digests), timeout_s)
+            self._expiry_task = self._expiry_task or asyncio.create_task(self._expire_trees())
         tree.user_count += 1
         holds.callback(tree.remove_user)
         async with tree.lock:
@@ -87,6 +89,16 @@ class SharedTrees:
         if unused_trees := [tree for tree in self._retired_trees if not tree.user_count]:
             self._retired_trees = [tree for tree in self._retired_trees if tree.user_count]
             await run_blocking(self._delete_trees, unused_trees)
+
+    async def close(self) -> None:
+        await cancel_tasks([self._expiry_task] if self._expiry_task else [])
+        await self.remove_unused_trees(is_forced=True)
+
+    async def _expire_trees(self) -> None:
+        while self._trees or self._retired_trees:
+            await asyncio.sleep(_EXPIRY_INTERVAL_S)
+            await self.remove_unused_trees()
+        self._expiry_task = None
 
     def _is_valid(self, tree: SharedTree) -> bool:
         """The cache hashes its own files, but no copy of one, so suspecting a blob must replace its copies."""

@@ -1,6 +1,5 @@
 """Turns the files that a command left into an output, in its supervisor. The command's processes must be gone."""
 
-import fcntl
 import os
 import stat
 from collections.abc import Callable
@@ -9,7 +8,7 @@ from hashlib import sha256
 
 from forerun.worker.command.launcher.output_listing import Node, OutputError, OutputLister
 from forerun.worker.command.launcher.protocol import ROOT_NAME, CollectedFile, Collection, Launch
-from forerun.worker.command.launcher.trees import StagedVersion, get_staged_version, remove_directory, write_file
+from forerun.worker.command.launcher.trees import StagedVersion, get_staged_version, write_file
 
 _EMPTY_DIGEST = sha256().digest()  # This also initializes OpenSSL, before the forks.
 _CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
@@ -18,14 +17,18 @@ _CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page 
 class OutputCollector:
     """Reads files by the paths that the command saw, and moves them by their *host paths*.
 
-    Those are relative to a descriptor of the worker's scratch directory, so create this before entering the sandbox.
+    Those are relative to scratch_fd, the parent of the execution's directory.
     """
 
     def __init__(
-        self, launch: Launch, staged_versions: dict[str, StagedVersion], check_cancellation: Callable[[], None]
+        self,
+        launch: Launch,
+        scratch_fd: int,
+        staged_versions: dict[str, StagedVersion],
+        check_cancellation: Callable[[], None],
     ) -> None:
-        parent, self._name = os.path.split(launch.directory)
-        self._scratch_fd = os.open(parent, os.O_PATH)
+        self._name = os.path.basename(launch.directory)
+        self._scratch_fd = scratch_fd
         self._visible_root = "/" if launch.mounts else f"{launch.directory}/{ROOT_NAME}/"
         self._launch = launch
         self._staged_versions = staged_versions
@@ -33,8 +36,6 @@ class OutputCollector:
 
     def collect_outputs(self) -> Collection:
         try:
-            with suppress(OSError):  # The descriptor stays open until the process ends.
-                fcntl.flock(os.open(self._name, os.O_RDONLY, dir_fd=self._scratch_fd), fcntl.LOCK_SH)
             nodes = OutputLister(self._launch, self._visible_root, self._is_staged).list_outputs()
             return Collection(self._describe_nodes(nodes))
         except OutputError as error:
@@ -43,11 +44,6 @@ class OutputCollector:
             return Collection([], violation=str(error))
         except OSError as error:
             return Collection([], io_error=str(error))
-
-    def remove_files(self) -> None:
-        """Delete the execution's directory. The worker deletes whatever this leaves, once this process has ended."""
-        with suppress(OSError, RecursionError):
-            remove_directory(self._name, self._scratch_fd)
 
     def _get_host_path(self, path: str) -> str:
         return f"{self._name}/{ROOT_NAME}/{path.removeprefix(self._visible_root)}"

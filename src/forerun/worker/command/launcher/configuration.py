@@ -6,15 +6,13 @@ secrets of a mounted /etc, a copy also excludes a secret that is created or repl
 
 import os
 import stat
-import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION
 from forerun.worker.command.launcher.trees import write_file
 
-_SCAN_INTERVAL_S = 2
 _MAX_COPIED_BYTES = 1 << 20  # The copy is in memory, so a larger file is mounted.
 
 # These differ between hosts, and so would the outputs that depend on them.
@@ -30,36 +28,20 @@ _CREDENTIAL_NAMES = (
 )
 
 
-class ConfigurationCopy:
-    """Keeps a tmpfs at destination equal to the public part of source."""
+def copy_configuration(source: str, destination: str, private_paths: list[str]) -> Callable[[], bool]:
+    """Fill the directory destination with the public part of source. Returns a test of whether that has changed."""
 
-    def __init__(self, source: str, destination: str, private_paths: list[str]) -> None:
-        self._source = source
-        self._destination = destination
-        self._private_paths = private_paths
-        self._change_times: dict[str, int] | None = None
-        self._next_scan_at = 0.0
+    def get_change_times(entries: dict[str, os.stat_result]) -> dict[str, int]:
+        return {path: status.st_ctime_ns for path, status in entries.items()}
 
-    def expire_copy(self) -> None:
-        self._next_scan_at = 0.0
-
-    def refresh_copy(self) -> None:
-        """Replace the tmpfs if source has changed. The running commands keep the old one."""
-        if time.monotonic() < self._next_scan_at:
-            return
-        entries = scan_configuration(self._source, self._private_paths)
-        change_times = {path: status.st_ctime_ns for path, status in entries.items()}
-        if change_times != self._change_times:
-            if self._change_times is not None:
-                linux.detach_tree(self._destination)
-            linux.mount_filesystem("tmpfs", self._destination, "mode=755")
-            for path, status in entries.items():
-                with suppress(FileNotFoundError, PermissionError):
-                    _copy_entry(path, status, self._destination + path.removeprefix(self._source))
-            for name, content in GENERATED_CONFIGURATION.items():
-                write_file(f"{self._destination}/{name}", content.encode())
-            self._change_times = change_times
-        self._next_scan_at = time.monotonic() + _SCAN_INTERVAL_S
+    entries = scan_configuration(source, private_paths)
+    for path, status in entries.items():
+        with suppress(FileNotFoundError, PermissionError):
+            _copy_entry(path, status, destination + path.removeprefix(source))
+    for name, content in GENERATED_CONFIGURATION.items():
+        write_file(f"{destination}/{name}", content.encode())
+    change_times = get_change_times(entries)
+    return lambda: get_change_times(scan_configuration(source, private_paths)) != change_times
 
 
 def scan_configuration(source: str, private_paths: list[str]) -> dict[str, os.stat_result]:

@@ -1,16 +1,20 @@
-"""Gives each supervisor its own PID, mount, network and IPC namespaces and its own root directory.
+"""Gives each command its own mount and IPC namespaces and root directory, in unused PID and network namespaces.
 
 bubblewrap has started the launcher as PID 1 of a user namespace, with every capability in it and the host's files in
-view. A supervisor gives up both before it starts a command. See journal/command-confinement.md.
+view. A supervisor is PID 1 of a nested PID namespace. Each of its executions is a thread, which gives up the
+capabilities and the view before it starts the command. See journal/command-confinement.md and journal/large-worker.md.
 """
 
 import os
+import resource
 import stat
+import threading
+import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.configuration import ConfigurationCopy
-from forerun.worker.command.launcher.network import NetworkNamespacePool
+from forerun.worker.command.launcher.configuration import copy_configuration
 from forerun.worker.command.launcher.protocol import ROOT_NAME, Launch, Mount
 from forerun.worker.command.launcher.trees import write_file
 
@@ -18,6 +22,11 @@ from forerun.worker.command.launcher.trees import write_file
 _TEMPLATE = "/dev/pts"
 _ROOT = f"{_TEMPLATE}/root"
 CONFIGURATION_COPY = f"{_TEMPLATE}/etc"
+
+# What a command can leave in a network namespace, such as a connection in TIME_WAIT, shows in these files of /proc.
+_NETWORK_STATE_PATHS = ("net/sockstat", "net/dev", "net/snmp", "net/snmp6", "net/ip6_flowlabel")
+_MAX_REUSED_SIZE_KB = 24 << 10  # A command's peak resident size is never below its supervisor's.
+_THREAD_POLL_INTERVAL_S = 0.005
 
 _DEVICES = ("null", "zero", "full", "random", "urandom", "tty")
 _DEVICE_LINKS = {
@@ -36,7 +45,8 @@ class Confinement:
         linux.unshare_namespaces(linux.CLONE_NEWNS)
         self._empty_namespace_fd = _create_empty_namespace()
         self._pid_namespace_fd = os.open("/proc/self/ns/pid", os.O_RDONLY)
-        self._network_namespaces = NetworkNamespacePool()
+        self._mount_namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+        self._proc_fd = os.open("/proc", os.O_PATH)
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
                 linux.set_process_option(linux.PR_CAPBSET_DROP, capability)
@@ -46,22 +56,48 @@ class Confinement:
         for name in ("root", "dev", "etc"):
             os.mkdir(f"{_TEMPLATE}/{name}")
         _create_device_directory(f"{_TEMPLATE}/dev")
-        self.configuration = ConfigurationCopy(configuration_directory, CONFIGURATION_COPY, private_paths)
-        self.configuration.refresh_copy()
+        linux.mount_filesystem("tmpfs", CONFIGURATION_COPY, "mode=755")
+        self.is_outdated = copy_configuration(configuration_directory, CONFIGURATION_COPY, private_paths)
 
     def fork_supervisor(self) -> int:
-        """Like os.fork, but the child is PID 1 of a new PID namespace, and has its own network namespace."""
-        self.configuration.refresh_copy()
+        """Like os.fork, but the child is PID 1 of a new PID namespace."""
         linux.enter_namespace(self._pid_namespace_fd)  # Undoes the previous unshare, without which this one fails.
         linux.unshare_namespaces(linux.CLONE_NEWPID)
-        return self._network_namespaces.fork_in_namespace()
+        return os.fork()
+
+    def isolate_supervisor(self) -> None:
+        linux.unshare_namespaces(linux.CLONE_NEWNET)
+        linux.enable_loopback()
+        linux.enter_namespace(self._empty_namespace_fd)  # /proc/1/mounts is world-readable.
+        self._initial_state = self._read_state()
+        linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # A command cannot trace this process or open its files.
+
+    def run_execution(self, function: Callable[[], bool]) -> bool:
+        """Call function in a thread, whose end releases its descriptors and mounts.
+
+        Returns whether function returned True, and the next command could not tell that there was an earlier one.
+        """
+        results: list[bool] = []
+        (thread := threading.Thread(target=lambda: results.append(function()))).start()
+        thread.join()
+        with suppress(ProcessLookupError):
+            while True:  # The kernel is still unmounting.
+                time.sleep(_THREAD_POLL_INTERVAL_S)
+                os.kill(thread.native_id or 0, 0)
+        fd = os.open("sys/kernel/ns_last_pid", os.O_WRONLY, dir_fd=self._proc_fd)
+        os.write(fd, b"1")
+        os.close(fd)
+        is_small = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss <= _MAX_REUSED_SIZE_KB
+        return results == [True] and is_small and self._read_state() == self._initial_state
 
     def create_sandbox(self) -> None:
-        """In a supervisor, prepare what does not depend on the command."""
+        """In an execution's thread, prepare what does not depend on the command."""
+        linux.unshare_namespaces(linux.CLONE_FS | linux.CLONE_FILES)
+        linux.enter_namespace(self._mount_namespace_fd)
         linux.unshare_namespaces(linux.CLONE_NEWNS | linux.CLONE_NEWIPC)
 
     def mount_root(self, launch: Launch) -> None:
-        """In a supervisor, mount the staged root over launch.layers."""
+        """Mount the staged root over launch.layers."""
         if not launch.layers:
             return linux.bind_tree(f"{launch.directory}/{ROOT_NAME}", _ROOT)
         # Relative paths need no escapes, and keep the options within their limit of one page.
@@ -77,7 +113,7 @@ class Confinement:
                 os.lstat(f"{_ROOT}/{path}")
 
     def enter_sandbox(self, launch: Launch) -> None:
-        """In a supervisor, add launch.mounts, and give up the host's files and all capabilities."""
+        """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
         for mount in launch.mounts:
             _add_mount(mount)
@@ -89,10 +125,15 @@ class Confinement:
         linux.mount_filesystem("devpts", f"{_ROOT}/dev/pts", "ptmxmode=0666,mode=620")
         linux.mount_filesystem("tmpfs", f"{_ROOT}/dev/shm")
         self._enter_root()
-        os.close(self._empty_namespace_fd)
-        os.close(self._pid_namespace_fd)
         linux.drop_capabilities()
-        linux.set_process_option(linux.PR_SET_DUMPABLE, 0)  # The command cannot trace this process or open its files.
+
+    def _read_state(self) -> list[object]:
+        """Return what a command can change in its supervisor."""
+        state: list[object] = list(map(resource.getrlimit, range(resource.RLIMIT_RTTIME + 1)))
+        for path in _NETWORK_STATE_PATHS:
+            with suppress(FileNotFoundError), open(os.open(f"self/{path}", 0, dir_fd=self._proc_fd), "rb", 0) as file:
+                state.append(file.read().partition(b"\nTCP: ")[0])  # From there on, sockstat has the host's totals.
+        return state
 
     def _limit_processors(self, cpus: int) -> None:
         """Cover the files from which programs count processors. Interceptor answers sched_getaffinity."""

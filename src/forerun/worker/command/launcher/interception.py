@@ -44,7 +44,7 @@ def can_intercept() -> bool:
 
 
 class Interceptor:
-    """Filters this process and its later children. An intercepted call of the calling thread would deadlock."""
+    """Filters the calling thread and its later children. An intercepted call of that thread would deadlock."""
 
     def __init__(self, launch: Launch) -> None:
         self._launch = launch

@@ -7,6 +7,8 @@ import os
 import socket
 import struct
 
+CLONE_FS = 0x200
+CLONE_FILES = 0x400
 CLONE_NEWNS = 0x0002_0000
 CLONE_NEWIPC = 0x0800_0000
 CLONE_NEWPID = 0x2000_0000
@@ -70,7 +72,7 @@ def set_process_option(option: int, value: int) -> None:
 
 
 def drop_capabilities() -> None:
-    """Empty the effective, permitted and inheritable sets, and thereby the ambient set."""
+    """Empty the calling thread's effective, permitted and inheritable sets, and thereby the ambient set."""
     _call_libc("capset", struct.pack("Ii", _CAPABILITY_VERSION_3, 0), bytes(24))
 
 
@@ -92,10 +94,6 @@ def attach_tree(tree_fd: int, destination: str) -> None:
     _call_libc("syscall", _SYS_MOVE_MOUNT, tree_fd, "", _AT_FDCWD, destination, _MOVE_MOUNT_F_EMPTY_PATH)
 
 
-def detach_tree(path: str) -> None:
-    _call_libc("umount2", path, _MNT_DETACH)
-
-
 def restrict_tree(path: str, attributes: int) -> None:
     """Atomically set attributes on every mount at or below path, and stop later mounts from propagating there."""
     _set_mount_attributes(path, _AT_RECURSIVE, attributes, 0, _MS_PRIVATE)
@@ -114,7 +112,7 @@ def replace_root(path: str) -> None:
     """Make the mount at path the root of the mount namespace, and detach the old root."""
     os.chdir(path)
     _call_libc("pivot_root", ".", ".")
-    detach_tree(".")
+    _call_libc("umount2", ".", _MNT_DETACH)
     os.chdir("/")
 
 

@@ -3,23 +3,22 @@
 The worker passes one end of a socket pair to the launcher, which forks a supervisor for it.
 
 | The worker sends | The supervisor | and answers |
-| A Launch | stages the files and enters the sandbox, | None, or a ProcessResult if it cannot |
-| START_MESSAGE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
-| COLLECT_MESSAGE, after a success | hashes the outputs, | A Collection |
-| End of file, once it has taken valid outputs | deletes the execution's directory. | |
+| A Launch | stages the files and enters the sandbox, | END, or a ProcessResult if it cannot |
+| CONTINUE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
+| CONTINUE, after a success | hashes the outputs, | A Collection |
+| END, instead of any of these or after them | deletes the directory and unmounts the sandbox, | END |
 
-An earlier end of file, as after the worker's death, makes the supervisor stop and kill the command's processes.
+It then takes the next Launch, unless it has exited instead of answering. End of file from the worker, which its death
+also causes, interrupts any step, kills the command's processes and ends the supervisor.
 """
 
 import marshal
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 READY_MESSAGE = b"ready"
 INTERCEPTING_MESSAGE = b"intercepting"  # Replaces READY_MESSAGE if the supervisors intercept system calls.
-START_MESSAGE, COLLECT_MESSAGE = b"s", b"c"
+END, CONTINUE = (), (True,)
 LENGTH_BYTES = 8
-# The worker sends one of these with the descriptors. After the second, the launcher compares its /etc with the host's.
-FORK_MESSAGE, REFRESH_AND_FORK_MESSAGE = b"f", b"r"
 
 SANDBOX_USER_NAME = "forerun"
 SANDBOX_USER_ID = 1000
@@ -100,7 +99,7 @@ class Collection(NamedTuple):
     io_error: str = ""
 
 
-def encode_message(message: Launch | ProcessResult | Collection | None) -> bytes:
+def encode_message(message: tuple[Any, ...]) -> bytes:
     """Return the length of what marshal.loads decodes to the fields of message, and then that."""
-    data = marshal.dumps(tuple(message or ()))
+    data = marshal.dumps(tuple(message))
     return len(data).to_bytes(LENGTH_BYTES) + data

@@ -1,4 +1,4 @@
-"""The launcher's main loop. Its stdin is a socket on which the worker passes a connection for each execution."""
+"""The main loops of the launcher and of its supervisors. On stdin, the worker passes a connection for each of those."""
 
 import fcntl
 import gc
@@ -10,95 +10,36 @@ import socket
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
+from typing import Any
 
 from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
 from forerun.worker.command.launcher.interception import Interceptor, can_intercept
 from forerun.worker.command.launcher.protocol import (
-    COLLECT_MESSAGE,
+    END,
     INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
     READY_MESSAGE,
-    REFRESH_AND_FORK_MESSAGE,
     ROOT_NAME,
-    START_MESSAGE,
-    Collection,
     Launch,
     Outcome,
     ProcessResult,
     encode_message,
 )
 from forerun.worker.command.launcher.supervisor import Supervisor
-from forerun.worker.command.launcher.trees import create_tree
+from forerun.worker.command.launcher.trees import create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
-_EXIT_DELAY_S = 0.025  # Deleting and unmounting would compete for the CPU with the next command's start.
-_MAX_STARTING_COUNT = 4
-_START_TIMEOUT_S = 1.0  # A supervisor may be a stopped process.
-_SUSPEND_PERMIT, _RESUME_PERMIT = b"s", b"r"
+_CONFIGURATION_SCAN_INTERVAL_S = 2
 
 
 class _LaunchError(Exception):
     """Its arguments are the leading fields of a ProcessResult."""
 
 
-class _Channel:
-    """A supervisor's connection to the worker."""
-
-    def __init__(self, connection: socket.socket) -> None:
-        self.fd = connection.fileno()
-        self._connection = connection
-
-    def send_message(self, message: ProcessResult | Collection | None) -> None:
-        self._connection.sendall(encode_message(message))
-
-    def receive_bytes(self, size: int) -> bytearray:
-        data = bytearray()
-        while len(data) < size:
-            if not (part := self._connection.recv(size - len(data), socket.MSG_WAITALL)):
-                raise EOFError
-            data += part
-        return data
-
-    def raise_if_closed(self) -> None:
-        if _is_closed(self._connection):
-            raise EOFError
-
-
-class _StartLimiter:
-    """Delays the next fork while _MAX_STARTING_COUNT supervisors are creating namespaces or mounts.
-
-    They all queue for one lock of the kernel, and a worker can cancel executions faster than that admits them.
-    """
-
-    def __init__(self) -> None:
-        self._poller = select.poll()
-        self._active_readers: set[int] = set()
-
-    def acquire_permit(self) -> int:
-        """Return a descriptor that accepts _SUSPEND_PERMIT and _RESUME_PERMIT. Its last close releases the permit."""
-        deadline = time.monotonic() + _START_TIMEOUT_S
-        self._update_permits(0)
-        while len(self._active_readers) >= _MAX_STARTING_COUNT and (timeout_s := deadline - time.monotonic()) > 0:
-            self._update_permits(timeout_s)
-        reader, writer = os.pipe()
-        self._poller.register(reader, select.POLLIN)
-        self._active_readers.add(reader)
-        return writer
-
-    def _update_permits(self, timeout_s: float) -> None:
-        for reader, events in self._poller.poll(1000 * timeout_s):
-            self._active_readers.discard(reader)
-            if events & select.POLLHUP:
-                self._poller.unregister(reader)
-                os.close(reader)
-            elif os.read(reader, 2).endswith(_RESUME_PERMIT):
-                self._active_readers.add(reader)
-
-
 def serve_worker(arguments: list[str]) -> None:
-    """Fork supervisors until the worker closes its socket.
+    """Fork supervisors until the worker closes its socket. End of file tells the worker that /etc is outdated.
 
     arguments are empty for unconfined commands, and otherwise the host's configuration directory and its private paths.
     """
@@ -117,27 +58,31 @@ def serve_worker(arguments: list[str]) -> None:
         with open(os.devnull, "rb") as null_device:
             os.dup2(null_device.fileno(), sys.stdin.fileno())
         worker_socket.send(INTERCEPTING_MESSAGE if intercepts else READY_MESSAGE)
-        limiter = _StartLimiter()
-        while (request := socket.recv_fds(worker_socket, 1, 4))[1]:
-            message, fds, _, _ = request
-            if confinement and message == REFRESH_AND_FORK_MESSAGE:
-                confinement.configuration.expire_copy()
-            permit_fd = limiter.acquire_permit()
-            with socket.socket(fileno=fds[0]) as connection:
-                if not _is_closed(connection) and _fork_supervisor(connection, confinement):
+        for connection_fd, *standard_fds in _receive_descriptors(worker_socket, confinement):
+            with socket.socket(fileno=connection_fd) as connection:
+                if _fork_supervisor(connection, confinement):
                     try:
                         worker_socket.close()
-                        _serve_connection(connection, fds[1:], permit_fd, confinement, intercepts)
+                        _Session(connection, standard_fds, confinement, intercepts).serve_executions()
                     finally:
                         os._exit(0)
-            for fd in (*fds[1:], permit_fd):
+            for fd in standard_fds:
                 os.close(fd)
 
 
-def _is_closed(connection: socket.socket) -> bool:
-    poller = select.poll()
-    poller.register(connection, select.POLLRDHUP)
-    return bool(poller.poll(0))
+def _receive_descriptors(worker_socket: socket.socket, confinement: Confinement | None) -> Iterator[list[int]]:
+    scanned_at = time.monotonic()
+    while True:
+        timeout_s = scanned_at + _CONFIGURATION_SCAN_INTERVAL_S - time.monotonic()
+        if confinement and (timeout_s <= 0 or not select.select([worker_socket], [], [], timeout_s)[0]):
+            if confinement.is_outdated():
+                worker_socket.shutdown(socket.SHUT_WR)
+                confinement = None
+            scanned_at = time.monotonic()
+        elif fds := socket.recv_fds(worker_socket, 1, 4)[1]:
+            yield fds
+        else:
+            return
 
 
 def _fork_supervisor(connection: socket.socket, confinement: Confinement | None) -> bool:
@@ -160,63 +105,99 @@ def _reap_supervisors(*_: object) -> None:
             pass
 
 
-def _serve_connection(
-    connection: socket.socket,
-    standard_fds: list[int],
-    permit_fd: int,
-    confinement: Confinement | None,
-    intercepts: bool,
-) -> None:
-    signal.signal(signal.SIGCHLD, _ignore_signal)
-    os.setsid()
-    for fd in (connection.fileno(), *standard_fds):
-        os.set_inheritable(fd, False)
-    if standard_fds and os.isatty(standard_fds[0]):
-        fcntl.ioctl(standard_fds[0], _TIOCSCTTY)
-    channel = _Channel(connection)
-    collector = None
-    try:
-        collector = _run_command(channel, standard_fds, permit_fd, confinement, intercepts)
-    except _LaunchError as error:
-        channel.send_message(ProcessResult(*error.args))
-    except EOFError:
-        pass
-    except Exception as error:  # A supervisor has no stderr.
-        channel.send_message(ProcessResult("lost", repr(error)))
-    connection.shutdown(socket.SHUT_RDWR)
-    time.sleep(_EXIT_DELAY_S)
-    if collector is not None:
-        collector.remove_files()
+class _Session:
+    """A supervisor's side of its connection. It serves several commands only if confined and without standard_fds."""
 
+    def __init__(
+        self, connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
+    ) -> None:
+        self._connection = connection
+        self._standard_fds = standard_fds
+        self._confinement = confinement
+        self._intercepts = intercepts
+        self._poller = select.poll()
+        self._poller.register(connection, select.POLLRDHUP)
+        self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, _ignore_signal)
+        os.setsid()
+        for fd in (connection.fileno(), *standard_fds):
+            os.set_inheritable(fd, False)
+        if standard_fds and os.isatty(standard_fds[0]):
+            fcntl.ioctl(standard_fds[0], _TIOCSCTTY)
 
-def _run_command(
-    channel: _Channel, standard_fds: list[int], permit_fd: int, confinement: Confinement | None, intercepts: bool
-) -> OutputCollector | None:
-    """Follow the protocol, or raise EOFError where the worker leaves it. Returns None if the outputs are invalid."""
-    with _report_errors("no-sandbox"):
-        if confinement is not None:
-            confinement.create_sandbox()
-    os.write(permit_fd, _SUSPEND_PERMIT)  # Staging can take minutes.
-    launch = Launch(*marshal.loads(channel.receive_bytes(int.from_bytes(channel.receive_bytes(LENGTH_BYTES)))))
-    with _report_errors("not-staged"):
-        staged_versions = create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, channel.raise_if_closed)
-        collector = OutputCollector(launch, staged_versions, channel.raise_if_closed)
-    os.write(permit_fd, _RESUME_PERMIT)
-    with _report_errors("no-sandbox"):
-        if confinement is not None:
-            confinement.mount_root(launch)
-    with _report_errors("not-started"):
-        if confinement is not None:
-            confinement.enter_sandbox(launch)
-        os.close(permit_fd)
-        supervisor = Supervisor(launch, channel.fd, Interceptor(launch) if intercepts else None)
-        channel.send_message(None)
-        channel.receive_bytes(len(START_MESSAGE))
-        supervisor.start_script(standard_fds)
-    channel.send_message(supervisor.wait_for_result())
-    channel.receive_bytes(len(COLLECT_MESSAGE))
-    channel.send_message(collection := collector.collect_outputs())
-    return None if collection.violation or collection.io_error or os.read(channel.fd, 1) else collector
+    def serve_executions(self) -> None:
+        if self._confinement is None:
+            self._serve_execution()
+            return
+        try:
+            self._confinement.isolate_supervisor()
+        except OSError as error:
+            return self._send_message(ProcessResult("no-sandbox", str(error)))
+        while self._confinement.run_execution(self._serve_execution) and not self._standard_fds:
+            self._send_message(END)
+
+    def _serve_execution(self) -> bool:
+        """Return whether the worker has ended the execution in order, and its directory is gone."""
+        with suppress(Exception), ExitStack() as cleanup:  # The worker deletes what an exiting supervisor leaves.
+            try:
+                self._run_command(cleanup)
+                return True
+            except _LaunchError as error:
+                self._send_message(ProcessResult(*error.args))
+            except Exception as error:  # A supervisor has no stderr.
+                self._send_message(ProcessResult("lost", repr(error)))
+        return False
+
+    def _run_command(self, cleanup: ExitStack) -> None:
+        confinement = self._confinement
+        with _report_errors("no-sandbox"):
+            if confinement is not None:
+                confinement.create_sandbox()
+        if not (fields := self._receive_message()):
+            return
+        launch = Launch(*fields)
+        with _report_errors("not-staged"):
+            parent, name = os.path.split(launch.directory)
+            os.makedirs(launch.directory)
+            cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
+            staged_versions = create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
+        with _report_errors("no-sandbox"):
+            if confinement is not None:
+                confinement.mount_root(launch)
+        with _report_errors("not-started"):
+            if confinement is not None:
+                confinement.enter_sandbox(launch)
+            interceptor = Interceptor(launch) if self._intercepts else None
+            supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor)
+            if not self._exchange_messages(END):
+                return
+            supervisor.start_script(self._standard_fds)
+        if self._exchange_messages(supervisor.wait_for_result()):
+            collector = OutputCollector(launch, scratch_fd, staged_versions, self._raise_if_closed)
+            self._exchange_messages(collector.collect_outputs())
+
+    def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
+        self._send_message(message)
+        return self._receive_message()
+
+    def _send_message(self, message: tuple[object, ...]) -> None:
+        self._connection.sendall(encode_message(message))
+
+    def _receive_message(self) -> tuple[Any, ...]:
+        return tuple(marshal.loads(self._receive_bytes(int.from_bytes(self._receive_bytes(LENGTH_BYTES)))))
+
+    def _receive_bytes(self, size: int) -> bytearray:
+        data = bytearray()
+        while len(data) < size:
+            if not (part := self._connection.recv(size - len(data), socket.MSG_WAITALL)):
+                raise EOFError
+            data += part
+        return data
+
+    def _raise_if_closed(self) -> None:
+        if self._poller.poll(0):
+            raise EOFError
 
 
 @contextmanager

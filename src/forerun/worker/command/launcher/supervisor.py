@@ -2,7 +2,6 @@
 
 import math
 import os
-import resource
 import select
 import signal
 import time
@@ -23,19 +22,19 @@ _IGNORED_SIGNALS = [int(each) for each in signal.valid_signals() if signal.getsi
 
 
 class Supervisor:
-    """The calling process must have no other child and no other thread."""
+    """The calling process must have no other child. wakeup_fd is the reading end of signal.set_wakeup_fd."""
 
-    def __init__(self, launch: Launch, worker_fd: int, interceptor: Interceptor | None) -> None:
+    def __init__(self, launch: Launch, worker_fd: int, wakeup_fd: int, interceptor: Interceptor | None) -> None:
         self._launch = launch
         self._worker_fd = worker_fd
+        self._wakeup_fd = wakeup_fd
         self._interceptor = interceptor
         self._tree = ProcessTree("/dev/shm" if launch.mounts else None)
         self._exit_status: int | None = None
-        self._exited_at = 0.0
+        self._exited_at = self._cpu_s = 0.0
+        self._max_rss_kb = 0
         if os.getpid() != 1:
             linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
-        self._wakeup_fd, wakeup_writer = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
-        signal.set_wakeup_fd(wakeup_writer, warn_on_full_buffer=False)
         (stdout_reader, stdout_writer), (stderr_reader, stderr_writer) = os.pipe(), os.pipe()
         self._tails = {stdout_reader: b"", stderr_reader: b""}
         self._poller = select.poll()
@@ -73,11 +72,8 @@ class Supervisor:
             self._kill_descendants()
         duration_s = time.monotonic() - self._started_at
         self._handle_events(timeout_s=0)
-        if self._interceptor is not None:
-            os.close(
-                self._interceptor.fd
-            )  # From now on, an intercepted call of this process fails instead of blocking.
-        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+        if self._interceptor is not None:  # From now on, an intercepted call of this thread fails instead of blocking.
+            os.close(self._interceptor.fd)
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
             outcome,
@@ -86,9 +82,9 @@ class Supervisor:
             stdout_tail,
             stderr_tail,
             round(duration_s, 6),
-            round(usage.ru_utime + usage.ru_stime, 6),
+            round(self._cpu_s, 6),
             # Samples miss a short peak, and the kernel records only that of the largest process.
-            round(max(self._tree.peak_memory_kb, usage.ru_maxrss) / 1024, 1),
+            round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
         )
 
     def _wait_for_outcome(self) -> Outcome:
@@ -136,9 +132,11 @@ class Supervisor:
         """Collect the children that have exited, and return whether any descendant is left."""
         with suppress(ChildProcessError):
             while True:
-                pid, wait_status = os.waitpid(-1, os.WNOHANG)
+                pid, wait_status, usage = os.wait4(-1, os.WNOHANG)
                 if pid == 0:
                     return True
+                self._cpu_s += usage.ru_utime + usage.ru_stime
+                self._max_rss_kb = max(self._max_rss_kb, usage.ru_maxrss)
                 if pid == self._script_pid and self._exit_status is None:
                     exit_code = os.waitstatus_to_exitcode(wait_status)
                     self._exit_status = exit_code if exit_code >= 0 else 128 - exit_code
