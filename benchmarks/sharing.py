@@ -27,8 +27,9 @@ WARM_UP_S = 20.0  # Until the night's long tasks occupy most slots.
 GUEST_INTERVAL_S = 1.0
 
 
-def write_job(path: Path, tasks: list[Task]) -> Path:
-    lines = [{"job": {"name": path.stem, "format_version": 1}}, *tasks]
+def write_job(path: Path, tasks: list[Task], audit_failure_rate: float = 0) -> Path:
+    inject = {"audit_failure_rate": audit_failure_rate, "seed": 1}
+    lines = [{"job": {"name": path.stem, "format_version": 1, "inject": inject}}, *tasks]
     path.write_text("".join(json.dumps(line) + "\n" for line in lines))
     return path
 
@@ -41,7 +42,8 @@ def time_job(client: Client, path: Path, priority: int = 0) -> float:
 
 
 def measure_case(client: Client, case: Case, directory: Path, night_count: int, repeat_count: int) -> str:
-    night, guest = write_job(directory / "night.jsonl", case.night), write_job(directory / "guest.jsonl", case.guest)
+    night = write_job(directory / "night.jsonl", case.night, case.audit_failure_rate)
+    guest = write_job(directory / "guest.jsonl", case.guest)
     if not case.times_guest:
         if case.guest:
             client.submit(guest, priority=1)

@@ -1,4 +1,4 @@
-"""Run a case of benchmarks/sharing.py, `mixed` or `nightly` in simulated time.
+"""Run a case of benchmarks/sharing.py, or a workload of benchmarks/run.py, in simulated time.
 
 python -m experiments.slots.simulate CASE
 
@@ -10,12 +10,14 @@ import logging
 import random
 from collections import Counter
 from graphlib import TopologicalSorter
+from statistics import median
 from unittest.mock import patch
 
+from experiments.slots.model import compute_floor_s, simulate_job
 from experiments.slots.unchecked import disable_checks
-from forerun.workloads import mixed
-from forerun.workloads.generate import Workload
-from forerun.workloads.sharing import CASES, Case
+from forerun.job.compile.partitioning import choose_partition_count
+from forerun.workloads.generate import WORKLOADS, Workload
+from forerun.workloads.sharing import CASES, MIXED_FLEET, Case
 from tests.simulation.network import Endpoint
 from tests.simulation.scenarios import start_cluster, sum_counter
 from tests.simulation.worker import WorkerOptions
@@ -25,8 +27,8 @@ def build_case(arguments):
     if arguments.case in CASES:
         return CASES[arguments.case](random.Random(arguments.seed))
     tasks = list(Workload(arguments.case, arguments.samples, seed=arguments.seed).generate_tasks())
-    fleet = [(slots, memory_gb << 10) for slots, memory_gb in mixed.FLEET]
-    return Case(fleet if arguments.case == "mixed" else [(1, 1000)] * arguments.workers, 4, tasks)
+    workers = MIXED_FLEET if arguments.case == "mixed" else [(arguments.slots, 1000)] * arguments.workers
+    return Case(workers, 4, tasks, audit_failure_rate=0.005)
 
 
 def sort_tasks(tasks):
@@ -49,9 +51,10 @@ def run_case(arguments):
         print("idle:", time_job(cluster, guest))
     elif guest:
         cluster.submit_job(guest, priority=1)
-    failure_rate = 0 if arguments.case in CASES else 0.005
+    tasks, failure_rate = sort_tasks(case.night), case.audit_failure_rate
+    partition_count = arguments.partitions or choose_partition_count(len(tasks), count)
     night = cluster.submit_job(
-        sort_tasks(case.night), partition_count=count, audit_failure_rate=failure_rate, injection_seed=arguments.seed
+        tasks, partition_count=partition_count, audit_failure_rate=failure_rate, injection_seed=arguments.seed
     )
     if case.times_guest:
         cluster.run_for(20)
@@ -62,14 +65,18 @@ def run_case(arguments):
         busy_counts.append(sum(each.hello.slots - each.slots._free_slots for each in cluster.list_workers()))
     timeline = [round(sum(busy_counts[start : start + 30]) / 30) for start in range(0, len(busy_counts), 30)]
     extra_share = sum_counter(night, "attempt_count") / len(night.tasks) - 1
-    return f"{len(busy_counts) / 10} s; {extra_share:.1%} extra attempts; busy slots {timeline}"
+    model_s = median(simulate_job(tasks, case.workers, failure_rate, seed)[0] for seed in range(3))
+    times = f"{len(busy_counts) / 10} s; model {model_s:.1f} s; floor {compute_floor_s(tasks, case.workers):.1f} s"
+    return f"{times}; {extra_share:.1%} extra attempts; busy slots {timeline}"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("case", choices=[*CASES, "mixed", "nightly"])
+    parser.add_argument("case", choices=[*CASES, *WORKLOADS])
     parser.add_argument("--samples", type=int, default=1600)
-    parser.add_argument("--workers", type=int, default=24, help="for nightly")
+    parser.add_argument("--workers", type=int, default=24, help="this and --slots are for equal tasks")
+    parser.add_argument("--slots", type=int, default=1)
+    parser.add_argument("--partitions", type=int, help="default: as the compiler chooses")
     parser.add_argument("--schedulers", type=int)
     parser.add_argument("--repeats", type=int, default=10)
     parser.add_argument("--seed", type=int, default=1)

@@ -4,11 +4,13 @@ import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
+from forerun.workloads import mixed
 from forerun.workloads.generate import Sample, Task, TaskFactory
 
 GB = 1024
+MIXED_FLEET = [(slots, memory_gb * GB) for slots, memory_gb in mixed.FLEET]
 
 
 @dataclass(frozen=True)
@@ -18,6 +20,17 @@ class Case:
     night: list[Task]
     guest: list[Task] = field(default_factory=list)  # A job of a higher priority.
     times_guest: bool = False  # The guest is timed repeatedly beside the night. Otherwise the night is timed.
+    audit_failure_rate: float = 0
+
+
+class Step(NamedTuple):
+    """Each task reads the previous step's tasks of its sample, or every sample's if it is shared."""
+
+    name: str
+    mean_s: float
+    cpus: int = 1
+    memory_gb: int = 1
+    task_count: int = 1  # Per sample. 0 is one task that all samples share.
 
 
 def create_task(task_id: str, inputs: list[str], duration_s: float, **fields: Any) -> Task:
@@ -71,6 +84,61 @@ def build_urgent_sample(worker_count: int, slots: int, rng: random.Random) -> Ca
     return Case([(slots, 4 * GB * slots)] * worker_count, 8, night, sample.tasks, times_guest=True)
 
 
+def build_pipeline(
+    workers: list[tuple[int, int]], sample_count: int, sigma: float, steps: list[Step], rng: random.Random
+) -> Case:
+    """A night with the main job's audits. A sample's size and each task's duration are log-normal with sigma."""
+    factory, tasks = TaskFactory(rng, 1, "sleep_ms"), list[Task]()
+    sizes = {f"s{index:05}": factory.draw_factor(sigma) for index in range(sample_count)}
+    inputs: dict[str, list[str]] = dict.fromkeys(sizes, [])
+
+    def add_task(task_id: str, input_ids: list[str], step: Step, size: float, **fields: Any) -> str:
+        fields |= {"cpus": step.cpus, "memory_mb": step.memory_gb * GB, "audit_delay_ms": rng.randint(1200, 6000)}
+        tasks.append(create_task(task_id, input_ids, step.mean_s * size * factory.draw_factor(sigma), **fields))
+        return task_id
+
+    for step in steps:
+        if not step.task_count:
+            shared = add_task(f"cohort/{step.name}", sorted(set[str]().union(*inputs.values())), step, 1)
+            inputs = dict.fromkeys(sizes, [shared])
+        for group, size in sizes.items() if step.task_count else ():
+            ids = [f"{group}/{step.name}{index}" for index in range(step.task_count)]
+            inputs[group] = [add_task(each, inputs[group], step, size, group=group) for each in ids]
+    return Case(workers, 4, tasks, audit_failure_rate=0.005)
+
+
+_GERMLINE_STEPS = [
+    Step("trim", 0.1, 1, 1, 2),
+    Step("align", 0.4, 4, 8, 2),
+    Step("sort", 0.2, 2, 8),
+    Step("mark", 0.5, 1, 16),
+    Step("call", 0.3, 1, 2, 4),
+    Step("merge", 0.05),
+    Step("annotate", 0.2, 1, 4),
+    Step("report", 0.05),
+]
+_LONG_STEPS = [Step("trim", 1, 2, 2, 4), Step("align", 6, 16, 32, 2), Step("mark", 4, 2, 48), Step("call", 3, 4, 8, 8)]
+_JOIN_STEPS = [
+    *_GERMLINE_STEPS[:3],
+    Step("normalize", 3, 8, 32, 0),
+    *_GERMLINE_STEPS[3:6],
+    Step("joint", 3, 16, 60, 0),
+    *_GERMLINE_STEPS[6:],
+]
+_WHOLE_MACHINE_STEPS = [
+    Step("split", 0.3, 1, 1, 4),
+    Step("align", 0.4, 16, 32),
+    Step("call", 0.8, 1, 2, 6),
+    Step("merge", 0.1, 3),
+]
+_ODD_STEPS = [
+    Step("trim", 0.3, 3, 5),
+    Step("align", 0.5, 6, 20),
+    Step("mark", 0.6, 5, 30),
+    Step("call", 0.3, 7, 9),
+    Step("report", 0.2),
+]
+
 CASES: dict[str, Callable[[random.Random], Case]] = {
     "memory-step": build_memory_step,
     "long-chain": build_long_chain,
@@ -79,4 +147,12 @@ CASES: dict[str, Callable[[random.Random], Case]] = {
     "fits-none": partial(build_few_workers, 2000 * GB),
     "urgent": partial(build_urgent_sample, 150, 1),
     "urgent-wide": partial(build_urgent_sample, 12, 16),
+    "germline": partial(build_pipeline, [(16, 64 * GB)] * 12, 600, 0.5, _GERMLINE_STEPS),
+    "heavy-tail": partial(build_pipeline, [(16, 64 * GB)] * 12, 600, 0.9, _GERMLINE_STEPS),
+    "few-samples": partial(build_pipeline, MIXED_FLEET, 30, 0.3, _LONG_STEPS),
+    "mid-joins": partial(build_pipeline, [(16, 64 * GB)] * 12, 400, 0.5, _JOIN_STEPS),
+    "one-large": partial(build_pipeline, [(96, 768 * GB)] + [(4, 16 * GB)] * 24, 600, 0.5, _GERMLINE_STEPS),
+    "two-large": partial(build_pipeline, [(64, 512 * GB)] * 2 + [(2, 4 * GB)] * 30, 600, 0.5, _GERMLINE_STEPS),
+    "whole-machine": partial(build_pipeline, [(16, 64 * GB)] * 12, 400, 0.5, _WHOLE_MACHINE_STEPS),
+    "odd-sizes": partial(build_pipeline, [(16, 64 * GB)] * 8 + [(8, 64 * GB)] * 8, 500, 0.5, _ODD_STEPS),
 }
