@@ -1,8 +1,8 @@
 """Zero-overhead model of a synthetic job on unequal workers, with `cpus`, `memory_mb` and two hosts per attempt.
 
-It knows each step's mean duration, as a scheduler would from an earlier night, and nothing about single tasks. Tasks are
-ordered by their longest remaining path, in levels of at least LEVEL_MS each. The last group starts `stagger` levels after
-the first, so that different steps overlap. A worker prefers the executions that the fewest workers fit.
+It knows each step's mean duration, as a scheduler would from an earlier night, and nothing about single tasks. Tasks
+are ordered by their longest remaining path, in levels of at least LEVEL_MS each. The last group starts `stagger` levels
+after the first, so that different steps overlap. A worker prefers the executions that the fewest workers fit.
 """
 
 import heapq

@@ -51,7 +51,7 @@ def run_case(arguments):
         print("idle:", time_job(cluster, guest))
     elif guest:
         cluster.submit_job(guest, priority=1)
-    tasks, failure_rate = sort_tasks(case.night), case.audit_failure_rate
+    tasks, failure_rate = sort_tasks(case.night), 0 if arguments.no_failures else case.audit_failure_rate
     partition_count = arguments.partitions or choose_partition_count(len(tasks), count)
     night = cluster.submit_job(
         tasks, partition_count=partition_count, audit_failure_rate=failure_rate, injection_seed=arguments.seed
@@ -78,6 +78,7 @@ def main():
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--partitions", type=int, help="default: as the compiler chooses")
     parser.add_argument("--schedulers", type=int)
+    parser.add_argument("--no-failures", action="store_true", help="the model's audits fail for other tasks")
     parser.add_argument("--repeats", type=int, default=10)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()

@@ -51,6 +51,8 @@ SMALL_LIMITS = {
     "MAX_REQUEST_OUTPUTS": 2,
     "MIN_BULK_COUNT": 1,
 }
+# Limits that only many jobs reach. They have their own random numbers.
+MANY_JOB_LIMITS = {"MAX_LISTED_COUNT": 1, "MAX_POLLED_COUNT": 1}
 
 
 @contextmanager
@@ -62,7 +64,7 @@ def reduce_limits(names):
             holders = [module for module in modules if name in vars(module)]
             assert holders, f"no module defines {name}"
             for module in holders:
-                stack.enter_context(patch.object(module, name, SMALL_LIMITS[name]))
+                stack.enter_context(patch.object(module, name, (SMALL_LIMITS | MANY_JOB_LIMITS)[name]))
         yield
 
 

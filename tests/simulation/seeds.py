@@ -28,6 +28,7 @@ def run_seed(seed, is_tracing=False):
     options = _draw_disks(turnover_rng, _draw_cluster_options(rng))
     limit_rate = rng.choice([0, 0.5])
     limit_names = [name for name in internals.SMALL_LIMITS if rng.random() < limit_rate]
+    limit_names += internals.MANY_JOB_LIMITS if Random(f"many jobs {seed}").random() < limit_rate else ()
     with internals.reduce_limits(limit_names):
         cluster = Cluster(options, rng.getrandbits(64), is_tracing)
         cluster.loop.trace_event(options, "with reduced", limit_names)

@@ -4,6 +4,8 @@ from random import Random
 
 import pytest
 
+from forerun.partition.reactor import PartitionReactor
+from forerun.scheduler.core import Scheduler
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import make_tasks, make_workers, start_cluster
 from tests.simulation.worker import WorkerOptions
@@ -136,3 +138,36 @@ def test_every_job_weighs_the_same_whatever_its_size(scheduler_count):
 
     assert len(small.attempts) == pytest.approx(120, rel=0.1)
     assert len(large.attempts) - earlier_count == pytest.approx(120, rel=0.1)
+
+
+def test_step_examines_a_bounded_number_of_waiting_jobs(monkeypatch):
+    cluster = start_cluster(make_workers(2, slots=1), scheduler_count=1)
+    for _ in range(150):
+        cluster.submit_job([make_synthetic("small", sleep_ms=100)])
+    cluster.run_for(1)
+    counts = []
+    run_step, count_launchable = Scheduler.run_step, PartitionReactor.count_launchable_by_size
+    monkeypatch.setattr(Scheduler, "run_step", lambda core: counts.append([]) or run_step(core))
+    monkeypatch.setattr(
+        PartitionReactor, "count_launchable_by_size", lambda each: counts[-1].append(each) or count_launchable(each)
+    )
+    cluster.run_for(1)
+
+    assert 0 < max(map(len, counts)) < 50
+    cluster.finish_jobs()
+    assert cluster.loop.now < 1.2 * 150 * 0.1
+
+
+def test_many_jobs_that_wait_for_large_workers_hide_no_other_demand():
+    workers = [*make_workers(2), WorkerOptions("large-0", 1, 8000), WorkerOptions("large-1", 1, 8000)]
+    cluster = start_cluster(workers, scheduler_count=2)
+    for _ in range(40):
+        waiting = cluster.submit_job([make_synthetic("large", sleep_ms=60_000, memory_mb=7000)], priority=2)
+        cluster.submit_job([make_synthetic("instant")])  # Jobs alternate between the two schedulers.
+    cluster.run_for(2)
+    guest = cluster.submit_job(make_tasks("guest", 20, sleep_ms=300), priority=1)
+    night = cluster.submit_job(make_tasks("night", 200, sleep_ms=300))
+    cluster.run_for(5)
+
+    assert waiting.owners[0].scheduler == guest.owners[0].scheduler != night.owners[0].scheduler
+    assert not guest.is_running

@@ -41,7 +41,7 @@ class Forecaster:
             return None
         states = np.frombuffer(parts.tasks.states, np.uint8, parts.tasks.task_count)
         is_due = (states == WAITING) | (states == SUPERSEDED) | (states == RUNNING)
-        durations_s = step_durations_s[costs.row_indices] * costs.group_scales[costs.groups] * is_due
+        durations_s = step_durations_s.astype(np.float32)[costs.row_indices] * costs.group_scales[costs.groups] * is_due
         running = list(progress_s)
         elapsed_s = np.fmin(list(progress_s.values()), durations_s[running]).clip(0)
         durations_s[running] -= elapsed_s
@@ -64,7 +64,7 @@ class Forecaster:
             is_uncertain=latency_s is None or bool(np.isnan(costs.mean_durations_s)[costs.row_indices[is_due]].any()),
         )
 
-    def _sum_scarce_work(self, durations_s: NDArray[np.float64], worker_sizes: WorkerSizes) -> dict[int, float]:
+    def _sum_scarce_work(self, durations_s: NDArray[np.float32], worker_sizes: WorkerSizes) -> dict[int, float]:
         """Return the time that the workers need for the tasks of each memory class alone."""
         slots, memory_mb = np.array(worker_sizes).T
         task_memory_mb = self._parts.attempts.get_memory_sizes()

@@ -5,9 +5,8 @@ urgent or has not been served. It stays on a worker until a grant for it lapses,
 costs no messages.
 """
 
-from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import chain, islice
+from itertools import chain, filterfalse, islice
 from math import inf, log2
 from operator import attrgetter
 
@@ -18,9 +17,10 @@ from forerun.placement.progress import JobProgress
 from forerun.placement.selection import Pool, WorkerSelector
 from forerun.placement.waiting import CONTINUING
 
-MAX_DEMAND_COUNT = 32  # The rest wait until one of these has been served.
+MAX_DEMAND_COUNT = 32  # On one worker. The rest wait until one of these has been served.
 LEAD_STEPS_PER_DOUBLING = 8
 
+_get_partition_key = attrgetter("key.partition_key")
 _get_size_key = attrgetter("partition_key", "cpus", "memory_mb")
 
 
@@ -50,6 +50,7 @@ class DemandTable:
         self._outbox = outbox
         self._backlogs: Backlogs = {}
         self._asked: dict[WorkerLoad, dict[DemandKey, int]] = {}  # With the slots that precede the worker in the pool.
+        self._asked_loads: dict[DemandKey, set[WorkerLoad]] = {}  # The inverse.
         self._max_durations_s: dict[DemandKey, float] = {}
         self._sent: dict[WorkerLoad, list[Demand]] = {}
         self._reservations: dict[tuple[WorkerLoad, DemandKey], None] = {}
@@ -62,6 +63,7 @@ class DemandTable:
     def forget_worker(self, load: WorkerLoad) -> None:
         """The worker's connection has closed."""
         self._loads.drop_grant(load)
+        self._withdraw_demands(load, list(self._asked.get(load, ())))
         for table in self._asked, self._sent, self._granting, self._outdated:
             table.pop(load, None)
 
@@ -86,7 +88,7 @@ class DemandTable:
 
     def send_demands(self, backlogs: Backlogs, is_tick: bool, now: float) -> None:
         """Call after filling the grants."""
-        previous, self._backlogs = self._backlogs, dict(islice(backlogs.items(), MAX_DEMAND_COUNT))
+        previous, self._backlogs = self._backlogs, backlogs
         indices = {key: index for index, (key, _) in enumerate(self._backlogs)}
         self._max_durations_s = {key: each.max_duration_s for (key, _), each in self._backlogs.items()}
         reserved = self._reservations
@@ -120,23 +122,28 @@ class DemandTable:
         shares = self._progress.shares
         self._preferred = {key: each for key, each in self._preferred.items() if key[0] in shares}
         for load, asked in self._asked.items():
-            for key in [key for key in asked if key.partition_key not in shares]:
-                del asked[key]
+            if ended := [key for key in asked if key.partition_key not in shares]:
+                self._withdraw_demands(load, ended)
                 self._outdated[load] = None
+        self._asked_loads = {key: loads for key, loads in self._asked_loads.items() if loads}
+
+    def _withdraw_demands(self, load: WorkerLoad, keys: list[DemandKey]) -> None:
+        for key in keys:
+            del self._asked[load][key]
+            self._asked_loads[key].remove(load)
 
     def _ask_workers(self, key: DemandKey, pool: Pool, backlog: Backlog, now: float) -> None:
         size_key, blocked = _get_size_key(key), backlog.blocked_domains
         preferred = dict.fromkeys([load for load in self._preferred.get(size_key, ()) if load in pool.loads])
-        ordered: Iterator[WorkerLoad] = chain(preferred, (load for load in pool.loads if load not in preferred))
-        loads = list(islice((each for each in ordered if each.worker.site.domain not in blocked), backlog.asked_count))
-        for load in loads:
-            asked = self._asked.setdefault(load, {})
+        ordered = chain(preferred, filterfalse(preferred.__contains__, pool.loads))
+        allowed = (each for each in ordered if each.worker.site.domain not in blocked) if any(blocked) else ordered
+        loads, asked_loads = list(islice(allowed, backlog.asked_count)), self._asked_loads.setdefault(key, set())
+        for load in filterfalse(asked_loads.__contains__, loads):
             # A grant that admits the demand has just been declined.
-            if key not in asked:
-                if load.grant.can_admit(key.cpus, key.memory_mb) and self._selector.can_fill(load, key):
-                    continue
-                asked[key], self._outdated[load] = pool.loads[load], None
-        if key.cpus > 1 or key.memory_mb:
+            if not (load.grant.can_admit(key.cpus, key.memory_mb) and self._selector.can_fill(load, key)):
+                asked_loads.add(load)
+                self._asked.setdefault(load, {})[key], self._outdated[load] = pool.loads[load], None
+        if (key.cpus > 1 or key.memory_mb) and pool.slot_count > len(pool.loads):
             # A reservation moves only while the first answers arrive, because moving it loses what it has gathered.
             if key.cpus > 1 and key.rank.stage != CONTINUING and now < backlog.since + MIN_HORIZON_S:
                 loads.sort(key=lambda load: int(log2(1 + load.grant.drain_s)))
@@ -148,7 +155,7 @@ class DemandTable:
         """A grant lapses if it still admits its demand."""
         asked, granted = self._asked.get(load, {}), load.grant.demand
         if granted and load.grant.can_admit(granted.cpus, granted.memory_mb):
-            self._asked[load] = asked = {key: each for key, each in asked.items() if key != granted and key in indices}
+            self._withdraw_demands(load, [key for key in asked if key == granted or key not in indices])
         if granted and granted not in asked:
             self._loads.drop_grant(load)
         if not load.deductions:
@@ -165,10 +172,11 @@ class DemandTable:
                 self._max_durations_s.get(key, inf) if load.worker.size.slots > 1 else inf,
                 (load, key) in self._reservations,
             )
-            for key in sorted(asked, key=lambda each: indices.get(each, MAX_DEMAND_COUNT))
+            for key in sorted(asked, key=lambda each: indices.get(each, inf))
         ]
-        for demand in demands[MAX_DEMAND_COUNT:]:
-            del asked[demand.key]
-        if (demands := demands[:MAX_DEMAND_COUNT]) != self._sent.get(load):
-            self._sent[load] = demands
+        self._withdraw_demands(load, [demand.key for demand in demands[MAX_DEMAND_COUNT:]])
+        del demands[MAX_DEMAND_COUNT:]
+        # The order between partitions changes all the time, and only breaks the worker's ties.
+        if (by_partition := sorted(demands, key=_get_partition_key)) != self._sent.get(load):
+            self._sent[load] = by_partition
             self._outbox.queue_message(load.worker.name, Demands(demands))

@@ -9,6 +9,7 @@ from forerun.placement.batches import Batcher, Group
 from forerun.placement.demands import Backlog, Backlogs
 from forerun.placement.disk import DiskPressure
 from forerun.placement.selection import Candidates, Request
+from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import NEW, URGENT, GroupKey
 
@@ -32,18 +33,24 @@ class Dispatcher:
         self._selector = tables.selector
         self._batcher = Batcher(tables)
         self._partitions = partitions
+        self._shortlist = Shortlist()
         self._wide_input_counts: Counter[str] = Counter()  # By worker, of the wide joins that are still being sent.
         self._groups: dict[GroupKey, Group | None] = {}
         self._outdated_groups: dict[GroupKey, Group | None] = {}  # Their estimates carry over.
         self._group_dependencies: object = None  # The groups are valid while this stays equal.
         self._congested_domains: frozenset[str] = frozenset()  # Their primaries have outrun every possible auditor.
 
-    def dispatch_executions(self, now: float, is_tick: bool, is_sending: Callable[[str], bool]) -> None:
-        """is_sending tells whether a worker's connection has unsent bytes. Wide joins wait for those to leave."""
+    def dispatch_executions(
+        self, changed: Iterable[PartitionKey], now: float, is_tick: bool, is_sending: Callable[[str], bool]
+    ) -> None:
+        """changed are the partitions that may have gained ready tasks.
+
+        is_sending tells whether a worker's connection has unsent bytes. Wide joins wait for those to leave.
+        """
         loads, waiting, progress = self._loads, self._waiting, self._tables.progress
         self._refresh_state(is_sending)
         ready: dict[GroupKey, int] = {}
-        for reactor, _ in self._partitions.values():
+        for reactor, _ in filter(None, map(self._partitions.get, dict.fromkeys(changed) | self._shortlist.listed)):
             ready |= waiting.count_ready(reactor)
         groups = self._find_groups(dict.fromkeys([*waiting.list_keys(), *ready]))
         groups.sort(key=self._rank_group)
@@ -51,7 +58,8 @@ class Dispatcher:
             if self._groups[key] is None and (count := MAX_UNFIT_COUNT - len(waiting.get_group(key))) > 0:
                 self._launch_attempts(key, count, now)
         count = sum([len(waiting.get_group(group.key)) + 2 * ready.get(group.key, 0) for group in groups])
-        slot_count = self._selector.slot_count * min(sum(progress.shares.values()), 1)
+        count += 2 * self._shortlist.count_deferred()
+        slot_count = self._selector.slot_count * progress.total_share
         loads.record_backlog(count, slot_count)
         self._selector.set_backlog(
             backlogged := Counter([each.key.partition_key for each in groups]), count > slot_count
@@ -63,9 +71,11 @@ class Dispatcher:
             if group.key in ready:
                 ready[group.key] = self._launch_group(group, ready[group.key], now)
             backlogged[group.key.partition_key] -= not (ready.get(group.key) or waiting.get_group(group.key))
+        listed = self._shortlist.select_groups([group for group in groups if ready.get(group.key)])
+        ready = {group.key: ready[group.key] for group in listed}
         self._tables.demands.send_demands(self._list_backlogs(groups, ready, now), is_tick, now)
         # A partition without a backlog waits for each result.
-        may_wait = len({key.partition_key for key in ready if ready[key]}) == len(self._partitions)
+        may_wait = len({key.partition_key for key in ready}) == len(self._partitions)
         may_wait &= loads.horizon_s > MIN_HORIZON_S and not (progress.urgent_jobs or loads.idle or loads.has_transfers)
         self.report_interval_s = REPORT_INTERVAL_FRACTION * loads.estimate_queued_s() if may_wait else 0.0
 
@@ -119,7 +129,7 @@ class Dispatcher:
     def _list_backlogs(self, ranked: list[Group], ready: dict[GroupKey, int], now: float) -> Backlogs:
         """A recent audit needs no demand of its own while its class has ready tasks, because it takes their grants."""
         waiting, backlogs = self._waiting, Backlogs()
-        launching = {(key.partition_key, key.size) for key, count in ready.items() if count}
+        launching = {(key.partition_key, key.size) for key in ready}
         for group in self._find_groups(dict.fromkeys([*(group.key for group in ranked), *waiting.list_keys()])):
             key, (pool, blocked, _) = group.key, group.candidates
             first = waiting.find_first(key)

@@ -14,6 +14,7 @@ class JobProgress:
     def __init__(self) -> None:
         self.by_scheduler: dict[str, dict[PartitionKey, int]] = {}  # Progress.remaining_counts
         self.shares: dict[PartitionKey, float] = {}  # Each own partition's part of its job's remaining tasks.
+        self.total_share = 0.0  # Their sum, up to 1.
         self.urgent_jobs: set[int] = set()
         self.version = 0
 
@@ -32,6 +33,7 @@ class JobProgress:
             sums[key.job_key] += count
         totals = {job.key: sums[job.key] * job.partition_count / known_counts[job.key] for job in jobs if sums[job.key]}
         self.shares = {key: count / totals[key.job_key] for key, count in own_counts.items()}
+        self.total_share = min(sum(self.shares.values()), 1)
         lowest_priority = min([job.priority for job in jobs], default=0)
         limit = min(SMALL_JOB_TASK_COUNT, SMALL_JOB_FRACTION * max(totals.values(), default=0))
         self.urgent_jobs = {

@@ -50,6 +50,7 @@ from forerun.messages.worker import (
 )
 from forerun.net.clocks import RemoteClock
 from forerun.partition.interfaces import Claim
+from forerun.partition.reactor import PartitionReactor
 from forerun.placement.disk import DEPTH_FIRST_USAGE, DiskPressure
 from forerun.placement.dispatcher import Dispatcher
 from forerun.placement.early_start import EarlyStarter
@@ -103,6 +104,8 @@ class Scheduler:
         self._costs = CostExchange(self._peers, active)
         self._peer_clocks: dict[str, RemoteClock] = {}
         self._pending_claims: set[PartitionKey] = set()
+        self._due_entries: dict[PartitionKey, tuple[int, float]] = {}  # The lowest value is appended first.
+        self._appending: set[PartitionKey] = set()
         self._next_check_at = 0.0
         self._next_ping_at = 0.0
         self._heartbeat_at = -inf
@@ -171,7 +174,7 @@ class Scheduler:
                     registry.start_drain(worker)
 
     def _accept_report(self, worker: Worker, report: Report, now: float) -> None:
-        if partition := self._active.get(report.partition_key):
+        if partition := self.partitions.mark_changed(report.partition_key):
             self.stale_result_count += apply_report(self.tables, partition, worker, report, now)
         elif takeover := self.partitions.takeovers.get(report.partition_key):
             takeover.add_message(worker.name, report)
@@ -190,9 +193,9 @@ class Scheduler:
         key, claim = inventory.partition_key, self.partitions.claims.get(inventory.partition_key)
         if claim is None or claim.ownership.epoch != inventory.epoch:
             return
-        if key in self._active:
-            self._active[key].reactor.check_late_inventory(inventory, now)
-            self.stale_result_count += apply_inventory(self.tables, self._active[key], worker, inventory, now)
+        if partition := self.partitions.mark_changed(key):
+            partition.reactor.check_late_inventory(inventory, now)
+            self.stale_result_count += apply_inventory(self.tables, partition, worker, inventory, now)
         elif key in self.partitions.takeovers:
             self.partitions.takeovers[key].add_message(worker.name, inventory)
 
@@ -247,9 +250,8 @@ class Scheduler:
                 case Progress(remaining_counts):
                     self.tables.progress.set_counts(scheduler, dict(remaining_counts))
                 case HubAliases(job_key, aliases):
-                    for key, (reactor, _) in self._active.items():
-                        if key.job_key == job_key:
-                            reactor.add_aliases(aliases)
+                    for reactor, _ in self.partitions.mark_job_changed(job_key):
+                        reactor.add_aliases(aliases)
                 case StepCosts():
                     self._costs.receive_samples(message)
                 case Ping(sent_at):
@@ -275,7 +277,7 @@ class Scheduler:
             verdict_at = self._peer_clocks[scheduler].convert_to_local(body.cause.verdict_at)
             cause = replace(body.cause, verdict_at=min(verdict_at, self.effects.get_time()))
             envelope = replace(envelope, body=replace(body, cause=cause))
-        partition = self._active.get(PartitionKey(envelope.job_key, envelope.receiver))
+        partition = self.partitions.mark_changed(PartitionKey(envelope.job_key, envelope.receiver))
         is_same_generation = envelope.generation == self.partitions.assignments.generation
         if partition and is_same_generation and partition.reactor.claim.ownership.epoch == envelope.receiver_epoch:
             self.stale_result_count += not partition.reactor.apply_envelope(scheduler, envelope)
@@ -363,11 +365,12 @@ class Scheduler:
         self.complete_takeovers()
         while local_messages := self._peers.flush_messages():
             self.receive_from_peer(self.name, local_messages)
-        self._update_tools(now)
-        self._dispatcher.dispatch_executions(now, self._has_ticked, self.effects.is_sending)
+        self._update_tools(changed := self.partitions.take_changed(), now)
+        keys = [reactor.key for reactor in changed]
+        self._dispatcher.dispatch_executions(keys, now, self._has_ticked, self.effects.is_sending)
         self._has_ticked = False
         self.tables.outbox.flush_messages()
-        self._write_to_sink(now)
+        self._write_to_sink(changed, now)
 
     def complete_takeovers(self) -> None:
         if takeover_count := len(self.partitions.takeovers):
@@ -377,25 +380,28 @@ class Scheduler:
 
     def confirm_pins(self, request: PinTools, pins: dict[str, bytes]) -> None:
         self.tables.registry.tools.record_pins(request, pins)
-        self._update_tools(self.effects.get_time())
+        reactors = [reactor for reactor, _ in self.partitions.mark_job_changed(request.job.key)]
+        self._update_tools(reactors, self.effects.get_time())
 
-    def _update_tools(self, now: float) -> None:
+    def _update_tools(self, changed: list[PartitionReactor], now: float) -> None:
         registry = self.tables.registry
-        for reactor, _ in self._active.values():
+        for reactor in changed:
             reactor.apply_pins(now)
         for request in registry.tools.exchange_messages(registry.map_responsive_domains, now):
             self.effects.pin_tools(request)
 
-    def _write_to_sink(self, now: float) -> None:
-        free_count, due = MAX_APPENDS_IN_FLIGHT, []
-        for reactor, _ in self._active.values():
+    def _write_to_sink(self, changed: list[PartitionReactor], now: float) -> None:
+        active, due = self._active, self._due_entries
+        for reactor in changed:
             reactor.start_publications()
-            if reactor.is_appending:
-                free_count -= 1
-            elif reactor.is_entry_due(now):
-                due.append(reactor)
-        for reactor in sorted(due, key=lambda each: (-each.claim.job.priority, each.appended_at))[:free_count]:
-            reactor.append_entry(now)
+            if reactor.key not in due and reactor.is_entry_due(now):
+                due[reactor.key] = -reactor.claim.job.priority, reactor.appended_at
+        self._appending = {key for key in self._appending if key in active and active[key].reactor.is_appending}
+        while due and len(self._appending) < MAX_APPENDS_IN_FLIGHT:
+            del due[key := min(due, key=due.__getitem__)]
+            if key in active and active[key].reactor.is_entry_due(now):
+                self._appending.add(key)
+                active[key].reactor.append_entry(now)
 
     def run_tick(self) -> None:
         now = self.effects.get_time()
@@ -409,7 +415,7 @@ class Scheduler:
         if now >= self._next_ping_at:
             self._next_ping_at = now + PEER_PING_INTERVAL_S
             self._peers.broadcast_message(Ping(now))
-        for reactor, _ in self._active.values():
+        for reactor in self.partitions.take_due_for_tick():
             reactor.run_tick(now, self._peers.reachable)
         if is_check_due or self.tables.registry.health.has_new_evidence:
             self._update_quarantines()

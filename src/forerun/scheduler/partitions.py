@@ -12,6 +12,7 @@
 import logging
 from collections.abc import Callable
 from heapq import nlargest
+from itertools import islice
 
 from forerun.messages.worker import PartitionKey
 from forerun.partition.components import StoredPartition
@@ -23,11 +24,13 @@ from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.reports import apply_takeover
 from forerun.scheduler.routing import PartitionRouter, PeerOutbox
 from forerun.scheduler.takeover import Takeover
-from forerun.sink.records import Assignments, Ownership
+from forerun.sink.records import Assignment, Assignments, Ownership
 
 logger = logging.getLogger(__name__)
 
-MAX_LOADING_COUNT = 16  # The other partitions wait in order of priority.
+MAX_LOADING_COUNT = 16  # A partition waits for this many loads of its own priority or a higher one.
+# With more active partitions, a step visits those that had an event, and a tick also visits this many in turn.
+MAX_POLLED_COUNT = 16
 
 
 class OwnedPartitions:
@@ -41,16 +44,44 @@ class OwnedPartitions:
         self.abandoned: dict[PartitionKey, Claim] = {}
         self.load_errors: dict[PartitionKey, str] = {}
         self._unloaded: dict[PartitionKey, bool] = {}  # With whether the load has begun.
+        self._changed: dict[PartitionKey, None] = {}  # Since the previous step.
+        self._unticked: dict[PartitionKey, None] = {}  # Changed since the previous tick.
+        self._tick_order: dict[PartitionKey, None] = {}  # Those that the present round of ticks has yet to visit.
+        self._by_job: dict[int, Assignment] = {}
         self._tables = tables
         self._peers = peers
         self._is_own = is_own
         self._effects = effects
 
+    def mark_changed(self, key: PartitionKey) -> Partition | None:
+        """Return the partition if it is active, and have the next step and tick visit it."""
+        if partition := self.active.get(key):
+            self._changed[key] = self._unticked[key] = None
+        return partition
+
+    def mark_job_changed(self, job_key: int) -> list[Partition]:
+        count = self._by_job[job_key].job.partition_count if job_key in self._by_job else 0
+        return list(filter(None, [self.mark_changed(PartitionKey(job_key, index)) for index in range(count)]))
+
     def find_reactor(self, claim: Claim) -> PartitionReactor | None:
-        partition = self.active.get(claim.key)
+        """Like mark_changed, for the outcome of an operation of claim."""
+        partition = self.mark_changed(claim.key)
         return partition.reactor if partition and partition.reactor.claim is claim else None
 
+    def take_changed(self) -> list[PartitionReactor]:
+        keys, self._changed = self.active if len(self.active) <= MAX_POLLED_COUNT else self._changed, {}
+        return [self.active[key].reactor for key in keys if key in self.active]
+
+    def take_due_for_tick(self) -> list[PartitionReactor]:
+        if len(self.active) <= MAX_POLLED_COUNT or not self._tick_order:
+            self._tick_order = dict.fromkeys(self.active)
+        keys, self._unticked = self._unticked, {}
+        keys |= {key: self._tick_order.pop(key) for key in list(islice(self._tick_order, MAX_POLLED_COUNT))}
+        self._changed |= keys
+        return [self.active[key].reactor for key in keys if key in self.active]
+
     def apply_assignments(self, assignments: Assignments) -> None:
+        previous, self._by_job = self._by_job, {each.job.key: each for each in assignments.jobs}
         self.assignments = assignments
         claims = {
             PartitionKey(assignment.job.key, index): Claim(assignment.job, index, ownership, assignments.generation)
@@ -66,15 +97,17 @@ class OwnedPartitions:
             if key not in self.claims:
                 self.claims[key], self._unloaded[key] = claim, False
         self._start_loads()
-        self._update_reactors()
+        for reactor in self._list_reactors():
+            if self._by_job[reactor.key.job_key] != previous[reactor.key.job_key]:
+                self._update_reactor(reactor)
 
     def _start_loads(self) -> None:
         """A load that has failed does not count, because it may never end."""
-        loading_count = sum(has_begun and key not in self.load_errors for key, has_begun in self._unloaded.items())
-        waiting = [self.claims[key] for key, has_begun in self._unloaded.items() if not has_begun]
-        for claim in nlargest(MAX_LOADING_COUNT - loading_count, waiting, key=lambda each: each.job.priority):
-            self._unloaded[claim.key] = True
-            self._effects.load_partition(claim)
+        keys, claims = [key for key in self._unloaded if key not in self.load_errors], self.claims
+        for key in nlargest(MAX_LOADING_COUNT, keys, key=lambda each: claims[each].job.priority):
+            if not self._unloaded[key]:
+                self._unloaded[key] = True
+                self._effects.load_partition(claims[key])
 
     def record_load_error(self, claim: Claim, error: str) -> None:
         if self.load_errors.get(claim.key) != error:
@@ -103,7 +136,7 @@ class OwnedPartitions:
             self.takeovers[claim.key] = Takeover(partition, self._tables.registry)
             for worker in self._tables.registry.list_connected():
                 self._tables.outbox.define_partition(worker.name, partition.reactor.get_definition())
-        self._update_reactors()
+        self._update_reactor(partition.reactor)
 
     def request_inventories(self, worker: str) -> None:
         for reactor in self._list_reactors():
@@ -116,7 +149,7 @@ class OwnedPartitions:
             takeover = self.takeovers.pop(key)
             self.active[key] = takeover.partition
             stale_count += apply_takeover(self._tables, takeover, now)
-            self._update_reactors()
+            self._update_reactor(takeover.partition.reactor)
         return stale_count
 
     def abandon_partition(self, claim: Claim) -> None:
@@ -127,15 +160,12 @@ class OwnedPartitions:
     def _list_reactors(self) -> list[PartitionReactor]:
         return [each.reactor for each in (*self.active.values(), *(each.partition for each in self.takeovers.values()))]
 
-    def _update_reactors(self) -> None:
-        assignments = {assignment.job.key: assignment for assignment in self.assignments.jobs}
-        for reactor in self._list_reactors():
-            assignment = assignments[reactor.key.job_key]
-            reactor.apply_assignment(assignment, self._peers.reachable if reactor.key in self.active else ())
-            tools = reactor.parts.tools
-            tools.attach_table(self._tables.registry.tools.track_job(assignment, tools.table))
-            if reactor.parts.builder.needs_confinement:
-                self._tables.registry.set_job_confinement(reactor.key.job_key, True)
+    def _update_reactor(self, reactor: PartitionReactor) -> None:
+        assignment, tools = self._by_job[reactor.key.job_key], reactor.parts.tools
+        reactor.apply_assignment(assignment, self._peers.reachable if self.mark_changed(reactor.key) else ())
+        tools.attach_table(self._tables.registry.tools.track_job(assignment, tools.table))
+        if reactor.parts.builder.needs_confinement:
+            self._tables.registry.set_job_confinement(reactor.key.job_key, True)
 
     def _drop_partition(self, claim: Claim) -> None:
         """Workers keep the executions of a run that continues, and the committed outputs of one that can be retried."""
@@ -144,17 +174,17 @@ class OwnedPartitions:
         self.load_errors.pop(key, None)
         self._unloaded.pop(key, None)
         self.takeovers.pop(key, None)
-        runs = {assignment.job.key: assignment.job.run for assignment in self.assignments.jobs}
+        assignment = self._by_job.get(key.job_key)
         if partition := self.active.pop(key, None):
             tables.executions.drop_partition(key)
-            if key.job_key not in runs:
+            if assignment is None:
                 # The end of the run can be seen before the confirmation of its last entry.
                 is_resumable = key.job_key in self.assignments.resumable_keys
                 tasks = partition.replicas.list_tasks()
                 partition.replicas.release_holds(
                     [task for task in tasks if not (is_resumable and partition.reactor.is_verified(task))]
                 )
-        tables.outbox.forget_partition(key, has_ended=runs.get(key.job_key) != claim.job.run)
+        tables.outbox.forget_partition(key, has_ended=assignment is None or assignment.job.run != claim.job.run)
         if all(reactor.key.job_key != key.job_key for reactor in self._list_reactors()):
             tables.registry.tools.forget_job(key.job_key)
             tables.registry.set_job_confinement(key.job_key, False)

@@ -90,7 +90,7 @@ def build_pipeline(
     """A night with the main job's audits. A sample's size and each task's duration are log-normal with sigma."""
     factory, tasks = TaskFactory(rng, 1, "sleep_ms"), list[Task]()
     sizes = {f"s{index:05}": factory.draw_factor(sigma) for index in range(sample_count)}
-    inputs: dict[str, list[str]] = dict.fromkeys(sizes, [])
+    inputs: dict[str, list[str]] = {group: [] for group in sizes}
 
     def add_task(task_id: str, input_ids: list[str], step: Step, size: float, **fields: Any) -> str:
         fields |= {"cpus": step.cpus, "memory_mb": step.memory_gb * GB, "audit_delay_ms": rng.randint(1200, 6000)}
@@ -100,7 +100,7 @@ def build_pipeline(
     for step in steps:
         if not step.task_count:
             shared = add_task(f"cohort/{step.name}", sorted(set[str]().union(*inputs.values())), step, 1)
-            inputs = dict.fromkeys(sizes, [shared])
+            inputs = {group: [shared] for group in sizes}
         for group, size in sizes.items() if step.task_count else ():
             ids = [f"{group}/{step.name}{index}" for index in range(step.task_count)]
             inputs[group] = [add_task(each, inputs[group], step, size, group=group) for each in ids]

@@ -10,7 +10,7 @@ DEFAULT_HUB_REACH = 1000
 MAX_HUB_COUNT = 1000
 MIN_HUB_LIMIT = 64
 TASKS_PER_HUB = 100
-WIDE_JOIN_INPUT_COUNT = 5
+MIN_DIVIDING_INPUT_COUNT = 5  # A join of this many inputs divides its descendants among them.
 MIN_VECTORIZED_FRONTIER_SIZE = 192  # Tasks plus their edges. Below this, a Python loop is faster than numpy calls.
 
 
@@ -125,7 +125,7 @@ def select_hubs(inputs: RaggedArray, descendant_shares: Array, hub_reach: int) -
     The estimate counts each direct consumer and its share of its own descendants. A wide join divides its share
     among its inputs, so a task does not become a hub only by feeding one.
     """
-    is_wide_join = inputs.lengths >= WIDE_JOIN_INPUT_COUNT
+    is_wide_join = inputs.lengths >= MIN_DIVIDING_INPUT_COUNT
     weights = 1 + descendant_shares
     weights[is_wide_join] = 1 + descendant_shares[is_wide_join] / inputs.lengths[is_wide_join]
     reaches = np.bincount(inputs.values, weights.repeat(inputs.lengths), len(inputs))

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from forerun.job.arrays import RaggedArray
 from forerun.job.format.graph import PartitionGraph
 from forerun.lineage.tasks import TaskTable, narrow_integers
 
@@ -18,6 +19,7 @@ class RemainingPaths:
     def __init__(self, graph: PartitionGraph, tasks: TaskTable) -> None:
         self._tasks = tasks
         self._heights = narrow_integers(graph.heights)
+        self._height_offsets = np.unique(np.bincount(graph.heights).cumsum()).tolist()
         self._is_too_deep = np.ptp(graph.heights) >= MAX_ANALYZED_HEIGHTS
         self._exported = np.flatnonzero(np.diff(graph.export_offsets)).astype(np.int32)
 
@@ -31,26 +33,24 @@ class RemainingPaths:
             return np.asarray((self._heights + 1.0) * lengths.mean(), np.float32)
         # A remote consumer is assumed to be a wide join, unless it resembles the task's many local ones.
         has_remote_join = np.diff(tasks.consumer_offsets)[exported] < WIDE_JOIN_INPUT_COUNT
-        tails = np.zeros_like(lengths)
+        tails = np.zeros(len(tasks.states), np.float32)
         tails[exported] = self._heights[exported] * float(remote_length) + has_remote_join * join_length
-        edge_lengths = lengths + (np.diff(tasks.input_offsets) >= WIDE_JOIN_INPUT_COUNT) * np.float32(join_length)
-        for producers, consumers in self._iterate_edges():
-            np.maximum.at(tails, producers, tails[consumers] + edge_lengths[consumers])
-        return np.asarray(tails + lengths)
+        for vertices, inputs in self._iterate_heights():
+            lengths[vertices] = paths = lengths[vertices] + tails[vertices]
+            paths += (inputs.lengths >= WIDE_JOIN_INPUT_COUNT) * np.float32(join_length)
+            np.maximum.at(tails, inputs.values, paths.repeat(inputs.lengths))
+        return lengths
 
     def propagate_minimum(self, values: NDArray[Any]) -> None:
         """Lower each task's value to the least among its descendants."""
         if self._is_too_deep:
             return values.fill(values.min())
-        for producers, consumers in self._iterate_edges():
-            np.minimum.at(values, producers, values[consumers])
+        for vertices, inputs in self._iterate_heights():
+            is_own = inputs.values < len(values)
+            np.minimum.at(values, inputs.values[is_own], values[vertices].repeat(inputs.lengths)[is_own])
 
-    def _iterate_edges(self) -> Iterator[tuple[NDArray[np.int32], NDArray[np.int32]]]:
-        """Yield the producers and consumers of the local edges, for each height of a consumer in ascending order."""
-        tasks, inputs = self._tasks, np.frombuffer(self._tasks.inputs, np.int32)
-        is_local = inputs < tasks.task_count
-        consumers = np.arange(tasks.task_count, dtype=np.int32).repeat(np.diff(tasks.input_offsets))[is_local]
-        order = self._heights[consumers].argsort(kind="stable")
-        consumers, producers = consumers[order], inputs[is_local][order]
-        for start, stop in pairwise(np.flatnonzero(np.diff(self._heights[consumers], prepend=-1, append=-1))):
-            yield producers[start:stop], consumers[start:stop]
+    def _iterate_heights(self) -> Iterator[tuple[NDArray[Any], RaggedArray]]:
+        """Yield the tasks of each height and their inputs, in ascending order. No array spans all edges."""
+        order = self._heights.argsort(kind="stable").astype(np.int32)
+        for start, stop in pairwise([0, *self._height_offsets]):
+            yield order[start:stop], self._tasks.gather_inputs(order[start:stop])

@@ -70,19 +70,20 @@ class Ranking:
         return True
 
     def _compute_path_levels(self) -> NDArray[Any]:
-        levels = self._step_levels.clip(1).round()[self._costs.row_indices]
+        levels = self._step_levels.clip(1).round().astype(np.float32)[self._costs.row_indices]
         return narrow_integers(self.paths.compute_lengths(levels, LEVELS_PER_VERDICT, round(levels.mean())))
 
     def compute_ranks(self, wave_count: int) -> "array[int]":
         """Return the rank of each task, given a divisor of MAX_WAVE_COUNT. The lowest rank launches first."""
-        costs, ranks = self._costs, -self._path_levels.astype(np.float64)
+        costs, ranks = self._costs, -self._path_levels.astype(np.float32)
         if self._is_staggered:
             positions = np.cumsum(np.bincount(costs.groups) > 0)
             ranks += (self._stagger_levels * (positions - positions[0]) / positions[-1])[costs.groups]
         span = ranks.max() - np.quantile(ranks, LONG_PATH_SHARE, method="lower") + 1
         ranks += span * (self._waves // (MAX_WAVE_COUNT // wave_count))
         ranks[self._sampled_vertices] -= np.ptp(ranks) + 1
-        return copy_to_narrow_array((RANKS_PER_LEVEL * ranks).round())
+        ranks *= RANKS_PER_LEVEL
+        return copy_to_narrow_array(ranks.round(out=ranks))
 
     def compute_depth_first_ranks(self) -> "array[int]":
         return copy_to_narrow_array(self._path_levels)

@@ -366,5 +366,6 @@ def _is_outdated(known: Grant, current: Grant) -> bool:
         known.demand is not None
         or (known.slots, known.memory_mb) != (current.slots, current.memory_mb)
         or known.slot_credit <= 0
+        or known.idle_slots < current.idle_slots == current.slots
         or known.memory_credit <= 0 < current.memory_credit
     )
