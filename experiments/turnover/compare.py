@@ -32,6 +32,8 @@ from tests.simulation.worker import WorkerOptions
 VARIANTS = ["none", "window", "third-copy", "third-copy+window"]
 VARIANTS += ["checkpoints", *(f"checkpoints+{name}" for name in VARIANTS[1:])]
 STEP_S = 0.25
+POWER_CUT_AT_S = 45
+RETURN_INTERVAL_S = 30
 WORKER_BYTES_PER_S = 60e6
 
 
@@ -108,6 +110,13 @@ def add_third_copies(cluster, committed):
     return byte_count
 
 
+def cut_power(cluster):
+    for name in list(cluster.nodes):
+        cluster.cut_power(name)
+        delay_s = 5 + (cluster.loop.rng.uniform(0, RETURN_INTERVAL_S) if name in cluster.worker_options else 0)
+        cluster.loop.call_later(delay_s, cluster.start_node, name, True, True)
+
+
 def create_night(name, seed):
     if name == "lab":
         lines = generate_lab(TaskFactory(random.Random(seed), DEFAULT_TIME_SCALE, "sleep_ms"), 400)
@@ -146,7 +155,9 @@ def run_night(arguments, variant, mode, seed):
         for store in cluster.checkpoint_stores:
             store.bytes_per_s = STORE_BYTES_PER_S
         job = cluster.submit_job(lines, audit_failure_rate=0.005, injection_seed=seed, partition_count=4)
-        if mode != "quiet":
+        if mode == "power-cut":
+            cluster.loop.call_later(POWER_CUT_AT_S, cut_power, cluster)
+        elif mode != "quiet":
             Turnover(cluster, mode, arguments.period)
         while job.is_running and cluster.loop.now < arguments.timeout:
             cluster.run_for(STEP_S)
@@ -188,7 +199,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workload", choices=["mixed", "lab"])
     parser.add_argument("--variants", nargs="+", default=VARIANTS)
-    parser.add_argument("--modes", nargs="+", default=["quiet", *TURNOVER_MODES])
+    parser.add_argument("--modes", nargs="+", default=["quiet", *TURNOVER_MODES], help="also power-cut")
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--period", type=float, default=30, help="a worker's lifetime in seconds")
     parser.add_argument("--timeout", type=float, default=400, help="in simulated seconds")
