@@ -11,6 +11,7 @@ from tests.simulation.scenarios import (
     start_cluster,
     wait_for_dispatch,
 )
+from tests.simulation.worker import WorkerOptions
 
 
 def submit_long_step(cluster, partition_count):
@@ -94,3 +95,23 @@ def test_recent_duplicate_does_not_make_a_long_attempt_cheap_to_preempt():
 
     assert finish_job(cluster, job) < 301
     assert set(count_attempts(job).values()) == {1}
+
+
+def test_starved_audit_without_a_victim_does_not_hide_another():
+    """The audit of `first` has waited longer, but the workers that fit it run nothing speculative."""
+    cluster = start_cluster(make_workers(2, slots=1, memory_mb=8000), tick_interval_s=0.25)
+    lines = [make_synthetic("first", audit_delay_ms=500_000, memory_mb=8000)]
+    first = cluster.submit_job([*lines, make_synthetic("blocked", ["first"], cpus=64)])
+    names = wait_for_dispatch(cluster, first["first"])
+    cluster.run_for(1)
+    cluster.add_worker(WorkerOptions("spare", slots=1, memory_mb=8000))
+    cluster.submit_job(make_tasks("filler", 2, sleep_ms=1_000_000, memory_mb=8000))
+    cluster.run_for(1)
+    for index in range(3):
+        cluster.add_worker(WorkerOptions(f"small-{index}", slots=1))
+    cluster.kill_node(names[1])
+    sample = make_command("sample", [], Program(duration_s=1), step="b")
+    start_starved_audit(cluster, Program(Behavior.HANGS_ON_CORRUPT_INPUT), [sample])
+
+    cluster.run_for(20 + 8)
+    assert cluster.counts["preemptions"] == 1

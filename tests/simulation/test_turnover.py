@@ -123,6 +123,21 @@ def test_drain_outlasts_an_outage(fault):
     assert len(list_checkpoints(cluster, job)) == 6
 
 
+@pytest.mark.parametrize(("duration_s", "is_awaited"), [(1, False), (100, True)])
+def test_drain_awaits_silent_schedulers_for_as_long_as_the_worker_had_worked(duration_s, is_awaited):
+    cluster = start_cluster(tick_interval_s=0.25)
+    job = submit_waiting_join(cluster, count=4, duration_s=duration_s)
+    cluster.kill_node("scheduler-0")
+    cluster.run_for(0.01)
+    drain_workers(cluster, workers := cluster.list_workers(), timeout_s=1000)
+    cluster.run_for(20)
+    assert any(worker.is_alive for worker in workers) == is_awaited
+    cluster.run_for(130)
+    cluster.start_node("scheduler-0")
+    cluster.run_until(lambda: not any(worker.is_alive for worker in workers))
+    assert len(list_checkpoints(cluster, job)) == 4 * is_awaited
+
+
 def test_drain_ends_if_the_stores_have_no_space():
     cluster = start_cluster(checkpoint_capacities=(0, BLOB_BYTES, 3 * BLOB_BYTES))
     job = submit_waiting_join(cluster)

@@ -115,6 +115,7 @@ class WorkerProcess(Process):
         for query_index in count():
             yield JOB_QUERY_INTERVAL_S
             job_keys = sorted({key[0] for key in self.executor.holds} | self.slots.list_job_keys())
+            self._handover.record_jobs(job_keys, self.loop.now)
             if job_keys and self._endpoints:
                 list(self._endpoints.values())[query_index % len(self._endpoints)].send_frame([RetainedJobs(job_keys)])
 
@@ -126,7 +127,7 @@ class WorkerProcess(Process):
             endpoint.send_frame([Draining()])
         while not self.slots.is_idle:
             yield DRAIN_POLL_INTERVAL_S
-        self._handover.extend_deadline(self.loop.now)
+        self._handover.start_waiting(self.loop.now)
         while self.executor.holds and not self._handover.has_ended(self.slots.list_partition_keys(), self.loop.now):
             yield DRAIN_POLL_INTERVAL_S
         on_drained()

@@ -170,9 +170,7 @@ class PeerPong(Message):
 class Preempt(Message):
     """Asks for one speculative execution to be stopped, because an audit or a recomputation cannot start."""
 
-    workers: list[str]  # Where it could run.
-    priority: int  # Of its job.
-    waited_s: float
+    waits_s: dict[int, dict[str, float]]  # By job priority and worker: the longest wait of one that could run there.
 
 
 PeerMessage = Envelope | PeerHello | Progress | Offer | Leaving | HubAliases | StepCosts | Ping | PeerPong | Preempt

@@ -44,7 +44,6 @@ class LoadTable:
         self.backlog_s = 0.0  # Until the last waiting execution starts.
         self.horizon_s = MIN_HORIZON_S
         self.mean_duration_s = 0.0  # Of the recent executions.
-        self.longest_duration_s = 0.0
         self._max_depth = float(MAX_PREFETCH_COUNT)
 
     def add_worker(self, worker: Worker) -> None:
@@ -137,7 +136,6 @@ class LoadTable:
     def record_durations(self, load: WorkerLoad, count: int, total_s: float) -> None:
         load.execution_count += count
         mean_s = max(total_s / count, 1e-6)
-        self.longest_duration_s = max(self.longest_duration_s, mean_s)
         self.mean_duration_s += (mean_s - self.mean_duration_s) * (count / (count + 64) if self.mean_duration_s else 1)
 
     def record_disk_usage(self, name: str, disk_usage: float) -> None:

@@ -11,13 +11,11 @@ from forerun.messages.peer import Preempt
 from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
 from forerun.partition.state.attempts import AWAITS_BOTH, Attempt
 from forerun.placement.executions import Execution, iterate_duplicates
-from forerun.placement.registry import LIVENESS_INTERVAL_S, MAX_TIMEOUT_CHECKS
-from forerun.placement.stragglers import STRAGGLER_FACTOR
+from forerun.placement.stragglers import BRIEF_SILENCE_S, STRAGGLER_FACTOR
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import GroupKey
 
 MIN_WAIT_S = 5.0  # Longer than it takes to notice a silent node, whose slots may only seem to be occupied.
-BRIEF_SILENCE_S = MAX_TIMEOUT_CHECKS * LIVENESS_INTERVAL_S
 PREEMPTION_INTERVAL_S = 1.0  # Longer than it takes to use the freed slots.
 
 
@@ -30,7 +28,7 @@ class Preemptor:
         self._next_check_at = 0.0
 
     def find_request(self, now: float) -> Preempt | None:
-        """Return the request of the execution that has been starved the longest, of those of the highest priority."""
+        """Return one request for all starved executions, because any of them may be the only one with a victim."""
         if now < self._next_check_at:
             return None
         self._next_check_at = now + PREEMPTION_INTERVAL_S
@@ -46,12 +44,12 @@ class Preemptor:
                 self._starved[key] = (
                     previous[key] if key in previous and previous[key][0] is attempt else (attempt, since)
                 )
-        waits = {key: now - since for key, (_, since) in self._starved.items() if now - since >= MIN_WAIT_S}
-        keys = sorted(waits, key=lambda key: (self._get_priority(key), waits[key]), reverse=True)
-        return next((request for key in keys if (request := self._build_request(key, waits[key])).workers), None)
-
-    def _get_priority(self, key: GroupKey) -> int:
-        return self._partitions[key.partition_key].reactor.claim.job.priority
+        waits: dict[int, dict[str, float]] = {}
+        for key, (_, since) in sorted(self._starved.items(), key=lambda item: item[1][1], reverse=True):
+            if now - since >= MIN_WAIT_S and (workers := self._list_workers(key)):
+                priority = self._partitions[key.partition_key].reactor.claim.job.priority
+                waits.setdefault(priority, {}).update(dict.fromkeys(workers, now - since))
+        return Preempt(waits) if waits else None
 
     def _is_decisive(self, attempt: Attempt, role: int, now: float) -> bool:
         """Return whether a speculative execution may be unable to end before this one has run."""
@@ -65,30 +63,31 @@ class Preemptor:
         has_consumers = (role == AUDIT and attempt.worker) or (role == PRIMARY and reactor.is_adopted(attempt))
         return role == RECOMPUTE or (bool(has_consumers) and not reactor.is_speculative(attempt))
 
-    def _build_request(self, key: GroupKey, waited_s: float) -> Preempt:
+    def _list_workers(self, key: GroupKey) -> list[str]:
         """A wide execution gains only from the workers that reserve for it."""
         tables = self._tables
         tables.selector.refresh_pools()
         candidates = tables.selector.find_candidates(key.partition_key, key.size, key.excluded_domain, key.avoided)
         loads = candidates.list_loads() if candidates else []
         reserving = tables.demands.list_reserving(key.partition_key, *tables.executions.waiting.get_largest(key))
-        names = [load.worker.name for load in [each for each in loads if each in reserving] or loads]
-        return Preempt(names, self._get_priority(key), waited_s)
+        return [load.worker.name for load in [each for each in loads if each in reserving] or loads]
 
     def preempt_execution(self, request: Preempt) -> bool:
         """Roll back the own attempt that has run the shortest of those that request justifies, if there is one."""
-        victims = dict(self._iterate_victims(request))
-        if victims:
-            victim = min(victims, key=victims.__getitem__)
-            self._repetition_counts[victim.attempt.partition_key] += 1
-            self._partitions[victim.attempt.partition_key].reactor.preempt_attempt(victim.attempt, victim.site)
-        return bool(victims)
+        for priority in sorted(request.waits_s, reverse=True):
+            if victims := dict(self._iterate_victims(priority, request.waits_s[priority])):
+                victim = min(victims, key=victims.__getitem__)
+                self._repetition_counts[victim.attempt.partition_key] += 1
+                self._partitions[victim.attempt.partition_key].reactor.preempt_attempt(victim.attempt, victim.site)
+                return True
+        return False
 
-    def _iterate_victims(self, request: Preempt) -> Iterator[tuple[Execution, float]]:
-        for load in filter(None, map(self._tables.loads.by_name.get, request.workers)):
+    def _iterate_victims(self, priority: int, waits_s: dict[str, float]) -> Iterator[tuple[Execution, float]]:
+        for load in filter(None, map(self._tables.loads.by_name.get, waits_s)):
             assigned = self._tables.executions.by_worker.get(load.worker.name, {})
             for execution in filter(None, map(assigned.get, load.long_running)):
-                if self._is_justified(execution, elapsed_s := self._get_progress_s(execution.attempt), request):
+                elapsed_s = self._get_progress_s(execution.attempt)
+                if self._is_justified(execution, elapsed_s, priority, waits_s[load.worker.name]):
                     yield execution, elapsed_s
 
     def _get_progress_s(self, attempt: Attempt) -> float:
@@ -100,14 +99,12 @@ class Preemptor:
             for each in iterate_duplicates(executions.find_latest(attempt, role))
         )
 
-    def _is_justified(self, victim: Execution, elapsed_s: float, request: Preempt) -> bool:
+    def _is_justified(self, victim: Execution, elapsed_s: float, priority: int, waited_s: float) -> bool:
         attempt, reactor = victim.attempt, self._partitions[victim.attempt.partition_key].reactor
         if not (victim.cpus and attempt.phase == AWAITS_BOTH and reactor.is_speculative(attempt)):
             return False
-        if reactor.claim.job.priority > request.priority:
+        if reactor.claim.job.priority > priority:
             return False
         if longest_s := reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1):
             return elapsed_s > STRAGGLER_FACTOR * longest_s
-        return request.waited_s >= max(elapsed_s - request.waited_s, MIN_WAIT_S) * (
-            1 + self._repetition_counts[reactor.key]
-        )
+        return waited_s >= max(elapsed_s - waited_s, MIN_WAIT_S) * (1 + self._repetition_counts[reactor.key])

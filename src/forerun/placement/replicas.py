@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from math import inf
 
 from forerun.messages.worker import PartitionKey, Release
+from forerun.net.handshake import LINK_TIMEOUT_S
 from forerun.partition.interfaces import Fleet
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
@@ -12,7 +13,6 @@ from forerun.placement.registry import RECONNECTION_S, Worker, WorkerRegistry
 from forerun.placement.replica_rows import ReplicaRows
 
 MAX_LISTED_SOURCES = 4
-RETRANSMISSION_S = 10.0  # After a network outage, each connection resumes at its own time within this interval.
 STALE_REPORT_S = 15.0  # A failed fetch that is reported this soon after its source's absence may stem from it.
 UNREACHABLE_READER_COUNT = 2
 
@@ -134,7 +134,8 @@ class ReplicaIndex:
         if registry.is_reconnecting():
             return self._get_time()
         if min(times, default=-inf) <= registry.outage_ended_at:
-            return max(absent_since + RECONNECTION_S, registry.outage_ended_at + RETRANSMISSION_S)
+            # A connection resumes at its own retransmission timer, and is silent only once it has timed out.
+            return max(absent_since + RECONNECTION_S, registry.outage_ended_at + LINK_TIMEOUT_S)
         return absent_since + RECONNECTION_S
 
     def get_responsive_since(self, worker: str) -> float | None:

@@ -1,18 +1,18 @@
 """Duplicates the executions that run too slowly, or on an absent worker."""
 
 from collections.abc import Mapping
+from math import inf
 
 from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
 from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.loads import WorkerLoad
+from forerun.placement.registry import LIVENESS_INTERVAL_S, MAX_TIMEOUT_CHECKS
 from forerun.placement.tables import Partition, PlacementTables
 
+BRIEF_SILENCE_S = MAX_TIMEOUT_CHECKS * LIVENESS_INTERVAL_S  # The longest timeout for a silent worker.
 STRAGGLER_FACTOR = 4
-MIN_STRAGGLER_S = 0.5
-MIN_UNPAIRED_STRAGGLER_S = 10.0
 # Both executions may hang. The primary is duplicated once, if a slot is idle, when it far outlasts its step.
 OUTLIER_FACTOR = 16
-MIN_OUTLIER_S = 120.0
 
 
 class Duplicator:
@@ -47,6 +47,7 @@ class Duplicator:
                 self._executions.duplicate_execution(execution)
 
     def _is_straggling(self, execution: Execution, elapsed_s: float) -> bool:
+        """Compare the wait with the cost of a duplicate: its expected duration, and the horizon of a worker's queue."""
         attempt = execution.attempt
         if execution.is_suspect:
             return False
@@ -55,15 +56,16 @@ class Duplicator:
         slow_count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
         elapsed_s /= int(STRAGGLER_FACTOR**slow_count)
         reactor, loads = self._partitions[attempt.partition_key].reactor, self._tables.loads
-        longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1) or loads.longest_duration_s
-        if execution.role > AUDIT:
-            return elapsed_s > max(MIN_UNPAIRED_STRAGGLER_S, STRAGGLER_FACTOR * longest_s)
+        longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+        if execution.role > AUDIT:  # The task has run before.
+            expected_s = longest_s or reactor.parts.redo_costs.estimate_recomputation(attempt.vertex).path_s
+            return elapsed_s > STRAGGLER_FACTOR * expected_s + loads.horizon_s
         partner = self._executions.find_latest(attempt, PRIMARY if execution.role == AUDIT else AUDIT)
         ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
         if ended_at:
-            return elapsed_s > max(MIN_STRAGGLER_S, STRAGGLER_FACTOR * (ended_at - attempt.launched_at))
+            return elapsed_s > STRAGGLER_FACTOR * max(ended_at - attempt.launched_at, 0) + loads.horizon_s
         return (
-            elapsed_s > max(MIN_OUTLIER_S, OUTLIER_FACTOR * longest_s)
+            elapsed_s > OUTLIER_FACTOR * (longest_s or inf) + BRIEF_SILENCE_S
             and execution.role == PRIMARY
             and bool(loads.idle)
             and not (slow_count or reactor.is_speculative(attempt))

@@ -209,6 +209,7 @@ class WorkerServer:
         for index in itertools.count():
             await asyncio.sleep(JOB_QUERY_INTERVAL_S)
             job_keys = list(self._slots.list_job_keys().union(self._executor.list_job_keys()))
+            self._handover.record_jobs(job_keys, time.monotonic())
             if job_keys and self._connections:
                 list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
 
@@ -236,7 +237,7 @@ class WorkerServer:
         self._announce_state(Draining())
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
-        self._handover.extend_deadline(time.monotonic())
+        self._handover.start_waiting(time.monotonic())
         while self._executor.list_job_keys() and not self._handover.has_ended(
             self._slots.list_partition_keys(), time.monotonic()
         ):
