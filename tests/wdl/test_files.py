@@ -1,9 +1,13 @@
 """The ways in which workflows name files: outputs equal miniwdl's, and the sink has nothing else."""
 
+from pathlib import Path
+
 import pytest
 
 from forerun import ForerunError, verify_ledger
 from forerun.wdl import run_wdl
+from forerun.wdl.files import JobResults, RunFiles
+from forerun.wdl.host_paths import HostPaths
 from tests.wdl.reference import read_paths, run_reference
 from tests.wdl.test_workflows import write_wdl
 
@@ -179,6 +183,15 @@ def test_required_file_in_a_collection_does_not_become_none(client, tmp_path, de
 
     with pytest.raises(ForerunError, match=r"make: no such file .*'absent'"):
         run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+
+def test_written_file_that_a_crash_truncated_is_written_again(tmp_path):
+    def write_file():
+        return Path(RunFiles(tmp_path, HostPaths(), JobResults()).write_file(b"content"))
+
+    write_file().write_bytes(b"con")
+
+    assert write_file().read_bytes() == b"content"
 
 
 def test_unused_output_must_exist(client, tmp_path):

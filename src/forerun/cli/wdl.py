@@ -2,6 +2,7 @@
 
 import json
 import signal
+from codecs import BOM_UTF8
 from contextlib import nullcontext
 from importlib.util import find_spec
 from pathlib import Path
@@ -80,6 +81,6 @@ def run_workflow(
 
 def _parse_json(option: str, text: bytes, expected_type: type[T]) -> T:
     try:
-        return msgspec.convert(json.loads(text), expected_type)
-    except (ValueError, msgspec.ValidationError) as error:
+        return msgspec.json.decode(text.removeprefix(BOM_UTF8), type=expected_type)
+    except (UnicodeDecodeError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"{option} is not a valid JSON object: {error}") from None

@@ -10,7 +10,7 @@ from typing import Any
 from WDL import Expr, Tree, Value
 
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
-from forerun.wdl.kept_files import list_inspected_arguments, list_named_outputs, list_own_outputs
+from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import render_script
@@ -163,15 +163,15 @@ class TaskCall:
         kept = dict.fromkeys(self._set_exit_status(), True)
         for declaration in (each for each in self._task.outputs if each.name not in self._discarded):
             assert declaration.expr
+            named: dict[CallOutput, bool] = {}
             if isinstance(value := scope.get_value(declaration.name), Unknown) or has_optional_paths(declaration.type):
-                parts = [(declaration.expr, declaration.type)]
-                self._certain_outputs[declaration.name] = list_named_outputs(evaluator, scope, *parts[0], True)
+                named = find_named_outputs(evaluator, scope, declaration.expr, declaration.type)
+                self._certain_outputs[declaration.name] = [output for output in named if named[output]]
             else:
-                parts = []
                 kept |= dict.fromkeys(list_own_outputs(scope, value), True)
-            for part in parts + list_inspected_arguments(declaration.expr):
-                for output in list_named_outputs(evaluator, scope, *part):
-                    kept.setdefault(output, False)
+            for part in list_inspected_arguments(declaration.expr):
+                named |= find_named_outputs(evaluator, scope, *part)
+            kept |= {output: kept.get(output, False) for output in named if output.match_index is None}
         return kept
 
 

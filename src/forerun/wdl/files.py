@@ -4,13 +4,13 @@ import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
 from WDL import Error
 from WDL._util import pathsize
 
-from forerun.atomic import open_atomically
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.wdl.host_paths import HostPaths
 from forerun.wdl.paths import CallOutput, list_ancestors, parse_output_path
@@ -39,6 +39,7 @@ class RunFiles:
         self._expected_outputs: set[CallOutput] = set()
         self._source_ids: dict[str, None] = {}
         self._hidden_task_id: str | None = None
+        self._stored_paths: dict[bytes, str] = {}  # By digest.
         self._missed_reads: dict[CallOutput, None] = {}
 
     def list_source_digests(self) -> dict[str, str]:
@@ -115,18 +116,21 @@ class RunFiles:
             raise PendingError
         del self._missed_reads[output]
         assert self._results.read_file
-        copy = self._directory / files[0].digest.hex()
-        return str(copy) if copy.exists() else self.write_file(self._results.read_file(files[0]))
+        return self._store_content(files[0].digest, partial(self._results.read_file, files[0]))
 
     def write_file(self, content: bytes) -> str:
-        path = self._directory / sha256(content).hexdigest()
-        if not path.exists():
-            self._directory.mkdir(exist_ok=True)
-            with open_atomically(path) as file:
-                file.write(content)
-                file.flush()
-                os.utime(file.fileno(), (WRITTEN_FILE_TIME, WRITTEN_FILE_TIME))
-        return str(path)
+        return self._store_content(sha256(content).digest(), lambda: content)
+
+    def _store_content(self, digest: bytes, read_content: Callable[[], bytes]) -> str:
+        """Two fsyncs would take longer than the rest of a call's expansion, so an existing file is checked instead."""
+        if digest not in self._stored_paths:
+            path = self._directory / digest.hex()
+            if not path.exists() or sha256(path.read_bytes()).digest() != digest:
+                self._directory.mkdir(exist_ok=True)
+                path.write_bytes(read_content())
+            os.utime(path, (WRITTEN_FILE_TIME, WRITTEN_FILE_TIME))
+            self._stored_paths[digest] = str(path)
+        return self._stored_paths[digest]
 
     def _get_listing(self, task_id: str) -> dict[str, list[OutputFile]]:
         if task_id not in self._listings:

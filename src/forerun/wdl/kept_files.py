@@ -3,45 +3,45 @@
 Only those are kept and audited, so that a log with a date in it fails no audit.
 """
 
-from WDL import Error, Expr, Type
+from WDL import Error, Expr, Type, Value
 
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, select_match
 from forerun.wdl.task_scope import TaskScope
-from forerun.wdl.values import PartialValue, Unknown, cache_by_identity, has_paths, has_type, iterate_paths
+from forerun.wdl.values import Unknown, cache_by_identity, has_paths, has_type, iterate_paths
 
 TypedExpression = tuple[Expr.Base, Type.Base]
 
 
-def list_named_outputs(
-    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base, certain_only: bool = False
-) -> list[CallOutput]:
+def find_named_outputs(
+    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base
+) -> dict[CallOutput, bool]:
     """Return the task's outputs that the value of expression can contain once it is coerced to value_type.
 
-    With certain_only, return those that it contains whenever they exist. Only they can be published in advance.
+    Each maps to whether the value contains it whenever it exists. Only such outputs can be published in advance.
     """
     if not has_paths(value_type):
-        return []
+        return {}
     try:
-        value = evaluator.evaluate(expression, scope)
-        if not isinstance(value, Unknown):
-            return list_own_outputs(scope, value.coerce(value_type.copy(optional=True)))
+        if isinstance(expression, Expr.Apply) and expression.function_name == "glob":
+            value = evaluator.evaluate(expression.arguments[0], scope)
+            if not isinstance(value, Unknown):
+                return dict.fromkeys(filter(None, [scope.find_own_pattern(value.value)]), True)
+        elif not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
+            return dict.fromkeys(list_own_outputs(scope, value.coerce(value_type.copy(optional=True))), True)
     except Error.RuntimeError:  # Either a branch that will not be taken, or the output section reports it.
-        return []
+        return {}
     parts: list[TypedExpression] = []
     candidates: list[TypedExpression] = []  # The task's result decides which of them are part of the value.
     match expression, value_type:
-        case Expr.Apply(function_name="glob", arguments=[argument]), _ if not isinstance(
-            pattern := evaluator.evaluate(argument, scope), Unknown
-        ):
-            return list(filter(None, [scope.find_own_pattern(pattern.value)]))
         case Expr.IfThenElse(), _:
             candidates = [(expression.consequent, value_type), (expression.alternative, value_type)]
             if not isinstance(condition := evaluator.evaluate(expression.condition, scope), Unknown):
                 parts, candidates = [candidates[not condition.value]], []
         case Expr.Apply(function_name="_at", arguments=[Expr.Apply(function_name="glob") as matches, key]), _:
-            outputs = list_named_outputs(evaluator, scope, matches, matches.type, certain_only)
-            return select_match(outputs, key.literal and key.literal.value) if certain_only else outputs
+            patterns = find_named_outputs(evaluator, scope, matches, matches.type)
+            selected = select_match(list(patterns), key.literal and key.literal.value)
+            return dict.fromkeys(patterns, False) | dict.fromkeys(selected, True)
         case Expr.Apply(function_name="select_first" | "_at", arguments=[array, *rest]), _ if isinstance(
             array.type, Type.Array
         ):
@@ -62,11 +62,14 @@ def list_named_outputs(
         case Expr.Apply(function_name="flatten", arguments=[array]), _:
             parts = [(array, Type.Array(value_type))]
         case Expr.Get(expr=Expr.Ident()), _ if not has_type(expression.type, (Type.String, Type.Any)):
-            return []  # Another output, whose files are kept already.
+            return {}  # Another output, whose files are kept already.
         case _:
-            return [] if certain_only else list_own_outputs(scope, value)
-    parts += [] if certain_only else candidates
-    return [output for part in parts for output in list_named_outputs(evaluator, scope, *part, certain_only)]
+            return {CallOutput(scope.task_id, WORK_DIRECTORY): False}  # The command decides the names.
+    outputs = {output: False for part in candidates for output in find_named_outputs(evaluator, scope, *part)}
+    for part in parts:
+        for output, is_certain in find_named_outputs(evaluator, scope, *part).items():
+            outputs[output] = is_certain or outputs.get(output, False)
+    return outputs
 
 
 @cache_by_identity
@@ -83,7 +86,5 @@ def list_inspected_arguments(expression: Expr.Base) -> list[TypedExpression]:
     return parts
 
 
-def list_own_outputs(scope: TaskScope, value: PartialValue) -> list[CallOutput]:
-    if isinstance(value, Unknown):  # The command decides the names.
-        return [CallOutput(scope.task_id, WORK_DIRECTORY)]
+def list_own_outputs(scope: TaskScope, value: Value.Base) -> list[CallOutput]:
     return list(filter(None, (scope.find_own_output(path.value) for path in iterate_paths(value))))

@@ -12,7 +12,7 @@ from typing import Any
 
 from WDL import Value
 
-from forerun.atomic import open_atomically
+from forerun.atomic import open_atomically, sync_existing_paths
 from forerun.client.api import Client, StrPath, start_local_cluster
 from forerun.client.status.report import Report
 from forerun.cluster.options import ClusterOptions
@@ -111,6 +111,8 @@ def run_wdl(
 def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> dict[str, Any]:
     def locate_file(path: PathValue) -> str:
         if not (output := parse_output_path(path.value)):
+            if path.value.startswith(f"{directory}/"):
+                sync_existing_paths([Path(path.value), Path(path.value).parent])
             return str(path.value)
         publisher_id = expansion.evaluator.files.find_publisher_id(output)
         assert publisher_id, output
@@ -127,7 +129,9 @@ def _list_failures(report: Report | None, failures: Mapping[str, FailedCall]) ->
     if report is None or report.state == "succeeded":
         return []
     hint = "\nCommands have no network. Download the file beforehand and make it an input."
-    return [f"the job {report.job_id!r} has the state {report.state!r}, with {report.failed_count:,} failed calls"] + [
+    return [
+        f"the job {report.job_id!r} has the state {report.state!r}, and {report.failed_count:,} of its calls failed"
+    ] + [
         f"{task_id}: {failure.message}{hint if _NETWORK_ERROR.search(failure.message) else ''}"
         for task_id, failure in failures.items()
     ]
