@@ -52,7 +52,8 @@ def describe_file_difference(pair: FilePair, open_file: Callable[[OutputFile], I
     if open_file is None:
         return sentence
     with open_file(left) as first, open_file(right) as second:
-        sentence += f" first at {_locate_difference(first, second)}"
+        offset, line_number, _, is_text = _skip_equal_bytes(first, second)
+        sentence += f" first at line {line_number}, offset {offset}" if is_text else f" first at offset {offset}"
         excerpt = "\n".join(_compare_content([first, second], "", MAX_CONTAINER_DEPTH))
     excerpt = excerpt.encode()[:MAX_EXCERPT_BYTES].decode(errors="ignore")
     return f"{sentence}\n{EXCERPT_HEADING}\n{excerpt}" if excerpt else sentence
@@ -77,11 +78,6 @@ def _skip_equal_bytes(left: IO[bytes], right: IO[bytes]) -> tuple[int, int, int,
 
 def _count_equal_bytes(first: bytes, second: bytes) -> int:
     return next(index for index, (left, right) in enumerate(zip_longest(first, second)) if left != right)
-
-
-def _locate_difference(left: IO[bytes], right: IO[bytes]) -> str:
-    offset, line_number, _, is_text = _skip_equal_bytes(left, right)
-    return f"line {line_number}, offset {offset}" if is_text else f"offset {offset}"
 
 
 def _compare_content(files: list[Any], location: str, depth: int) -> list[str]:

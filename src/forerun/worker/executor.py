@@ -122,8 +122,6 @@ class Executor:
                 await self._command_runner.choose_method()
         except ExecutionError as error:
             return str(error)
-        finally:
-            self._command_runner.stop_idle_launcher()
         return ""
 
     async def _execute_task(

@@ -34,6 +34,9 @@ class ExecutionError(Exception):
         self.is_inconclusive = is_inconclusive
         self.command: CommandRecord | None = None
 
+    def set_report(self, message: str, command: CommandRecord | None) -> None:
+        self.args, self.command = (message,), command
+
 
 class Slot:
     """An execution's claim on the worker's cpus and memory. This base class grants it at once."""
@@ -71,6 +74,7 @@ class ExecutionRequest(Struct):
     omits_all_inputs: bool = False
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
     submitted_at: float = 0  # JobRecord.submitted_at; 0 for an early execution.
+    shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
 
     @property
     def partition_key(self) -> PartitionKey:

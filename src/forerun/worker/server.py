@@ -41,7 +41,7 @@ from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionRe
 from forerun.worker.slots.execution import AcceptedExecution
 from forerun.worker.slots.file_requests import FileRequests
 from forerun.worker.slots.machine import WorkerSlots
-from forerun.worker.synthetic.burner import CpuBurner
+from forerun.worker.synthetic.burner import start_burn
 from forerun.worker.timer import PreciseTimer
 
 logger = logging.getLogger(__name__)
@@ -87,7 +87,6 @@ class WorkerServer:
         self._loop = asyncio.get_running_loop()
         self._timer = PreciseTimer(self._run_step)
         self._connections: dict[str, Connection] = {}
-        self._burner = CpuBurner(self._end_burn)
         self._requests: dict[AcceptedExecution, tuple[asyncio.Task[None], _QueuedSlot]] = {}
 
     get_time = staticmethod(time.monotonic)
@@ -96,7 +95,7 @@ class WorkerServer:
         self._connections[scheduler].send(messages)
 
     def burn_cpu(self, execution: AcceptedExecution) -> None:
-        self._burner.start_burn(execution)
+        start_burn(execution, self._end_burn)
 
     def _end_burn(self, execution: AcceptedExecution) -> None:
         self._slots.end_burn(execution)

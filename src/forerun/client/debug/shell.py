@@ -24,7 +24,6 @@ from forerun.net.tls import Role
 from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.text import escape_lines
 from forerun.worker.command.directory import remove_tree
-from forerun.worker.command.shell import ShellRequest
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest
 from forerun.worker.synthetic.outputs import wrap_as_file
@@ -95,9 +94,9 @@ class _Session:
         if os.isatty(self._standard_fds[0]):
             self._print_note('run the script with: bash -euo pipefail "$FORERUN_SCRIPT"')
         with connect_terminal(self._standard_fds) as terminal:
-            shell = ShellRequest.extend_request(replace(request, slot=terminal), terminal.shell_fds)
-            await self._executor.run_request(shell)
-        return shell.exit_status
+            result = await self._executor.run_request(replace(request, slot=terminal, shell_fds=terminal.shell_fds))
+        assert isinstance(result.output, bytes)
+        return result.output[0]
 
     async def _list_inputs(self, task: int) -> list[int]:
         """Return the inputs that the task runs with, all of which are committed."""

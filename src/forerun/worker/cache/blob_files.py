@@ -69,26 +69,19 @@ class BlobFiles(BlobDirectory):
         change_times = {}
         for digest in self.list_digests():
             try:
-                status = self._read_status(digest)
+                status = self._register_file(digest, -math.inf, time.monotonic())
             except OSError:
                 self.delete_blob(digest)
                 continue
             change_times[digest] = status.st_ctime_ns
-            self._replace_copy(
-                digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, -math.inf, time.monotonic())
-            )
             if status.st_size != sizes.get(digest, status.st_size):  # Probably truncated by a power loss.
                 self.hash_files([digest])
         return sorted(change_times, key=change_times.__getitem__)
 
-    def register_files(self, digests: Iterable[bytes]) -> None:
-        """Index a new copy for each of digests that has a file, which was just hashed."""
-        for digest in digests:
-            with suppress(FileNotFoundError):
-                status = self._read_status(digest)
-                self._replace_copy(
-                    digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, time.monotonic())
-                )
+    def suspect_copies(self, digests: Iterable[bytes]) -> None:
+        """Require a new hash of each of digests before its next use."""
+        for copy in self.get_copies(digests).values():
+            copy.suspected_at = time.monotonic()
 
     def hash_files(self, digests: Iterable[bytes]) -> None:
         """Hash the files of digests, and delete the damaged ones."""
@@ -100,7 +93,7 @@ class BlobFiles(BlobDirectory):
                 elif self.is_unchanged(digest, copy):
                     copy.hashed_at = started_at
                 else:  # An execution that has the old copy may have read other content.
-                    self.register_files([digest])
+                    self._register_file(digest, time.monotonic())
             except OSError as error:
                 logger.error("deleting unreadable blob %s: %s", digest.hex(), error)
                 self.delete_blob(digest)
@@ -153,9 +146,15 @@ class BlobFiles(BlobDirectory):
 
     def move_file(self, digest: bytes, path: Path) -> None:
         """Take over a file whose digest was just checked."""
-        os.replace(path, self.get_path(digest))
+        os.replace(path, f"{self.root}/{digest.hex()}")
         self._lent_paths.pop(digest, None)
-        self.register_files([digest])
+        with suppress(FileNotFoundError):
+            self._register_file(digest, time.monotonic())
+
+    def _register_file(self, digest: bytes, hashed_at: float, suspected_at: float = -math.inf) -> os.stat_result:
+        status = self._read_status(digest)
+        self._replace_copy(digest, BlobCopy(status.st_ino, status.st_size, status.st_mtime_ns, hashed_at, suspected_at))
+        return status
 
     def _read_status(self, digest: bytes) -> os.stat_result:
         return os.stat(f"{self.root}/{digest.hex()}")  # Building a Path takes longer than the call.
@@ -165,12 +164,8 @@ class BlobFiles(BlobDirectory):
             status = self._read_status(digest)
         except OSError:
             return False
-        is_current = self._copies.get(digest) is copy
-        return is_current and (status.st_ino, status.st_size, status.st_mtime_ns) == (
-            copy.inode,
-            copy.size,
-            copy.mtime_ns,
-        )
+        expected = copy.inode, copy.size, copy.mtime_ns
+        return self._copies.get(digest) is copy and (status.st_ino, status.st_size, status.st_mtime_ns) == expected
 
     def _write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
         """Skips the digest check. A worker accepts no uploads, and BlobClient has checked what it fetched."""

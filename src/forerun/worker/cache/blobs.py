@@ -1,7 +1,6 @@
 """A worker's blobs: how long each is kept, and when it is hashed. See journal/worker-cache.md."""
 
 import asyncio
-import os
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
@@ -191,8 +190,7 @@ class BlobCache:
 
         def move_files(missing: list[bytes]) -> None:
             for digest in missing:
-                os.replace(remaining_paths.pop(digest), self.directory.get_path(digest))
-            self.directory.register_files(missing)
+                self.directory.move_file(digest, remaining_paths.pop(digest))
             if not remaining_paths:
                 finish()
 
@@ -209,10 +207,7 @@ class BlobCache:
             await run_blocking(delete_remaining_files)
 
     def suspect_blobs(self, digests: Iterable[bytes]) -> None:
-        """Require a new hash of each of digests before its next use."""
-        now = time.monotonic()
-        for copy in self.directory.get_copies(digests).values():
-            copy.suspected_at = now
+        self.directory.suspect_copies(digests)
 
     async def hash_suspect_blobs(self, digests: Iterable[bytes]) -> None:
         """Hash those of the held digests that are suspect, and delete the damaged ones."""

@@ -68,18 +68,17 @@ class Disk:
 
     def build_size_error(self, subject: str, size: int, written_bytes: int = 0) -> ExecutionError:
         """Return the error for size bytes that did not fit, of which written_bytes are still on the disk."""
-        error = self.build_full_error(f"No space left on the worker for {subject} ({size:,} bytes)", written_bytes)
-        if size < self.get_free_bytes() // 2:  # Another task had filled the disk, or the worker has a quota.
-            error.kind = ErrorKind.WORKER_FAULT
-        return error
+        message = f"No space left on the worker for {subject} ({size:,} bytes)"
+        # With far more free, another task had filled the disk, or the worker has a quota.
+        return self.build_full_error(message, written_bytes, can_blame_task=size >= self.get_free_bytes() // 2)
 
-    def build_full_error(self, message: str, written_bytes: int = 0) -> ExecutionError:
+    def build_full_error(self, message: str, written_bytes: int = 0, can_blame_task: bool = True) -> ExecutionError:
         """Classify a full disk, and add its sizes to the first line of message."""
         usage = shutil.disk_usage(self._directory)
         free_bytes = usage.free + written_bytes
         has_space = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
         reason, separator, details = message.partition("\n")
         return DiskSpaceError(
-            ErrorKind.OUT_OF_SPACE if has_space else ErrorKind.WORKER_FAULT,
+            ErrorKind.OUT_OF_SPACE if has_space and can_blame_task else ErrorKind.WORKER_FAULT,
             f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free{separator}{details}",
         )

@@ -15,6 +15,7 @@ from typing import Any
 import forerun
 from forerun.blocking import run_blocking, wait_for_completion
 from forerun.concurrency import TaskSet
+from forerun.errors import ForerunError
 from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.launcher.protocol import (
     CONTINUE,
@@ -43,10 +44,6 @@ sys.path.append(sys.argv[1])
 from forerun.worker.command.launcher.server import serve_worker
 serve_worker(sys.argv[2:])
 """
-
-
-class LauncherError(Exception):
-    """The launcher did not start."""
 
 
 def build_launcher_command() -> list[str]:
@@ -167,14 +164,15 @@ class Launcher:
         """Make the next command see the host's current /etc."""
         self._is_outdated = True
 
-    def stop_if_idle(self) -> None:
-        if self._lock.locked():
-            self._restart_idle_timer()
-        elif self._process and not self._process.user_count:
-            self._retire_process()
+    def retire_process(self) -> None:
+        """Stop the launcher process once its commands have ended."""
+        process, self._process = self._process, None
+        if process:
+            process.close_idle_supervisors()
+            self._stop_if_unused(process)
 
     async def close(self) -> None:
-        self._retire_process()
+        self.retire_process()
         await self._end_tasks.cancel_tasks()
         await self._stop_tasks.wait_for_tasks()
 
@@ -188,16 +186,10 @@ class Launcher:
         if self._process and not (self._is_outdated or self._process.is_outdated()):
             return self._process
         self._is_outdated = False
-        self._retire_process()
+        self.retire_process()
         self._restart_idle_timer()
         command = await asyncio.to_thread(self._build_command)
         return await run_blocking(start_process)
-
-    def _retire_process(self) -> None:
-        process, self._process = self._process, None
-        if process:
-            process.close_idle_supervisors()
-            self._stop_if_unused(process)
 
     def _remove_user(self, process: "_LauncherProcess") -> None:
         process.user_count -= 1
@@ -215,12 +207,18 @@ class Launcher:
     def _restart_idle_timer(self) -> None:
         if self._idle_timer is not None:
             self._idle_timer.cancel()
-        self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self.stop_if_idle)
+        self._idle_timer = asyncio.get_running_loop().call_later(LAUNCHER_IDLE_TIMEOUT_S, self._retire_if_idle)
+
+    def _retire_if_idle(self) -> None:
+        if self._lock.locked():
+            self._restart_idle_timer()
+        elif self._process and not self._process.user_count:
+            self.retire_process()
 
 
 class _LauncherProcess:
     def __init__(self, command: list[str]) -> None:
-        """Block until the launcher is ready, or raise LauncherError."""
+        """Block until the launcher is ready, or raise ForerunError."""
         self.user_count = 0
         self._idle_supervisors: list[SupervisorConnection] = []
         self._mount_table = open("/proc/self/mounts", "rb", buffering=0)  # noqa: SIM115
@@ -231,8 +229,7 @@ class _LauncherProcess:
         with launcher_end:
             self._process = subprocess.Popen(
                 command,
-                # Without LD_BIND_NOW, each supervisor would resolve symbols again.
-                env={"LD_BIND_NOW": "1"} | {name: os.environ[name] for name in os.environ.keys() & {"LD_LIBRARY_PATH"}},
+                env={name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"},
                 cwd="/",
                 stdin=launcher_end.fileno(),
                 stdout=subprocess.DEVNULL,
@@ -246,7 +243,7 @@ class _LauncherProcess:
             if greeting not in (READY_MESSAGE, INTERCEPTING_MESSAGE):
                 self.stop()
                 message = stderr.read().decode(errors="replace").strip()
-                raise LauncherError(message or f"the launcher exited with status {self._process.returncode}")
+                raise ForerunError(message or f"the launcher exited with status {self._process.returncode}")
         self._socket.setblocking(False)
 
     def is_outdated(self) -> bool:

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import astuple
 
 from forerun.blocking import raise_if_cancelled, run_blocking
+from forerun.errors import ForerunError
 from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, list_output_rules
 from forerun.messages.worker import ErrorKind
@@ -27,11 +28,11 @@ from forerun.worker.command.images import hold_image, plan_image_root
 from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
 from forerun.worker.command.launcher.trees import create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
-from forerun.worker.command.process import Launcher, LauncherError, SupervisorConnection, build_launcher_command
+from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
 from forerun.worker.command.sandbox import Sandbox, build_unavailable_error
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
-from forerun.worker.command.shell import ShellRequest
+from forerun.worker.command.shell import replace_script
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
 from forerun.worker.command.startup import StartupWindow
 from forerun.worker.command.trial import TRIAL_ENTRIES, TRIAL_SCRIPT, list_candidate_methods
@@ -95,9 +96,6 @@ class CommandRunner:
                     raise self._cache.disk.build_full_error(str(error)) from error
             raise
 
-    def stop_idle_launcher(self) -> None:
-        self._confined_launcher.stop_if_idle()
-
     async def close(self) -> None:
         """The caller has ended its executions."""
         await asyncio.gather(self._confined_launcher.close(), self._unconfined_launcher.close())
@@ -115,8 +113,8 @@ class CommandRunner:
         """The supervisor deletes directory when holds closes."""
         spec, image = request.spec, request.settings.image
         assert isinstance(spec, CommandSpec)
-        shell = request if isinstance(request, ShellRequest) else None
-        tools = b"" if shell else image.digest if image else self._host_programs.get_current_scan()
+        shell_fds = request.shell_fds
+        tools = b"" if shell_fds else image.digest if image else self._host_programs.get_current_scan()
         if isinstance(tools, asyncio.Future) and tools is not self._host_scan:  # /etc must not be older than the scan.
             previous, self._host_scan = self._host_scan, tools
             if not (previous and previous.done() and tools.done() and previous.result() == tools.result()):
@@ -127,18 +125,25 @@ class CommandRunner:
             supervisor = await self._take_supervisor(request, directory, holds)
             jvm_options = "" if supervisor.can_intercept else build_jvm_options(request)
             launch = await self._build_launch(request, method, directory, entries, layers, jvm_options, holds)
-            if (result := await supervisor.prepare_command(shell.replace_script(launch) if shell else launch)) is None:
+            result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
+            if result is None:
                 await request.slot.acquire()
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
                 request.slot.release()
                 await self.startup_window.wait_until_passed()
-            if shell and result.outcome == "exited" and result.exit_status is not None:
-                shell.exit_status, files = result.exit_status, []
-            else:
-                if not _has_succeeded(result):
-                    result = await run_blocking(append_redirected_log, result, spec.command, launch)
-                files = await self._collect_outputs(supervisor, launch, result)
+            if shell_fds and result.outcome == "exited" and result.exit_status is not None:
+                return ProducedOutput(bytes([result.exit_status]), {})
+            if not _has_succeeded(result):
+                result = await run_blocking(append_redirected_log, result, spec.command, launch)
+                if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
+                    self._trees.retire_trees()
+                raise await run_blocking(classify_failure, result, launch, self._root)
+            check_script_success(launch)
+            collected_files, violation, io_error = await supervisor.collect_outputs()
+            if violation or io_error:
+                raise ExecutionError(ErrorKind.TASK_FAILED, violation) if violation else build_io_error(io_error)
+            files = [OutputFile(*fields) for fields in collected_files]
             if jvm_options:
                 await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)
             if request.corruption:
@@ -146,8 +151,8 @@ class CommandRunner:
         except ExecutionError as error:
             if result and _has_succeeded(result):  # An output is invalid.
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
-            error.args = (format_failure(str(error), spec.command, result),)
-            error.command = await self._create_record(result, tools) if result else None
+            record = await self._create_record(result, tools) if result else None
+            error.set_report(format_failure(str(error), spec.command, result), record)
             raise
         blob_paths = {file.digest: directory / file.digest.hex() for file in files if file.data is None}
         return ProducedOutput(FileSet(files, spec.id), blob_paths, await self._create_record(result, tools))
@@ -156,10 +161,9 @@ class CommandRunner:
         self, request: ExecutionRequest, directory: Path, holds: AsyncExitStack
     ) -> SupervisorConnection:
         launcher = self._confined_launcher if request.settings.confined else self._unconfined_launcher
-        standard_fds = request.standard_fds if isinstance(request, ShellRequest) else ()
         try:
-            return await launcher.take_supervisor(directory, standard_fds, holds)
-        except LauncherError as error:
+            return await launcher.take_supervisor(directory, request.shell_fds, holds)
+        except ForerunError as error:
             if request.settings.confined:
                 raise build_unavailable_error(str(error)) from error
             reason = f"cannot start the command: {error}"
@@ -205,18 +209,12 @@ class CommandRunner:
             else:
                 entries += self._sandbox.system_entries
         input_list_path = f"{visible_root}/{_INPUT_LIST_NAME}"
-        entrypoint = []
+        arguments = [image.shell if image else SHELL, "-euo", "pipefail", f"{visible_root}/{_SCRIPT_NAME}"]
         if image and image.entrypoint and settings.entrypoint:
-            entrypoint = list_entrypoint_arguments(image)
+            arguments[:0] = list_entrypoint_arguments(image)
             entries.append(WRAPPER_ENTRY)
         return Launch(
-            arguments=[
-                *entrypoint,
-                image.shell if image else SHELL,
-                "-euo",
-                "pipefail",
-                f"{visible_root}/{_SCRIPT_NAME}",
-            ],
+            arguments=arguments,
             environment=build_environment(request, image, f"{visible_root}/tmp", input_list_path, jvm_options),
             working_directory=f"{visible_root}/{WORKING_DIRECTORY}",
             timeout_s=spec.timeout_s,
@@ -236,21 +234,6 @@ class CommandRunner:
             await run_blocking(create_tree, str(tree.path), entries, raise_if_cancelled)
 
         return (await self._trees.hold_tree(key, [], build_tree, holds)).name
-
-    async def _collect_outputs(
-        self, supervisor: SupervisorConnection, launch: Launch, result: ProcessResult
-    ) -> list[OutputFile]:
-        if not _has_succeeded(result):
-            if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
-                self._trees.retire_trees()
-            raise await run_blocking(classify_failure, result, launch, Path(launch.directory))
-        check_script_success(launch)
-        collection = await supervisor.collect_outputs()
-        if collection.violation:
-            raise ExecutionError(ErrorKind.TASK_FAILED, collection.violation)
-        if collection.io_error:
-            raise build_io_error(collection.io_error)
-        return [OutputFile(*fields) for fields in collection.files]
 
     async def _create_record(self, result: ProcessResult, tools: bytes | asyncio.Future[bytes]) -> CommandRecord:
         return CommandRecord(
@@ -278,6 +261,7 @@ class CommandRunner:
         request = ExecutionRequest(0, 0, 0, spec, JobSettings(), [], [], 1, 0, None)
         directory = self._root / next(self._directory_names)
         async with AsyncExitStack() as holds:
+            holds.callback(self._confined_launcher.retire_process)  # The worker may never get a command.
             holds.push_async_callback(self._trees.remove_unused_trees, is_forced=True)
             layers = [] if method is StagingMethod.COPY else [await self._hold_layer("trial", TRIAL_ENTRIES, holds)]
             launch = await self._build_launch(

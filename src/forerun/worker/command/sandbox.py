@@ -6,7 +6,6 @@ from collections.abc import Iterable
 from functools import cached_property
 from pathlib import Path
 
-from forerun.errors import ForerunError
 from forerun.images.unpack import Image
 from forerun.messages.worker import ErrorKind
 from forerun.programs import find_program
@@ -19,7 +18,7 @@ from forerun.worker.command.launcher.protocol import (
     Mount,
 )
 from forerun.worker.command.layout import list_directory_entries
-from forerun.worker.command.process import LauncherError, build_launcher_command
+from forerun.worker.command.process import build_launcher_command
 from forerun.worker.mounts.layout import SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, plan_mounts
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
@@ -60,12 +59,8 @@ class Sandbox:
         ]
 
     def build_launcher_command(self) -> list[str]:
-        try:
-            program = find_program("bwrap", "bubblewrap")
-        except ForerunError as error:
-            raise LauncherError(str(error)) from error
         arguments = [os.path.realpath(CONFIGURATION_DIRECTORY), *map(str, self._private_paths)]
-        return [str(program), *_BUBBLEWRAP_OPTIONS, *build_launcher_command(), *arguments]
+        return [str(find_program("bwrap", "bubblewrap")), *_BUBBLEWRAP_OPTIONS, *build_launcher_command(), *arguments]
 
     def list_mounts(self, request: ExecutionRequest, image: Image | None) -> list[Mount]:
         mounts = [mount for mount in self.system_mounts if image is None or mount[2] == TOPOLOGY_DIRECTORY]

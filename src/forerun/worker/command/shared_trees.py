@@ -38,7 +38,7 @@ class SharedTree:
 
 
 class SharedTrees:
-    """Builds each tree once, below root. Only the event loop calls its methods."""
+    """Builds each tree once, below root. Only the event loop calls the methods that do not block."""
 
     def __init__(self, blobs: BlobFiles, root: Path) -> None:
         self._blobs = blobs
@@ -74,6 +74,12 @@ class SharedTrees:
                 raise
             tree.is_built = True
         return tree.path
+
+    def borrow_file(self, tree: SharedTree, digest: bytes, path: str, mtime_ns: int) -> bool:
+        """Move the cached file of digest to path in tree, which is being built, unless another tree has it. Blocks."""
+        if is_lent := self._blobs.lend_file(digest, path, mtime_ns):
+            tree.lent_paths[digest] = path
+        return is_lent
 
     def retire_trees(self) -> None:
         """Have every tree built again before its next use."""

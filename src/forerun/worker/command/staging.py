@@ -136,9 +136,7 @@ class Stager:
         large_entries = self._list_entries(large_files)
         for file, (name, mode, blob_path, _) in zip(large_files, large_entries, strict=True):
             path = f"{tree.path}/{name}"
-            if self._cache.directory.lend_file(file.digest, path, file.mtime_ns):
-                tree.lent_paths[file.digest] = path
-            else:
+            if not self._trees.borrow_file(tree, file.digest, path, file.mtime_ns):
                 write_file(path, blob_path, raise_if_cancelled)
             os.chmod(path, stat.S_IMODE(mode))
         date_entries(str(tree.path), large_entries + [each for each in small_entries if stat.S_ISDIR(each[1])])

@@ -1,11 +1,12 @@
 """The Linux system calls that Python 3.11 does not wrap. Each raises OSError."""
 
 import ctypes
-import errno
 import fcntl
 import os
 import socket
 import struct
+from array import array
+from contextlib import suppress
 
 CLONE_FS = 0x200
 CLONE_FILES = 0x400
@@ -37,13 +38,9 @@ _SIOCSIFFLAGS = 0x8914
 _IFF_UP = 1
 _SECCOMP_SET_MODE_FILTER = 1
 _FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG_NEW_LISTENER.
-_WAIT_KILLABLE_RECV = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
+_WAIT_KILLABLE = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
 
 _libc = ctypes.CDLL(None, use_errno=True)
-_NAMES = ("unshare", "setns", "prctl", "capset", "mount", "umount2", "pivot_root", "syscall", "process_vm_writev")
-# Looked up before the forks, each of which would repeat that.
-_FUNCTIONS = {name: getattr(_libc, name) for name in _NAMES}
-_buffer = ctypes.create_string_buffer(4096)
 
 
 def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
@@ -51,7 +48,7 @@ def _call_libc(name: str, *arguments: int | str | bytes | None) -> int:
         ctypes.c_long(value) if isinstance(value, int) else os.fsencode(value) if isinstance(value, str) else value
         for value in arguments
     ]
-    result: int = _FUNCTIONS[name](*values)
+    result: int = getattr(_libc, name)(*values)
     if result < 0:
         error_number = ctypes.get_errno()
         paths = ", ".join(repr(value) for value in arguments if isinstance(value, str))
@@ -123,19 +120,14 @@ def enable_loopback() -> None:
 
 def install_filter(seccomp_number: int, program: bytes) -> int:
     """Install a seccomp filter, and return the descriptor of its notifications."""
-    _buffer.raw = program
-    header = struct.pack("HP", len(program) // 8, ctypes.addressof(_buffer))
-    try:
-        return _call_libc(
-            "syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE_RECV, header
-        )
-    except OSError as error:
-        if error.errno != errno.EINVAL:
-            raise
+    buffer = array("B", program)
+    header = struct.pack("HP", len(program) // 8, buffer.buffer_info()[0])
+    with suppress(OSError):
+        return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE, header)
     return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
 
 
 def write_memory(pid: int, address: int, data: bytes) -> None:
-    _buffer.raw = data
-    local, remote = (struct.pack("PN", start, len(data)) for start in (ctypes.addressof(_buffer), address))
+    buffer = array("B", data)
+    local, remote = (struct.pack("PN", start, len(data)) for start in (buffer.buffer_info()[0], address))
     _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)
