@@ -126,6 +126,28 @@ def test_sample_runs_on_the_few_hosts_that_have_its_library(worker_count, faulty
     finish_job(cluster, cluster.submit_job(make_samples(sample_count)))
 
 
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1]])
+@pytest.mark.parametrize("healthy_indices", [(0, 1), (5, 9), (12, 13), (18, 19)])
+def test_only_task_of_a_step_runs_in_other_domains_before_it_is_omitted(healthy_indices, partitions):
+    cluster = start_cluster_without_library(20, 20)
+    for index in healthy_indices:
+        cluster.list_workers()[index].executor.missing_versions = set()
+    samples = [make_command(f"{name}/call", [], Program(duration_s=20, version=1)) for name in ("alice", "bob")]
+    cohort = make_synthetic("cohort", [each["id"] for each in samples], max_failed_inputs=2)
+
+    finish_job(cluster, cluster.submit_job([*samples, cohort], partitions=partitions))
+
+
+def test_bad_sample_that_is_the_only_task_of_its_step_is_omitted_after_a_bounded_search():
+    cluster = start_cluster_without_library(40, 40)
+    job = cluster.submit_job(make_samples(1))
+
+    finish_job(cluster, job, "failed")
+
+    assert [failure.is_omissible for failure in job.list_failures()] == [True]
+    assert len(job["s0/call"].failing_hosts) == 24
+
+
 def test_sample_runs_where_its_siblings_succeeded_although_other_steps_work_everywhere():
     cluster = start_cluster_without_library(40, 36)
     lines = [make_synthetic(f"s{index}/wait", sleep_ms=1 if index < 30 else 60_000) for index in range(32)]

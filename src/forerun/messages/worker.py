@@ -61,7 +61,7 @@ class DefinePartition(Message):
     run: int  # The executions and results of an earlier run are dropped.
     settings: bytes  # Encoded JobSettings.
     shared_inputs: dict[int, bytes]
-    submitted_at: float = 0  # JobRecord.submitted_at.
+    submitted_at: float = 0  # JobRecord.input_time.
     generation: int = 0  # Claim.generation. Its epochs fence those of every earlier one.
 
 

@@ -99,7 +99,9 @@ class Components:
         )
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
-        self.attribution = FailureAttribution(specs, steps, tasks, attempts, costs, commits, instructions)
+        self.attribution = FailureAttribution(
+            specs, steps, tasks, attempts, costs, commits, instructions, manifest.may_omit_inputs
+        )
         self.failures = failures = FailureHandler(
             specs,
             steps,
@@ -122,7 +124,7 @@ class Components:
             claim.job.run,
             manifest.settings,
             {},
-            claim.job.submitted_at,
+            claim.job.input_time,
             claim.generation,
         )
         self.builder = DispatchBuilder(

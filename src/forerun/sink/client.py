@@ -367,6 +367,7 @@ def _build_job_record(job_id: str, compiled: "CompiledJob", speculation: bool, s
         run=1,
         submit_s=submit_s,
         submitted_at=0.0,
+        client_time=time.time(),
         group_count=manifest.group_count,
         group_names_digest=manifest.group_names_digest,
     )

@@ -180,6 +180,12 @@ class JobRecord(Struct, frozen=True):
     upload_key: bytes = b""  # Random, if files were uploaded before the manifest's digest was known.
     group_count: int | None = None  # None if the partitions do not count the released groups.
     group_names_digest: bytes = b""  # As in the manifest, which a search through all jobs need not read.
+    client_time: float | None = None  # The submitting client's clock, shortly before submitted_at.
+
+    @property
+    def input_time(self) -> float:
+        """The time from which the inputs of commands are dated. One clock that is ahead cannot affect it."""
+        return min(self.submitted_at, self.client_time or self.submitted_at)
 
     @property
     def group_key(self) -> bytes:

@@ -56,6 +56,7 @@ class Script(Struct, frozen=True):
     changes_path: bool = False  # Whether a word may start another program than that on the task's PATH.
     sourced_names: frozenset[str] = frozenset()  # Base names, like name. Each may change PATH for this script.
     name: str = ""
+    names_rsync: bool = False  # Which takes files for equal by their sizes and their times in whole seconds.
 
 
 def parse_script(text: str, name: str, is_wrapper: bool = False) -> Script:
@@ -81,6 +82,7 @@ def parse_script(text: str, name: str, is_wrapper: bool = False) -> Script:
         bool(_PATH_CHANGE.search(code) or (is_wrapper and sourced_names)),
         frozenset(() if is_wrapper else sourced_names),
         os.path.basename(name),
+        "rsync" in code,
     )
 
 

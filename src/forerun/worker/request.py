@@ -54,6 +54,12 @@ class MountLinks(Struct):
     paths: list[str]  # Below the mount, each with a leading slash.
     checked_views: set[object] = set()  # The sandboxes that are known to show their targets.
 
+    def mark_checked(self, view: object) -> None:
+        self.checked_views.add(view)
+
+    def forget_checks(self) -> None:
+        self.checked_views.clear()
+
 
 class ExecutionRequest(Struct):
     """One execution. Its blobs stay held under (job_key, partition, task index, output digest) until released."""
@@ -68,17 +74,21 @@ class ExecutionRequest(Struct):
     cpus: int
     memory_mb: int  # 0 means no limit.
     corruption: bytes | None  # If set, an injected fault alters the output with these unique bytes.
-    mount_links: dict[str, MountLinks] = {}  # By mount. The ToolObserver sets it.
+    mount_links: dict[str, MountLinks] = {}  # By mount.
     slot: Slot = Slot()
     inline_bytes: int = MAX_INLINE_BYTES  # As in DispatchEntry.
     omits_all_inputs: bool = False
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
-    submitted_at: float = 0  # JobRecord.submitted_at; 0 for an early execution.
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
+    submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
+    names_rsync: bool = False  # Whether the command, or a script that it names, does.
 
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
+
+    def set_tool_facts(self, mount_links: dict[str, MountLinks], names_rsync: bool) -> None:
+        self.mount_links, self.names_rsync = mount_links, names_rsync
 
 
 class ProducedOutput(NamedTuple):

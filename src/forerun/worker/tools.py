@@ -81,7 +81,7 @@ class ToolObserver:
             except OSError as error:
                 logger.warning("cannot read the %s: %s", describe_tool(tool), error)
         if is_rehash:
-            self._resolver.entries.clear()
+            self._resolver.clear_cache()
         for path, scanner in list(self._scanners.items()):
             if not self._used_mounts[path] and time.monotonic() > scanner.read_at + _MOUNT_IDLE_TIMEOUT_S:
                 self._scanners.pop(path).close()
@@ -97,15 +97,15 @@ class ToolObserver:
         snapshots = {path: await scanner.read_snapshot(MAX_SNAPSHOT_AGE_S) for path, scanner in scanners.items()}
         for path, snapshot in snapshots.items():
             _check_mount(path, snapshot, snapshot)
-        request.mount_links = {path: snapshot.links for path, snapshot in snapshots.items()}
         open_position = self._large_file_watcher.read_events() if scanners else 0
         fingerprints = {os.fsdecode(each.root): each.fingerprint for each in snapshots.values()}
         arguments = spec.command if isinstance(spec, CommandSpec) else "", settings, fingerprints, scripts, read_file
-        first_tools, identities = await self._resolver.resolve_script(*arguments)
+        before = await self._resolver.resolve_script(*arguments)
+        request.set_tool_facts({path: snapshot.links for path, snapshot in snapshots.items()}, before.names_rsync)
         # A package database takes far longer than the hashing, so it is read beside the command.
-        key = tuple(first_tools.programs.items()), frozenset(identities.items())
+        key = tuple(before.programs.items()), frozenset(before.identities.items())
         if (packages := self._packages.get(key)) is None:
-            packages = self._packages[key] = asyncio.create_task(self._add_packages(first_tools.programs))
+            packages = self._packages[key] = asyncio.create_task(self._add_packages(before.programs))
 
         async def read_tools() -> tuple[ToolSet, list[bytes]]:
             versions, stamps = {}, []
@@ -123,12 +123,12 @@ class ToolObserver:
                 _check_mount(path, snapshot := await scanner.read_snapshot(), snapshots[path])
                 versions[path] = snapshot.fingerprint
                 stamps.append(snapshot.stamp if snapshot.stamp == snapshots[path].stamp else b"changed")
-            tools = first_tools if are_current(identities) else (await self._resolver.resolve_script(*arguments))[0]
-            if changes := tools.versions.items() ^ first_tools.versions.items():
+            after = before if are_current(before.identities) else await self._resolver.resolve_script(*arguments)
+            if changes := after.versions.items() ^ before.versions.items():
                 raise ExecutionError(
                     ErrorKind.TERMINATED, f"the {describe_tool(min(changes)[0])} changed while the task ran"
                 )
-            return ToolSet(versions | tools.versions, await asyncio.shield(packages)), stamps
+            return ToolSet(versions | after.versions, await asyncio.shield(packages)), stamps
 
         guard = ToolGuard(read_tools)
         self._used_mounts.update(scanners.keys())

@@ -76,6 +76,8 @@ def test_hidden_library_is_refused(worker, tmp_path):
 def test_argument_with_the_name_of_a_hidden_program_is_no_program(worker, system_root, options, tmp_path):
     install_program(tmp_path / "opt/editor", "#!/bin/sh")
     (system_root / "bin/subcommand").symlink_to(tmp_path / "opt/editor")
+    (system_root / "alias").symlink_to("bin")  # Like /bin and /usr/bin.
+    options["environment"]["PATH"] += f":{system_root}/alias"
     assert "subcommand" not in str(read_tools(worker, "cat <<< subcommand", **options))
 
 

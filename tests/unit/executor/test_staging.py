@@ -1,6 +1,7 @@
 """A staged directory behaves like a real one."""
 
 import os
+import shutil
 import time
 from itertools import chain
 from pathlib import Path
@@ -214,6 +215,32 @@ def test_inputs_of_one_size_stay_between_their_ancestors_and_the_submission(harn
     request.input_levels = [1, 2, 0]
     expected = "e inputs/c/x inputs/a/x inputs/b/x later inputs/c inputs/a inputs/b"
     assert worker.run(request).output.files[0].data.decode().split() == expected.split()
+
+
+@pytest.mark.skipif(not shutil.which("rsync"), reason="rsync is not installed")
+@pytest.mark.parametrize("is_script", [False, True])
+def test_rsync_tells_inputs_apart_although_an_external_file_is_as_new_as_the_submission(harness, worker, is_script):
+    inputs = [create_inline_input(name, "x", name.encode()) for name in "ab"]
+    script = """
+        for file in e inputs/*/x; do rsync -t $file copy; cat copy; done
+        touch now; ls -rt now e inputs/*/x"""
+    files = [harness.store_file("e", b"e"), harness.store_file("run.sh", script.encode())]
+    command, now = "bash run.sh" if is_script else script, time.time()
+    request = create_command(f"exec > out; {command}", inputs=inputs, files=files, mtimes={"e": now - 0.01})
+    request.submitted_at = now
+    assert worker.run(request).output.files[0].data.split() == b"eabe inputs/a/x inputs/b/x now".split()
+
+
+@pytest.mark.parametrize(("submission_lead_s", "external_lead_s"), [(0.5, -10), (-10, 0.5)])
+def test_input_lies_between_the_external_files_and_the_start_although_a_clock_is_ahead(
+    harness, worker, submission_lead_s, external_lead_s
+):
+    worker.run_command("touch out")  # Later commands start at once.
+    options = {"files": [harness.store_file("e", b"e")], "inputs": [create_inline_input("a", "x", b"a")]}
+    mtimes = {"e": time.time() + external_lead_s}
+    request = create_command("touch now; ls -rt now e inputs/a/x > out", mtimes=mtimes, **options)
+    request.submitted_at = time.time() + submission_lead_s
+    assert worker.run(request).output.files[0].data.split() == [b"e", b"inputs/a/x", b"now"]
 
 
 @pytest.mark.parametrize("command", ["touch /usr/index", "ln /usr/bin/env link"])

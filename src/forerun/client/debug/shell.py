@@ -195,7 +195,7 @@ class _Session:
             corruption=None,
             omits_all_inputs=not inputs and bool(graph.levels[vertex]),
             input_levels=[await self._read_level(each) for each in inputs],
-            submitted_at=self._catalog.job.submitted_at,
+            submitted_at=self._catalog.job.input_time,
         )
 
     async def _read_level(self, task: int) -> int:

@@ -189,6 +189,7 @@ def _compile_table(
             group_count=groups.result().group_count,
             step_names=table.steps.names,
             group_names_digest=group_names_digest,
+            may_omit_inputs=bool(table.max_failed_inputs.any()),
         )
     finally:
         executor.shutdown(cancel_futures=True)

@@ -20,6 +20,7 @@ class JobManifest(Struct, frozen=True):
     group_count: int | None = None  # See GroupNumbers.
     step_names: list[str] = []  # Sorted. Not stored before version 3.
     group_names_digest: bytes = b""  # StoredNames with the whole job's groups and no task. Likewise.
+    may_omit_inputs: bool = True  # False if no task has max_failed_inputs. Likewise.
 
     @property
     def task_count(self) -> int:

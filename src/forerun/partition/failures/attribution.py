@@ -2,7 +2,8 @@
 
 An exit status does not tell a truncated input from a missing library. So a failure is the task's own only if it occurs
 in two *qualified* domains: those that have verified another task of the step. A task is *undecided*, and suspended,
-while the other tasks of its step can still qualify domains.
+while the other tasks of its step can still qualify domains. The only task of a step has no such evidence, so it tries
+other domains before it is omitted.
 """
 
 from collections import defaultdict
@@ -35,6 +36,7 @@ class FailureAttribution:
         costs: CostEstimates,
         commits: CommitPipeline,
         instructions: Instructions,
+        may_omit_inputs: bool,
     ) -> None:
         self.undecided: defaultdict[Step, dict[int, TaskFailure]] = defaultdict(dict)  # Latest failures, by vertex.
         self._specs = specs
@@ -44,6 +46,7 @@ class FailureAttribution:
         self._costs = costs
         self._commits = commits
         self._instructions = instructions
+        self._may_omit_inputs = may_omit_inputs
         # Until a task of a step is verified, only the first and the last of its tasks to fail are retried.
         self._first_failed_vertices: dict[Step, int] = {}
         self._last_failed_vertices: dict[Step, int] = {}
@@ -93,7 +96,12 @@ class FailureAttribution:
         elif history.has_succeeded:
             return self._fail_task(vertex, _add_hint(failure, history, "it succeeded elsewhere"))
         elif step.job_task_count == 1:
-            return self._fail_task(vertex, replace(failure, is_omissible=len(history.conclusive_domains) > 1))
+            is_omissible = len(history.conclusive_domains) > 1
+            if is_omissible and self._may_omit_inputs and can_run and history.has_extra_attempts:
+                workers, _ = self._list_capable_workers(vertex, qualified)
+                if any(each.is_usable and each.site.domain not in history.failed_domains for each in workers):
+                    return True
+            return self._fail_task(vertex, replace(failure, is_omissible=is_omissible))
         elif len(failed_domains & qualified) > 1:
             conclusive_count = len(history.conclusive_domains & failed_domains & qualified)
             is_omissible = conclusive_count > 1 and (can_run or step.is_reproducible)

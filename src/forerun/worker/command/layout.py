@@ -1,6 +1,8 @@
 """Lists what a working directory holds, with the same times on every worker. See journal/input-times.md."""
 
+import asyncio
 import stat
+import time
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -12,13 +14,15 @@ from forerun.outputs import FileSet
 from forerun.tools.words import may_be_script
 from forerun.worker.command.launcher.protocol import Entry
 from forerun.worker.command.launcher.trees import MIN_SHARED_BYTES
-from forerun.worker.request import ExecutionError
+from forerun.worker.request import ExecutionError, ExecutionRequest
 
 DIRECTORY_MODE = stat.S_IFDIR | 0o755
 FILE_MODES = {False: stat.S_IFREG | 0o644, True: stat.S_IFREG | 0o755}  # By whether the file is executable.
 
 _NS_PER_S = 10**9
 _LEVEL_INTERVAL_NS = 10**6  # Less than any command takes, so that no input is dated in the future.
+_MAX_LEAD_S = 60  # Of one clock over another.
+_CLOCK_TICK_S = 0.02  # The kernel dates files by a clock that lags by less than this.
 _INODE_COST_BYTES = 16 << 10  # Creating and deleting an inode takes about as long as copying this much.
 _INDEX_SUFFIXES = ("bai", "crai", "csi", "tbi", "fai", "gzi", "idx", "dict")
 
@@ -73,13 +77,14 @@ def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, i
     return list(staged.values())
 
 
-def list_input_files(
-    inputs: Sequence[FileSet], levels: Sequence[int], submitted_at: float, latest_external_ns: int
-) -> list[StagedFile]:
-    """Date each input's files from the submission by its level, and after latest_external_ns unless that is later."""
-    submission_ns = round(submitted_at * _NS_PER_S)
+def list_input_files(inputs: Sequence[FileSet], request: ExecutionRequest, latest_external_ns: int) -> list[StagedFile]:
+    """Date each input's files by the submission and its level, after latest_external_ns unless it is far later."""
+    submission_ns = round(request.submitted_at * _NS_PER_S)
+    if latest_external_ns > submission_ns + _MAX_LEAD_S * _NS_PER_S:
+        latest_external_ns = 0
+    submission_ns = max(submission_ns, latest_external_ns + _LEVEL_INTERVAL_NS)
     files = []
-    for file_set, level in zip(inputs, levels or [0] * len(inputs), strict=True):
+    for file_set, level in zip(inputs, request.input_levels or [0] * len(inputs), strict=True):
         prefix = f"{INPUTS_DIRECTORY}/{_check_path(file_set.task_id)}"
         mtime_ns = submission_ns + level * _LEVEL_INTERVAL_NS
         if not file_set.files:
@@ -89,16 +94,21 @@ def list_input_files(
             mode = DIRECTORY_MODE if file.is_directory else FILE_MODES[file.executable]
             size = file.size if file.data is None else len(file.data)
             files.append(StagedFile(name, mode, mtime_ns, file.data, b"" if file.is_directory else file.digest, size))
-    return _separate_equal_sizes(files, submission_ns - latest_external_ns)
+    return _separate_equal_sizes(files, submission_ns - latest_external_ns, request.names_rsync)
 
 
-def _separate_equal_sizes(files: list[StagedFile], available_ns: int) -> list[StagedFile]:
+async def wait_until_past(mtime_ns: int) -> None:
+    """Keep a command from writing files that are older than its inputs. A longer lead is a wrong clock of this host."""
+    if 0 < (lead_s := mtime_ns / _NS_PER_S + _CLOCK_TICK_S - time.time()) <= _MAX_LEAD_S:
+        await asyncio.sleep(lead_s)
+
+
+def _separate_equal_sizes(files: list[StagedFile], available_ns: int, needs_seconds: bool) -> list[StagedFile]:
     """Date different files of one size a second apart, or rsync and Python's filecmp would take them for equal.
 
-    Times move only into the past, by less than available_ns if that is positive, and levels keep their order.
+    Levels keep their order, and times move into the past by less than available_ns. If that is too little, the steps
+    shrink, or with needs_seconds all times move forward.
     """
-    if len({file.size for file in files}) == len(files):
-        return files
     files.sort(key=_get_age_order, reverse=True)
     step_counts = []
     step_count = 0
@@ -107,9 +117,11 @@ def _separate_equal_sizes(files: list[StagedFile], available_ns: int) -> list[St
         if file.digest and digests_by_size.setdefault(file.size, file.digest) != file.digest:
             step_count, digests_by_size = step_count + 1, {file.size: file.digest}
         step_counts.append(step_count)
-    step_ns = min(_NS_PER_S, available_ns // (step_count + 1)) if available_ns > 0 else _NS_PER_S
+    shift_ns = max((step_count + 1) * _NS_PER_S - available_ns, 0) if needs_seconds else 0
+    step_ns = min(_NS_PER_S, (available_ns + shift_ns) // (step_count + 1))
     return [
-        file._replace(mtime_ns=file.mtime_ns - count * step_ns) for file, count in zip(files, step_counts, strict=True)
+        file._replace(mtime_ns=file.mtime_ns + shift_ns - count * step_ns)
+        for file, count in zip(files, step_counts, strict=True)
     ]
 
 

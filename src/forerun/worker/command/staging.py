@@ -30,6 +30,7 @@ from forerun.worker.command.layout import (
     add_parents,
     list_external_files,
     list_input_files,
+    wait_until_past,
 )
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.request import ExecutionError, ExecutionRequest
@@ -88,19 +89,19 @@ class Stager:
         inputs = [value for value in request.inputs if isinstance(value, FileSet)]
         assert len(inputs) == len(request.inputs), "every input of a command must be a FileSet"
 
-        def divide_files() -> tuple[list[StagedFile], list[_Layer]]:
+        def divide_files() -> tuple[list[StagedFile], list[_Layer], int]:
             files = list_external_files(spec.files, resolve_mtimes(spec))
             latest_ns = max([*(each.mtime_ns for each in files), *(each.latest_mtime_ns for each in layouts), 0])
-            sized_inputs = list(map(self._correct_sizes, inputs))
-            files += list_input_files(sized_inputs, request.input_levels, request.submitted_at, latest_ns)
+            files += (input_files := list_input_files(list(map(self._correct_sizes, inputs)), request, latest_ns))
             if request.omits_all_inputs:
                 files.append(StagedFile(INPUTS_DIRECTORY, DIRECTORY_MODE, round(request.submitted_at * 1e9)))
-            return _divide_files(files, layouts, method)
+            return *_divide_files(files, layouts, method), max((each.mtime_ns for each in input_files), default=0)
 
         file_count = len(spec.files) + sum(len(each.files) + 1 for each in inputs)
         file_count += sum(len(each.other_files) for each in layouts if not method.shares_small_files(each))
         is_small = file_count <= MAX_FILES_ON_LOOP
-        files, layers = divide_files() if is_small else await run_blocking(divide_files)
+        files, layers, latest_input_ns = divide_files() if is_small else await run_blocking(divide_files)
+        await wait_until_past(latest_input_ns)
         if is_small and not any(file.digest in self._cache.packs for file in files):
             entries = self._list_entries(files)
         else:

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from forerun.job.format.spec import ExternalFile, JobSettings
 from forerun.lru import LruCache
 from forerun.tools.names import ABSENT, PROGRAM
-from forerun.tools.sets import Program, ToolSet
+from forerun.tools.sets import Program
 from forerun.tools.words import (
     Script,
     list_candidates,
@@ -57,19 +57,29 @@ class _Entry(Struct):
     program: Program | None = None
 
 
+class Resolution(NamedTuple):
+    versions: dict[str, bytes]  # Both are as in ToolSet.
+    programs: dict[str, Program]
+    identities: Identities  # They hold while these do.
+    names_rsync: bool = False
+
+
 class ProgramResolver:
     def __init__(self, calls: BlockingCalls) -> None:
         self._calls = calls
-        self.entries = LruCache[Hashable, _Entry](
+        self._entries = LruCache[Hashable, _Entry](
             _MAX_CACHED_WORD_COUNT, lambda entry: len(entry.script.words) + _ENTRY_WORD_COUNT
         )
 
+    def clear_cache(self) -> None:
+        self._entries.clear()
+
     async def resolve_script(
         self, text: str, settings: JobSettings, mounts: dict[str, bytes], files: list[ExternalFile], read_file: ReadFile
-    ) -> tuple[ToolSet, Identities]:
+    ) -> Resolution:
         """A word names one of files by its base name. mounts has the fingerprints by real path. Raises OSError."""
-        if settings.image or not text:
-            return ToolSet(), {}
+        if not text:
+            return Resolution({}, {}, {})
         command = parse_command(text, settings.environment)
         roots = tuple(filter(None, [*map(normalize_mount, settings.mounts), *mounts]))
         library_path = settings.environment.get("LD_LIBRARY_PATH", "").partition("\0")[0]
@@ -78,43 +88,43 @@ class ProgramResolver:
         files_by_name = defaultdict(list)
         for file in files:
             files_by_name[file.name.rpartition("/")[2]].append(file)
-        tools, identities = ToolSet(), Identities()
+        versions, programs, identities = dict[str, bytes](), dict[str, Program](), Identities()
 
         async def get_entry(read_entry: Callable[..., _Entry], *arguments: Hashable) -> _Entry:
-            entry = self.entries.get(key := (read_entry, context, *arguments))
+            entry = self._entries.get(key := (read_entry, context, *arguments))
             if (
                 entry is None
                 or None in entry.identities.values()
                 or not are_current(dict(entry.identities.items() - identities.items()))
             ):
-                entry = self.entries[key] = await self._calls.run_call(read_entry, context, *arguments)
+                entry = self._entries[key] = await self._calls.run_call(read_entry, context, *arguments)
             for path, identity in entry.identities.items() - identities.items():
                 identities[path] = None if path in identities else identity
             return entry
 
-        names = (await get_entry(_list_directories, directories)).script.words
+        names = (await get_entry(_list_directories, () if settings.image else directories)).script.words
         pending, seen, scripts = [(command, True)], set[Hashable](), {command}
         for script, is_listed in pending:
             is_listed &= not script.changes_path  # Its children inherit the change.
             paths = {word for word in script.words if word[0] == "/"}
-            for directory in {each for other in scripts for each in other.path_directories}:
+            for directory in () if settings.image else {each for other in scripts for each in other.path_directories}:
                 entries = (await get_entry(_list_directories, (directory,))).script.words
                 words = {word for other in scripts for word in other.words & entries | other.commands}
                 paths.update(f"{directory}/{word}" for word in words if "/" not in word)
             children = []
-            for word in sorted(script.words & names | script.commands | paths):
+            for word in () if settings.image else sorted(script.words & names | script.commands | paths):
                 is_added = word[0] == "/" and word not in script.words
                 if is_added or "/" not in word or list_candidates(word, ()) or is_inside(word, *roots):
                     entry = await get_entry(_inspect_word, word, is_added or word in script.commands)
-                    tools.versions.update(entry.versions)
+                    versions.update(entry.versions)
                     if entry.program and not is_added and (is_listed or word[0] == "/"):
-                        tools.programs[word] = entry.program
+                        programs[word] = entry.program
                     children.append(entry.script)
             for word in script.words if files else ():
                 for file in files_by_name.get(word.rpartition("/")[2], ()):
-                    if (cached := self.entries.get(key := (file.digest, file.name))) is None:
+                    if (cached := self._entries.get(key := (file.digest, file.name))) is None:
                         text = (await read_file(file)).decode(errors="replace")
-                        cached = self.entries[key] = _Entry({}, parse_script(text, file.name))
+                        cached = self._entries[key] = _Entry({}, parse_script(text, file.name))
                     children.append(cached.script)
             new_scripts = {(child, is_listed) for child in children if child.words} - seen
             pending += new_scripts
@@ -122,8 +132,8 @@ class ProgramResolver:
             scripts.update(child for child, _ in new_scripts)
         harmless_names = {each.name for each in scripts} - {each.name for each in scripts if each.changes_path}
         if not all(each.sourced_names <= harmless_names for each in scripts):
-            tools = ToolSet(tools.versions, {word: each for word, each in tools.programs.items() if word[0] == "/"})
-        return tools, identities
+            programs = {word: each for word, each in programs.items() if word[0] == "/"}
+        return Resolution(versions, programs, identities, any(each.names_rsync for each in scripts))
 
 
 def _list_directories(context: _Context, directories: tuple[str, ...]) -> _Entry:
@@ -143,7 +153,7 @@ def _inspect_word(context: _Context, word: str, is_command: bool) -> _Entry:
     identities = read_identities(candidates)
     paths = list(filter(os.path.isfile if is_path else is_executable, candidates))
     view = build_view(context.mounts, None) if context.is_confined else None
-    if view and len(paths) == 1 and not (is_command or is_path or view.find_host_path(view.resolve_path(paths[0]))):
+    if view and not (is_command or is_path or any(view.find_host_path(view.resolve_path(each)) for each in paths)):
         paths = []  # Probably an argument. Otherwise the command fails, because no other program has that name.
     if not paths:
         is_version = not os.path.isdir(word) if is_path else is_command

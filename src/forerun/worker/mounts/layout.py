@@ -86,7 +86,7 @@ def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostM
     for path, links in request.mount_links.items():
         for suffix in () if view in links.checked_views else links.paths:
             _check_entry(normalize_mount(path), suffix, view)
-        links.checked_views.add(view)
+        links.mark_checked(view)
     return list(view.mounts)
 
 

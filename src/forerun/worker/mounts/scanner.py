@@ -56,7 +56,7 @@ class MountScanner:
         """Make read_snapshot scan, and with needs_rehash read every file. The links' targets are checked again too."""
         self._needs_rehash |= needs_rehash
         self._needs_scan = True
-        self._snapshot.links.checked_views.clear()
+        self._snapshot.links.forget_checks()
 
     async def read_snapshot(self, max_age_s: float = 0) -> MountSnapshot:
         """It reflects every change before this call; without watches, every change that is older than max_age_s."""
@@ -111,8 +111,8 @@ class MountScanner:
         types, image_id = set(filesystems.values()), b""
         if types & IMAGE_FILESYSTEMS:
             image_id = (has_no_events and previous.image_id) or os.urandom(8)
-        events, self._watch_set = self._watch_set, WatchSet(CHANGES | OPENS)
-        self._watch_set.is_complete = types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS
+        is_local = types <= LOCAL_FILESYSTEMS | IMAGE_FILESYSTEMS
+        events, self._watch_set = self._watch_set, WatchSet(CHANGES | OPENS, is_complete=is_local)
         hashers = sha256(repr(self._identity).encode()), sha256(), sha256(image_id)
         mounted_files = {bytes(path) for path in filesystems if path.is_file()}  # No directory gets their events.
         try:

@@ -76,7 +76,8 @@ def build_snapshot(
 ) -> MountSnapshot:
     """The workers of a host share what they have hashed. With is_rehash, the files are read from the disk again."""
     budget = HashBudget(file for batch in walk() for file in batch.files)
-    snapshot = MountSnapshot(root=root, image_id=image_id, is_cacheable=True)
+    link_paths: list[str] = []
+    snapshot = MountSnapshot(root=root, image_id=image_id, is_cacheable=True, links=MountLinks(link_paths))
     hasher, versions = sha256(), array("q")
     listing = bytearray()  # What commands can see, but may differ between equal copies.
 
@@ -86,7 +87,7 @@ def build_snapshot(
             if batch.directory:
                 path, status, names = batch.directory
                 if get_denied_access(status):
-                    snapshot.links.paths.append(os.fsdecode(path.removeprefix(root)))
+                    link_paths.append(os.fsdecode(path.removeprefix(root)))
                 snapshot.git_paths += [path + b"/.git/" + each for each in _GIT_ENTRIES if b".git" in names]
                 mtime_ns, saved_names, age_ns = saved.directories.get(path, (None, names, 0))
                 is_kept = mtime_ns == status.st_mtime_ns or saved_names != names  # As after a new __pycache__.
@@ -107,7 +108,7 @@ def build_snapshot(
             listing.extend(b"%s\0%d %d %d\n" % (root + path, status.st_mode, status.st_size, status.st_mtime_ns))
             target = (stat.S_ISLNK(status.st_mode) and read_link(os.fsdecode(root + path))) or ""
             if get_denied_access(status) or target.startswith("/") or ".." in target:
-                snapshot.links.paths.append(os.fsdecode(path))
+                link_paths.append(os.fsdecode(path))
             if is_large:
                 snapshot.large_files[path] = status.st_ctime
         listing.extend(batch.encode_dangling_links())

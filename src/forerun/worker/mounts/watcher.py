@@ -40,7 +40,7 @@ class WatchSet:
 
     mask: int = CHANGES
     paths: dict[int, list[bytes]] = field(default_factory=dict)  # By watch descriptor.
-    is_complete: bool = True  # False once a watch was refused. The caller may clear it to prevent any.
+    is_complete: bool = True  # False once a watch was refused. An incomplete set gets no watch.
     has_changes: bool = False
     has_writes: bool = False  # Whether an event concerned more than timestamps, modes, links and ignored names.
     open_positions: dict[bytes, int] = field(default_factory=dict)  # Of each file's last open, in ascending order.
