@@ -1,6 +1,8 @@
 """Incarnations, pinned mounts, worker records, sealing and paging, on real stores."""
 
 import os
+import time
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -156,3 +158,13 @@ async def test_job_that_was_saved_without_its_pins_does_not_get_an_older_copy_of
         await restore_copy(cluster, job, "saved earlier", summaries, {"/mount": PinSet(bytes(16))})
         image = await restore_copy(cluster, job, "saved later", summaries, {"/mount": PinSet(None)})
         assert image.pin_sets == {"": PinSet(None)}
+
+
+@run_async
+async def test_clock_of_a_store_that_is_ahead_does_not_date_inputs(tmp_path, monkeypatch):
+    clock = SimpleNamespace(time=lambda: time.time() + 3600, monotonic=time.monotonic)
+    monkeypatch.setattr("forerun.store.coordinator.time", clock)
+    async with run_stores(tmp_path) as cluster:
+        started_at = time.time()
+        job = await cluster.submit_job("job")
+        assert started_at <= job.input_time <= time.time() < job.submitted_at
