@@ -80,6 +80,13 @@ def test_time_left_follows_a_chain_that_leaves_slots_idle(cluster, speculation):
     assert max(abs(error) for error, _ in errors) < 0.15
 
 
+def test_overdue_task_makes_the_time_left_long_and_uncertain(cluster):
+    sleeps_ms = {"a": 500, "b": 60_000}
+    job = cluster.submit_job([make_synthetic(f"{name}/qc", [], each, group=name) for name, each in sleeps_ms.items()])
+    cluster.run_for(10)
+    assert read_time_left(cluster, job) == (pytest.approx(9.5, abs=1), True)
+
+
 def test_time_left_is_unknown_before_the_first_output(cluster):
     job = cluster.submit_job([make_synthetic("a", sleep_ms=9000)])
     cluster.run_for(5)

@@ -45,7 +45,7 @@ class Forecast(Struct):
     unaudited_count: int  # Tasks that await an execution or a verdict.
     mean_verdict_latency_s: float
     last_verdict_s: float  # From now, or from its last execution, until that one's verdict.
-    is_uncertain: bool  # Some of its remaining steps are unknown.
+    is_uncertain: bool  # Some of its remaining steps are unknown, or it depends mostly on an overdue execution.
     age_s: float = 0
 
 

@@ -44,6 +44,9 @@ class Forecaster:
         durations_s = step_durations_s.astype(np.float32)[costs.row_indices] * costs.group_scales[costs.groups] * is_due
         running = list(progress_s)
         elapsed_s = np.fmin(list(progress_s.values()), durations_s[running]).clip(0)
+        # An execution that has outrun its estimate is presumed to need that excess again.
+        overruns_s = np.subtract(list(progress_s.values()), elapsed_s)[is_due[running]]
+        overrun_s = float(overruns_s[np.isfinite(overruns_s)].max(initial=0))
         durations_s[running] -= elapsed_s
         latency_s = costs.estimate_mean_verdict_latency_s()
         if self._speculation:
@@ -53,15 +56,18 @@ class Forecaster:
         used_slot_s = self._used_slot_s + EXECUTIONS_PER_TASK * float((elapsed_s * costs.cpus[running]).sum())
         slot_count = sum(slots for slots, _ in worker_sizes)
         idle_s = 0 if is_due.any() else now - self._produced_at
+        work_s = EXECUTIONS_PER_TASK * float((durations_s * costs.cpus).sum()) / slot_count
+        path_s = float(paths_s[is_due if self._speculation else is_due | (states <= AUDITED)].max(initial=0))
+        has_unknown_step = bool(np.isnan(costs.mean_durations_s)[costs.row_indices[is_due]].any())
         return Forecast(
-            work_s=EXECUTIONS_PER_TASK * float((durations_s * costs.cpus).sum()) / slot_count,
+            work_s=work_s,
             slot_share=used_slot_s / self._offered_slot_s if self._offered_slot_s else None,
             scarce_work_s=self._sum_scarce_work(durations_s, worker_sizes),
-            path_s=float(paths_s[is_due if self._speculation else is_due | (states <= AUDITED)].max(initial=0)),
+            path_s=max(path_s, overrun_s),
             unaudited_count=int(np.count_nonzero(is_due | (states == PRODUCED))),
             mean_verdict_latency_s=latency_s or 0,
             last_verdict_s=max((costs.estimate_verdict_latency_quantile_s(LAST_VERDICT_QUANTILE) or 0) - idle_s, 0),
-            is_uncertain=latency_s is None or bool(np.isnan(costs.mean_durations_s)[costs.row_indices[is_due]].any()),
+            is_uncertain=latency_s is None or has_unknown_step or overrun_s > work_s + path_s + latency_s,
         )
 
     def _sum_scarce_work(self, durations_s: NDArray[np.float32], worker_sizes: WorkerSizes) -> dict[int, float]:

@@ -79,7 +79,7 @@ class Report(Struct, kw_only=True):
     blocked_count: int
     committed_percent: int  # Rounded down.
     remaining_s: float | None = None  # None if the job has ended, or if no estimate is possible.
-    is_remaining_uncertain: bool = False  # remaining_s includes steps that have never run.
+    is_remaining_uncertain: bool = False  # remaining_s includes steps that have never run, or an overdue task.
     group_count: int | None  # This and the next are None if the job's partitions do not count its groups.
     released_group_count: int | None
     # The next four come from the schedulers that answered, and are 0 once the job has ended.
