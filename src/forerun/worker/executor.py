@@ -99,7 +99,7 @@ class Executor:
             plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, [])
             plan.allow_packs(math.inf)
             return await self._execute_task(request, plan, [], self._synthetic_runner.run_task(request))
-        settings = request.settings = get_task_settings(request.settings, spec)
+        request = replace(request, settings=(settings := get_task_settings(request.settings, spec)))
         layouts = []
         async with self._convert_errors():
             method = await self._command_runner.choose_method(settings.confined)

@@ -61,7 +61,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         """Continue, and be reported, as other, which is the same work."""
         self.partition, self.dispatch, self.id, self.entry = other.partition, other.dispatch, other.id, other.entry
         if isinstance(outcome := self.outcome, Result):
-            self.outcome = self.build_result(outcome.output, outcome.input_digest, outcome.command)
+            self.set_result(outcome.output, outcome.input_digest, outcome.command)
         elif outcome is not None:
             self.outcome = structs.replace(outcome, execution=self.id, attempt_id=self.entry.attempt_id)
 
@@ -69,15 +69,27 @@ class AcceptedExecution(Struct, gc=False, eq=False):
         attempt_number = self.entry.attempt_id >> TASK_BITS if self.dispatch.role <= AUDIT else None
         return self.partition.injector.draw_corruption(self.spec, attempt_number, self.dispatch.role == AUDIT)
 
-    def build_result(self, output: Output, input_digest: bytes, command: CommandRecord | None = None) -> Result:
+    def mark_started(self, now: float) -> None:
+        self.started_at = self.ended_at = now
+
+    def mark_ended(self, now: float) -> None:
+        self.ended_at = now
+
+    def mark_dropped(self) -> None:
+        self.is_dropped = True
+
+    def end_burn(self) -> None:
+        self.cpu_s = 0
+
+    def set_result(self, output: Output, input_digest: bytes, command: CommandRecord | None = None) -> None:
         if isinstance(self.spec, SyntheticSpec) and self.spec.as_file and isinstance(output, bytes):
             output = wrap_as_file(self.spec.id, output)
-        return Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output, command)
+        self.outcome = Result(self.id, self.entry.attempt_id, self.entry.hubs, input_digest, output, command)
 
-    def build_failure(self, error: ExecutionError) -> Failure:
+    def set_failure(self, error: ExecutionError) -> None:
         unavailable = ((index, self.inputs[index]) for index in error.input_indices)
         sources = {index: value.sources for index, value in unavailable if isinstance(value, FileSet)}
-        return Failure(
+        self.outcome = Failure(
             self.id,
             self.entry.attempt_id,
             error.kind,
@@ -88,16 +100,16 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             error.is_inconclusive,
         )
 
-    def compute_inline_result(self) -> Result:
+    def compute_inline_result(self) -> None:
         assert isinstance(self.spec, SyntheticSpec)
         inputs: list[Any] = self.inputs
         output = compute_output(self.spec.id, inputs, self.spec.output_bytes)
         if corruption := self.draw_corruption():
             output = corrupt_output(output, corruption)
-        return self.build_result(output, combine_input_digests([sha256(value).digest() for value in inputs]))
+        self.set_result(output, combine_input_digests([sha256(value).digest() for value in inputs]))
 
-    def build_request(self) -> ExecutionRequest:
-        return ExecutionRequest(
+    def create_request(self) -> ExecutionRequest:
+        self.request = ExecutionRequest(
             *self.dispatch.partition_key,
             task=self.entry.attempt_id & TASK_MASK,
             spec=self.spec,
@@ -112,6 +124,7 @@ class AcceptedExecution(Struct, gc=False, eq=False):
             input_levels=self.entry.input_levels or [],
             submitted_at=self.partition.definition.submitted_at,
         )
+        return self.request
 
     def list_input_replicas(self) -> list[tuple[int, bytes]]:
         """Return the (task index, output digest) that the execution holds when it is prepared."""

@@ -47,7 +47,7 @@ from forerun.worker.request import ExecutionError
 from forerun.worker.slots.early_start import EarlyExecutions
 from forerun.worker.slots.effects import WorkerEffects
 from forerun.worker.slots.execution import AcceptedExecution, Selector, is_small_task
-from forerun.worker.slots.grants import GrantTable, plan_reservation
+from forerun.worker.slots.grants import GrantTable, Reservation, plan_reservation
 from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
 from forerun.worker.slots.queue import ExecutionQueue, get_level
 from forerun.worker.slots.results import ResultTable
@@ -317,7 +317,7 @@ class WorkerSlots:
     def _drop_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
         started = [execution for execution in chain(self._finishing, self._running) if execution.matches(is_selected)]
         for execution in started:
-            execution.is_dropped = True
+            execution.mark_dropped()
             self._end_execution(execution, self._effects.get_time())
             if not self._effects.abort_execution(execution):
                 self._aborting.add(execution)
@@ -326,7 +326,7 @@ class WorkerSlots:
     def _dequeue_executions(self, is_selected: Selector) -> list[AcceptedExecution]:
         selected = self._queue.remove_selected(is_selected)
         for execution in selected:
-            execution.is_dropped = True
+            execution.mark_dropped()
             self._effects.abort_execution(execution)
             if execution.dispatch.early_key:
                 self._early.remove_execution(execution)
@@ -390,8 +390,7 @@ class WorkerSlots:
         """Returns whether an execution has begun its preparation."""
         executions = self._queue.begin_preparations(now)
         for execution in executions:
-            execution.request = execution.build_request()
-            if self._effects.prepare_request(execution, execution.request):
+            if self._effects.prepare_request(execution, execution.create_request()):
                 self._queue.mark_prepared(execution)
             else:
                 self._occupancy_at = min(self._occupancy_at, now + LONG_RUNNING_S)
@@ -429,15 +428,18 @@ class WorkerSlots:
                 self._free_slots - blocked.cpus, self._free_memory_mb - blocked.memory_mb, self._running, now
             )
             if dispatch.duration_s > reservation.delay_s or dispatch.priority < blocked.priority:
-                if dispatch.cpus > reservation.spare_slots or dispatch.memory_mb > reservation.spare_memory_mb:
+                slots, memory_mb = (
+                    reservation.spare_slots - dispatch.cpus,
+                    reservation.spare_memory_mb - dispatch.memory_mb,
+                )
+                if slots < 0 or memory_mb < 0:
                     continue
-                reservation.spare_slots -= dispatch.cpus
-                reservation.spare_memory_mb -= dispatch.memory_mb
+                reservation = Reservation(reservation.delay_s, slots, memory_mb)
             self._start_execution(execution, now)
 
     def _start_execution(self, execution: AcceptedExecution, now: float) -> None:
         self._queue.remove_execution(execution)
-        execution.started_at = now
+        execution.mark_started(now)
         self._free_slots -= execution.dispatch.cpus
         self._free_memory_mb -= execution.dispatch.memory_mb
         self._running[execution] = None
@@ -459,7 +461,7 @@ class WorkerSlots:
         else:
             called_at = self._effects.get_time()
             if result := self._effects.run_prepared(execution):
-                execution.outcome = execution.build_result(result.output, result.input_digest)
+                execution.set_result(result.output, result.input_digest)
                 hashing_s = self._effects.get_time() - called_at
                 self._step_hashing_s += hashing_s
                 self._end_execution(execution, now + hashing_s)
@@ -474,19 +476,19 @@ class WorkerSlots:
             self._confirm_containment(*arguments)
 
     def end_burn(self, execution: AcceptedExecution) -> None:
-        execution.cpu_s = 0
+        execution.end_burn()
         self._advance_execution(execution, self._effects.get_time())
 
     def complete_execution(
         self, execution: AcceptedExecution, output: Output, input_digest: bytes, command: CommandRecord | None = None
     ) -> None:
         if not execution.is_dropped:
-            execution.outcome = execution.build_result(output, input_digest, command)
+            execution.set_result(output, input_digest, command)
             self._end_execution(execution, self._effects.get_time())
 
     def fail_execution(self, execution: AcceptedExecution, error: ExecutionError) -> None:
         if not execution.is_dropped:
-            execution.outcome = execution.build_failure(error)
+            execution.set_failure(error)
             self._end_execution(execution, self._effects.get_time())
 
     def release_slot(self, execution: AcceptedExecution) -> None:
@@ -501,7 +503,7 @@ class WorkerSlots:
             del self._finishing[execution]
         else:  # Its preparation failed.
             self._queue.remove_execution(execution)
-            execution.started_at = execution.ended_at = now
+            execution.mark_started(now)
         if execution.dispatch.early_key:
             self._early.end_execution(execution)
         else:
@@ -511,7 +513,7 @@ class WorkerSlots:
         del self._running[execution]
         self._free_slots += execution.dispatch.cpus
         self._free_memory_mb += execution.dispatch.memory_mb
-        execution.ended_at = now
+        execution.mark_ended(now)
         if execution.dispatch.urgent:
             self._grants.hold_capacity(execution.dispatch, now)
         if now - execution.started_at >= LONG_RUNNING_S:

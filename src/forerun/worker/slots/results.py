@@ -176,7 +176,7 @@ class ResultTable:
         started_at = self._effects.get_time()
         for execution in self.ended:
             if not (execution.outcome or execution.is_dropped):
-                execution.outcome = execution.compute_inline_result()
+                execution.compute_inline_result()
         now = self._effects.get_time()
         mean_hashing_s = (now - started_at) / (len(self.ended) or 1)
         for partition, executions in groupby(self.ended, _get_partition):
