@@ -1,7 +1,10 @@
 """Where large shared inputs go. Durations are in simulated seconds."""
 
+import pytest
+
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
+from tests.simulation.worker import WorkerProcess
 
 REFERENCE_BYTES = 100_000_000
 
@@ -15,16 +18,36 @@ def list_workers(job, prefix):
     return [each.worker.name for attempt in attempts for each in attempt.latest_progress.executions.values()]
 
 
-def test_first_of_two_references_does_not_go_to_every_worker():
+def make_panel(reference, sleep_ms, consumer_count):
+    line = make_synthetic(reference, [], sleep_ms, output_bytes=REFERENCE_BYTES)
+    return [line, *make_consumers(reference, consumer_count)]
+
+
+@pytest.mark.parametrize("early_ms", [500, 3000])
+def test_first_of_two_references_does_not_go_to_every_worker(early_ms, monkeypatch):
+    monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)  # The horizon follows the durations.
     cluster = start_cluster(make_workers(16, slots=1), scheduler_count=2)
-    lines = []
-    for reference, sleep_ms in ("early", 500), ("late", 1500):
-        lines += [
-            make_synthetic(reference, [], sleep_ms, output_bytes=REFERENCE_BYTES),
-            *make_consumers(reference, 100),
-        ]
+    lines = [*make_panel("early", early_ms, 100), *make_panel("late", early_ms + 1000, 100)]
     job = cluster.submit_job(lines, partition_count=2)
 
     finish_job(cluster, job)
 
     assert len(set(list_workers(job, "early-"))) <= 10
+
+
+def test_idle_workers_of_another_partition_fetch_a_reference_for_a_lasting_backlog():
+    cluster = start_cluster(make_workers(8, slots=1), scheduler_count=2)
+    job = cluster.submit_job([*make_panel("early", 500, 300), *make_panel("late", 15_000, 300)], partition_count=2)
+
+    finish_job(cluster, job)
+
+    assert len(set(list_workers(job, "early-"))) >= 6
+
+
+def test_few_workers_of_a_saturated_cluster_fetch_a_second_reference():
+    cluster = start_cluster(make_workers(16, slots=1), scheduler_count=4)
+    job = cluster.submit_job([line for name in "abcd" for line in make_panel(name, 500, 300)], partition_count=4)
+
+    finish_job(cluster, job)
+
+    assert sum(len(set(list_workers(job, f"{name}-"))) for name in "abcd") <= 21

@@ -4,21 +4,22 @@ from bisect import bisect_left
 from dataclasses import dataclass
 from itertools import accumulate, takewhile
 from math import ceil, inf
+from operator import itemgetter
 
 import numpy as np
 from msgspec.structs import replace
 
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
-from forerun.placement.loads import WorkerLoad
-from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request
+from forerun.placement.loads import MAX_HORIZON_S, WorkerLoad
+from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request, SpreadLimit
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import GroupKey
 
 MIN_BULK_COUNT = 12  # From this many attempts on, numpy estimates their durations sooner.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
-# The workers of a job's other partitions are used only after this many times the duration of the transfer that they
-# would need. Otherwise the first of several references would go to every worker.
+# An attempt declines the workers of its job's other partitions for this many times the duration of the transfer that
+# they would need, and a backlog declines the idle ones as long. Otherwise every reference would go to every worker.
 SPREAD_DELAY_FACTOR = 3
 MAX_DECLINE_S = 60.0  # An attempt of this age takes a slow worker too, because the others may never be free.
 
@@ -128,12 +129,15 @@ class Batcher:
         tables, costs, requirements = self._tables, group.partition.reactor.parts.costs, attempt.requirements
         (group.duration_s,) = self._estimate_durations_s(group, [attempt])
         group.max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
-        inputs, pool, max_preceding_slots = tables.locate_inputs(group.partition, attempt), group.candidates.pool, inf
+        inputs, pool, limit = tables.locate_inputs(group.partition, attempt), group.candidates.pool, None
         if inputs and not requirements.urgent:
-            delay_s = SPREAD_DELAY_FACTOR * max([each.size for each in inputs]) / TRANSFER_BYTES_PER_S
-            delay_s -= self._loads.horizon_s
-            if delay_s > 0 and delay_s > tables.demands.get_waited_s(group.demand, pool, now):
-                max_preceding_slots = pool.slot_count * tables.progress.shares[attempt.partition_key]
+            size, holders = max(inputs, key=itemgetter(0))
+            transfer_s = size / TRANSFER_BYTES_PER_S
+            delay_s = SPREAD_DELAY_FACTOR * transfer_s - MAX_HORIZON_S
+            if now - attempt.launched_at < delay_s:
+                own_slots = pool.slot_count * tables.progress.shares[attempt.partition_key]
+                has_waited = tables.demands.get_waited_s(group.demand, pool, now) > delay_s
+                limit = SpreadLimit(own_slots, holders, has_waited and self._loads.backlog_s > transfer_s)
         output_bytes, max_delay_s = None, inf
         if tables.speeds.slow and (waited_s := now - attempt.launched_at) < MAX_DECLINE_S:
             output_bytes = costs.estimate_output_bytes(attempt.vertex)
@@ -144,7 +148,7 @@ class Batcher:
             group.max_duration_s,
             group.duration_s < self._get_horizon_s(group),
             inputs,
-            max_preceding_slots,
+            limit,
             group.duration_s,
             inf if output_bytes is None else output_bytes,
             max_delay_s,

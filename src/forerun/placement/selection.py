@@ -58,6 +58,18 @@ class Candidates(NamedTuple):
         return [load for load in self.pool.loads if load.worker.site.domain not in self.blocked_domains]
 
 
+class SpreadLimit(NamedTuple):
+    """The workers that may run an execution with a large input."""
+
+    max_preceding_slots: float  # In the pool.
+    holders: Collection[str]  # Of that input.
+    admits_idle: bool
+
+    def admits_worker(self, load: WorkerLoad, pool: Pool) -> bool:
+        is_own = pool.loads[load] <= self.max_preceding_slots
+        return is_own or load.worker.name in self.holders or (self.admits_idle and load.grant.idle_slots > 0)
+
+
 class Request(NamedTuple):
     """One execution of a demand."""
 
@@ -66,7 +78,7 @@ class Request(NamedTuple):
     max_duration_s: float = inf
     is_short: bool = False
     inputs: Collection[InputLocation] = ()
-    max_preceding_slots: float = inf  # Workers that are later in the pool are declined unless they hold an input.
+    spread_limit: SpreadLimit | None = None
     duration_s: float = 0.0
     output_bytes: float = inf
     max_delay_s: float = 0.0  # What a slow worker may add before another one would finish sooner.
@@ -201,7 +213,7 @@ class WorkerSelector:
             grant = load.grant
             if load not in members or not grant.has_space(cpus, memory_mb) or load.worker.site.domain in blocked:
                 return False
-            if max_duration_s > grant.max_duration_s:
+            if max_duration_s > grant.max_duration_s or (limit and not limit.admits_worker(load, pool)):
                 return False
             if slow and load.worker.name in slow and self._is_too_slow(load, candidates, request):
                 return False
@@ -209,9 +221,7 @@ class WorkerSelector:
                 return grant.slot_credit > -MAX_OVERDRAFT_HORIZONS * grant.slots
             return grant.compute_credit(cpus, memory_mb) > 0 and self.can_fill(load, demand)
 
-        available: Iterator[WorkerLoad] = chain(self._iterate_idle(demand, pool) if idle else (), self._loads.spare)
-        if limit < inf:
-            available = (load for load in available if members.get(load, inf) <= limit)
+        available = chain(self._iterate_idle(demand, pool) if idle else (), self._loads.spare)
         usable = filter(is_usable, available)
         if (best := next(usable, None)) is None:
             return None
