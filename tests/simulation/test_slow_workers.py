@@ -11,18 +11,11 @@ from tests.simulation.scenarios import finish_job, make_tasks, make_workers, sta
 LARGE_BYTES = 10 << 20
 
 
-def report_speeds(cluster, action):
-    """worker-0 does action at 2 MB/s, and everything else happens at 50 MB/s."""
-
-    def get_speed(slow_workers):
-        return 2e6 if slow_workers.get(action) == "worker-0" else 50e6
-
+def report_speeds(cluster, **changes):
+    """worker-0 differs from the others by changes."""
+    speeds = TransferSpeeds(50e6, 50e6, 2000e6, 0.001)
     for worker in cluster.list_workers():
-        sources = [each for each in cluster.list_workers() if each is not worker]
-        by_source = {
-            each.hello.blob_address: get_speed({"receives": worker.name, "sends": each.name}) for each in sources
-        }
-        worker.transfer_speeds = TransferSpeeds(by_source, get_speed({"writes": worker.name}))
+        worker.transfer_speeds = speeds._replace(**changes) if worker.name == "worker-0" else speeds
     warm_up = cluster.submit_job([make_synthetic("warm-up", sleep_ms=6000)])  # Every worker answers a ping meanwhile.
     finish_job(cluster, warm_up)
 
@@ -36,19 +29,35 @@ def list_used_workers(cluster, lines):
     return {each.worker.name for attempt in job.attempts.values() for each in attempt.executions.values()}
 
 
-@pytest.mark.parametrize("action", ["receives", "sends", "writes"])
+@pytest.mark.parametrize("action", ["receive", "send", "write"])
 def test_worker_that_moves_bytes_slowly_is_named_and_gets_only_tasks_with_small_files(action):
     cluster = start_cluster(make_workers(5, slots=1))
-    report_speeds(cluster, action)
+    report_speeds(cluster, **{f"{action}_speed": 2e6})
 
-    assert list_slow_workers(cluster) == {"worker-0": f"{action} 2.0 MB/s"}
+    assert list_slow_workers(cluster) == {"worker-0": f"{action}s 2.0 MB/s"}
     assert "worker-0" not in list_used_workers(cluster, make_tasks("large", 40, sleep_ms=100, output_bytes=LARGE_BYTES))
     assert "worker-0" in list_used_workers(cluster, make_tasks("small", 40, sleep_ms=100))
 
 
+def test_worker_that_loses_packets_is_named_and_still_gets_large_files():
+    cluster = start_cluster(make_workers(5, slots=1))
+    report_speeds(cluster, loss_rate=0.05)
+
+    assert list_slow_workers(cluster) == {"worker-0": "loses 5% of its packets"}
+    assert "worker-0" in list_used_workers(cluster, make_tasks("large", 40, sleep_ms=100, output_bytes=LARGE_BYTES))
+
+
+@pytest.mark.parametrize("changes", [{"write_speed": 300e6}, {"loss_rate": 0.009}, {"send_speed": 0.0}])
+def test_harmless_or_unknown_difference_is_not_named(changes):
+    cluster = start_cluster(make_workers(5, slots=1))
+    report_speeds(cluster, **changes)
+
+    assert list_slow_workers(cluster) == {}
+
+
 def test_slow_worker_is_used_at_once_if_no_other_can_run_the_execution():
     cluster = start_cluster([*make_workers(2, slots=2), *make_workers(5, slots=1)[2:]])
-    report_speeds(cluster, "sends")
+    report_speeds(cluster, send_speed=2e6)
 
     assert finish_job(cluster, cluster.submit_job([make_synthetic("wide", output_bytes=LARGE_BYTES, cpus=2)])) < 1
 

@@ -424,11 +424,13 @@ class Draining(Message):
     """The worker takes no more executions. It exits once they are reported and every partition is handed over."""
 
 
-class TransferSpeeds(Struct, array_like=True):
-    """Of a worker's recent downloads of large blobs, in bytes per second."""
+class TransferSpeeds(NamedTuple):
+    """Of a worker's recent transfers of large blobs. Speeds are in bytes per second, and 0 if they are unknown."""
 
-    by_source: dict[str, float]  # Of one request, by blob address.
-    disk_speed: float  # 0 if it is unknown.
+    receive_speed: float = 0.0
+    send_speed: float = 0.0
+    write_speed: float = 0.0
+    loss_rate: float = 0.0  # Of the packets that it sends to its median peer.
 
 
 class Pong(Message):

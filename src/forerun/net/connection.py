@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 from msgspec import DecodeError, msgpack
 
+from forerun.net.counters import SendCounters, read_send_counters
 from forerun.net.framing import DEFAULT_MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
 from forerun.net.reader_group import ReaderGroup
 from forerun.net.tls import Role, get_peer_role
@@ -132,6 +133,9 @@ class Connection:
     @property
     def is_sending(self) -> bool:
         return bool(self._unsent)
+
+    def read_send_counters(self) -> SendCounters | None:
+        return read_send_counters(self._socket)
 
     async def wait_flushed(self) -> None:
         """Return once the kernel has accepted everything sent so far, or the connection has closed."""

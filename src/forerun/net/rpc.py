@@ -22,7 +22,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from functools import cache, partial, reduce
 from typing import Any, TypeVar, cast, overload
-from weakref import WeakValueDictionary
+from weakref import WeakSet, WeakValueDictionary
 
 from msgspec import DecodeError, Raw, Struct, msgpack
 
@@ -129,6 +129,7 @@ class RpcServer:
     """Dispatches requests to handlers. Pass get_acceptors() to a Listener after the last register()."""
 
     def __init__(self, max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES) -> None:
+        self.connections = WeakSet[Connection]()
         self._max_frame_bytes = max_frame_bytes
         self._handlers: dict[type[Struct], tuple[Callable[[Any], object], Collection[Role]]] = {}
         self._tasks: set[asyncio.Future[Any]] = set()
@@ -166,6 +167,7 @@ class RpcServer:
         request_union = reduce(operator.or_, self._handlers)
         decoder = _get_decoder(tuple[int, request_union | None])  # type: ignore[valid-type]
         session = _Session(connection)
+        self.connections.add(connection)
         connection.on_partial_frame = session.report_progress
         connection.start(
             decoder, partial(self._handle_message, session), session.cancel_handlers, self._max_frame_bytes

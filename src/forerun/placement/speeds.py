@@ -1,14 +1,13 @@
 """Finds the workers whose link, disk or processor is much slower than the median one (journal/slow-machines.md)."""
 
-from collections import defaultdict, deque
+from collections import deque
 from statistics import median, median_high
 from typing import NamedTuple
 
 from forerun.messages.worker import TransferSpeeds
-from forerun.placement.registry import WorkerRegistry
 
 SLOW_FACTOR = 4
-MIN_PEER_COUNT = 4  # A slow transfer implicates both of its ends.
+MIN_LOSS_RATE = 0.01
 SLOWDOWN_SAMPLE_COUNT = 7
 MIN_SAMPLED_DURATION_S = 0.05
 
@@ -20,14 +19,13 @@ class Slowness(NamedTuple):
 
 
 class WorkerSpeeds:
-    def __init__(self, registry: WorkerRegistry) -> None:
+    def __init__(self) -> None:
         self.slow: dict[str, Slowness] = {}  # By worker name.
-        self._registry = registry
         self._transfers: dict[str, TransferSpeeds] = {}
         self._slowdowns: dict[str, deque[float]] = {}
 
     def record_transfers(self, worker: str, speeds: TransferSpeeds | None) -> None:
-        if speeds and speeds.by_source:
+        if speeds and any(speeds):
             self._transfers[worker] = speeds
         else:
             self._transfers.pop(worker, None)
@@ -46,29 +44,25 @@ class WorkerSpeeds:
         self._slowdowns.pop(worker, None)
 
     def update_slow_workers(self) -> None:
-        """A link counts as fast as its fastest transfer."""
-        uploads: defaultdict[str, list[float]] = defaultdict(list)
-        for speeds in self._transfers.values():
-            for address, speed in speeds.by_source.items():
-                if source := self._registry.by_blob_address.get(address):
-                    uploads[source.name].append(speed)
-        downloads = {name: list(each.by_source.values()) for name, each in self._transfers.items()}
-        by_action = {
-            "receives": {name: max(each) for name, each in downloads.items() if len(each) >= MIN_PEER_COUNT},
-            "sends": {name: max(each) for name, each in uploads.items() if len(each) >= MIN_PEER_COUNT},
-            "writes": {name: each.disk_speed for name, each in self._transfers.items() if each.disk_speed > 0},
-        }
-        slow = {}
+        self.slow = {}
         for name, samples in self._slowdowns.items():
             if (slowdown := median(samples)) > SLOW_FACTOR:
-                slow[name] = Slowness(f"takes {slowdown:.0f} times as long", 0.0, slowdown)
-        for action, by_worker in by_action.items():
-            typical = median_high(by_worker.values()) if by_worker else 0.0
-            for name, speed in by_worker.items():
-                known = slow.get(name, _NOT_SLOW)
-                if 0 < speed < typical / SLOW_FACTOR and 1 / speed - 1 / typical > known.extra_s_per_byte:
-                    slow[name] = Slowness(f"{action} {speed / 1e6:.1f} MB/s", 1 / speed - 1 / typical, known.slowdown)
-        self.slow = slow
+                self.slow[name] = Slowness(f"takes {slowdown:.0f} times as long", 0.0, slowdown)
+        if not self._transfers:
+            return
+        *columns, loss_rates = zip(*self._transfers.values(), strict=True)
+        max_loss_rate = max(SLOW_FACTOR * median(loss_rates), MIN_LOSS_RATE)
+        for name, loss_rate in zip(self._transfers, loss_rates, strict=True):
+            if loss_rate > max_loss_rate:
+                self.slow.setdefault(name, Slowness(f"loses {loss_rate:.0%} of its packets", 0.0, 1.0))
+        receiving, sending, writing = (median_high([each for each in column if each] or [0.0]) for column in columns)
+        # A disk delays a transfer only if it is slower than the link.
+        typical_speeds = {"receives": receiving, "sends": sending, "writes": min(writing, receiving or writing)}
+        for (action, typical), column in zip(typical_speeds.items(), columns, strict=True):
+            for name, speed in zip(self._transfers, column, strict=True):
+                known = self.slow.get(name, _NOT_SLOW)
+                if 0 < speed < typical / SLOW_FACTOR and (extra_s := 1 / speed - 1 / typical) > known.extra_s_per_byte:
+                    self.slow[name] = Slowness(f"{action} {speed / 1e6:.1f} MB/s", extra_s, known.slowdown)
 
 
 _NOT_SLOW = Slowness("", 0.0, 1.0)

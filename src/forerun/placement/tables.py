@@ -42,7 +42,7 @@ class PlacementTables:
         self.registry = WorkerRegistry(self.outbox, get_time, get_wall_time)
         self.loads = LoadTable()
         self.executions = ExecutionTable(incarnation, self.outbox)
-        self.speeds = WorkerSpeeds(self.registry)
+        self.speeds = WorkerSpeeds()
         self.selector = WorkerSelector(self.registry, self.loads, self.speeds, self.executions.waiting)
         self.progress = JobProgress()
         self.demands = DemandTable(self.loads, self.selector, self.progress, self.outbox)

@@ -213,7 +213,7 @@ class Executor:
         return self._holds.list_job_keys()
 
     def get_transfer_speeds(self) -> TransferSpeeds:
-        return self._fetcher.meter.get_speeds()
+        return self._fetcher.meter.measure_speeds(self._server.connections)
 
     def get_disk_usage(self) -> float:
         return self._cache.get_usage()
