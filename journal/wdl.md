@@ -80,7 +80,64 @@ For sample sheets, miniwdl's `allow_any_input` would let a command name any file
 often include the home directory or the cluster's keys. An option alone would make a validated pipeline fail by default. So a
 file is allowed if the user wrote its path somewhere, and `--allow-path` covers computed paths.
 
-One cost remains. `if size("a") > 0 then "a" else "b"` as an output publishes both files, because the exact choice needs a second job.
-
 Known members alone did not save the job: within a larger expression, miniwdl looks up the whole struct. So the nodes of names
 get a subclass that looks up only the member.
+
+## Workflows that others wrote
+
+Each ran on both runners with the hosts' programs, and names, contents and values were compared. The counts are those after the fixes,
+with miniwdl's `allow_any_input`. None of the workflows is in this repository.
+
+| Source | Runs | Equal | Both fail | Differ |
+| --- | --- | --- | --- | --- |
+| Tests and examples of Toil 9.6.0 (the origin of the conformance suite's legacy cases), pytest-wdl and wdlplay | 65 | 51 | 10 | 4 |
+| From janis-pipelines.core 0.13.1: GATK's joint genotyping (3 jobs), a somatic WGS pipeline (4 jobs), and their subworkflows and tasks | 55 | 55 | 0 | 0 |
+| Task examples of the WDL 1.1 and 1.2 specifications, retyped | 15 | 13 | 2 | 0 |
+| DataBiosphere/wdl-conformance-tests, retyped | 3 | 2 | 0 | 1 |
+| miniwdl's runner tests, retyped | 17 | 12 | 4 | 1 |
+| Our own edge cases, for comparison | 63 | 39 | 16 | 8 |
+
+Janis's pipelines and the GATK one had stand-ins for all tools: each command wrote its own text and its inputs' hashes into its outputs.
+miniwdl's source distribution has no tests, and no package that we tried has the specification or the conformance suite. Those
+cases were read and retyped in a shorter form, so **neither suite has been run whole**. Files of biowdl, WARP and gatk4-data-processing were
+only read.
+
+| Fault | Fix |
+| --- | --- |
+| **A missing file in an `Array[File]`, a map or a struct became `None`.** miniwdl's `coerce` returns a collection of an unchanged type without looking at it. So did a `File?` that a sample sheet misspelled. | The check walks the value with its type. A missing file of the host is an error outside the input directories. |
+| A chain of 120 calls, written in reverse, exceeded the recursion limit. `lab` recursed through a whole sample too. | Nodes are expanded in dependency order. Sorting each block is not enough: two scatters may depend on each other. |
+| GATK's pre-processing declares bwa's log, which has times, as an output that nothing uses. It would fail its audit (found by reading). | Such a file only has to exist. |
+| `glob("{a,b}*")` made the whole job file invalid. | Braces and parentheses are literal, as in miniwdl. |
+| A broken link failed the call, as a `File?` or beside an output that the command names. | The script deletes it. |
+| A map literal with one unknown key kept the whole directory. `returnCodes: ["3"]` and `container: "*"` were refused. | Handled. |
+
+The remaining differences are paths in outputs, a task that prints a random number, the default of `task.cpu`, a file of two tasks that needs `--task`, workflows that only miniwdl refuses, and the table in
+docs/wdl.md. Naming a linked index by its link would satisfy one test of miniwdl, which compares the two paths; we saw no pipeline do that.
+
+## Outputs that the result chooses
+
+`if size("a") > 0 then "a" else "b"` used to publish both files, to stay in one job. One of them may be a BAM. Now a file is
+published in advance only if the value contains it whenever it exists, such as the first candidate of a `select_first`. Any other
+choice costs a job, in which reuse no longer copies anything to the stores.
+
+## A failed call in a further job
+
+| Option | Verdict |
+| --- | --- |
+| Submit it again | A call that fails after hours does so in every job. |
+| Omit it and its descendants | The last job succeeds, and releases the sample's group as complete. |
+| Replace its command with `exit 1`, without inputs | Chosen. Its descendants stay blocked. Repeating the run retries the job that executed it. |
+
+## The time of an expansion
+
+Python calls for 8,033 WDL calls under cProfile, about 2 million of them in the parser:
+
+| Change | Millions |
+| --- | --- |
+| Before | 18.8 |
+| Strings decoded and commands dedented once; names flattened; facts about a task or type cached; dependency order | 15.0 |
+| No coercion of a value that has its type; exact type tests, as `isinstance` is slow for miniwdl's abstract classes; a known output evaluated once | 11.4 |
+
+A `write_` function or a read cost two fsyncs, so a call with `write_lines` took 3.6 ms on a loaded machine. The files are named
+by their digests, so they are now checked instead of flushed: 0.6 ms. Six other shapes (gathers, indexing, conditional and nested scatters)
+took the same time for each call at 1,000 and 4,000 iterations.
