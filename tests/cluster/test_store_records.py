@@ -162,9 +162,9 @@ async def test_job_that_was_saved_without_its_pins_does_not_get_an_older_copy_of
 
 @run_async
 async def test_clock_of_a_store_that_is_ahead_does_not_date_inputs(tmp_path, monkeypatch):
-    clock = SimpleNamespace(time=lambda: time.time() + 3600, monotonic=time.monotonic)
-    monkeypatch.setattr("forerun.store.coordinator.time", clock)
+    """The stores are other processes, so the client's clock is set back instead."""
+    client_time = time.time() - 3600
     async with run_stores(tmp_path) as cluster:
-        started_at = time.time()
+        monkeypatch.setattr("forerun.sink.client.time", SimpleNamespace(**vars(time) | {"time": lambda: client_time}))
         job = await cluster.submit_job("job")
-        assert started_at <= job.input_time <= time.time() < job.submitted_at
+        assert job.input_time == client_time < job.submitted_at
