@@ -7,6 +7,7 @@ from msgspec import DecodeError, Raw, msgpack
 from forerun.errors import InvalidInputError
 
 T = TypeVar("T")
+U = TypeVar("U")
 
 _ENVELOPE_DECODER = msgpack.Decoder(tuple[str, int, Raw])
 
@@ -22,6 +23,10 @@ class StoredFormat(Generic[T]):
         self._version = version
         self._oldest_version = oldest_version or version
         self._decoder = msgpack.Decoder(value_type)
+
+    def change_type(self, value_type: type[U]) -> "StoredFormat[U]":
+        """Return the same format, decoded as value_type."""
+        return StoredFormat(self._name, self._version, value_type, self._oldest_version)
 
     def encode(self, value: T) -> bytes:
         return msgpack.encode((self._name, self._version, value))

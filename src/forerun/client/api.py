@@ -4,7 +4,7 @@ import os
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from subprocess import CompletedProcess
@@ -34,13 +34,13 @@ from forerun.cluster.state import read_state
 from forerun.config import load_cluster_config
 from forerun.errors import InvalidInputError
 from forerun.job.format.spec import SourceTask
+from forerun.machine import fix_mmap_threshold
 from forerun.messages.early_start import StartSources
 from forerun.outputs import FileSet, OutputFile, create_directory_entry
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.records import JobRecord, JobState
 
 if TYPE_CHECKING:
-    from forerun.client.reuse.submission import Planner
     from forerun.job.builder.job import Job
     from forerun.job.compile.compiler import CompiledJob, Listeners
 
@@ -161,7 +161,7 @@ class Client:
             )
         with ExitStack() as stack:
             is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
-            plan_job = stack.enter_context(self._start_planning(reuse)) if is_new else None
+            sources = self._prepare_reuse(reuse) if is_new else []
             prepared, upload_key = self._prepare_submission(job, job_id, not reuse, stack)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if self._local_size:
@@ -169,8 +169,8 @@ class Client:
 
                 check_local_requirements(compiled, self._local_size)
                 check_local_confinement(compiled, lambda: self.get_status(ended_job_limit=0).workers)
-            if plan_job:
-                compiled, preview = plan_job(compiled)
+            if sources:
+                compiled, preview = self._plan_reuse(compiled, sources)
                 if on_preview:
                     on_preview(preview)
             submission = self._sink.submit_job(job_id, compiled, speculation, started_at, priority, upload_key)
@@ -188,9 +188,9 @@ class Client:
 
     def preview_reuse(self, job: "Job | StrPath | PreparedJob", reuse: str | Sequence[str]) -> ReusePreview:
         """Return how many tasks a submission with reuse would run, and why. Submits nothing."""
-        with self._start_planning(reuse) as plan_job:
-            prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count)
-            return plan_job(prepared.compiled)[1]
+        sources = self._prepare_reuse(reuse)
+        prepared = job if isinstance(job, PreparedJob) else prepare_job(job, self.scheduler_count)
+        return self._plan_reuse(prepared.compiled, sources)[1]
 
     def _prepare_submission(
         self, job: "Job | StrPath | PreparedJob", job_id: str, starts_early: bool, stack: ExitStack
@@ -213,10 +213,15 @@ class Client:
         )
         return prepare_job(job, self.scheduler_count, listeners), uploader.upload_key
 
-    def _start_planning(self, reuse: str | Sequence[str]) -> AbstractContextManager["Planner"]:
-        from forerun.client.reuse.submission import start_planning
+    def _prepare_reuse(self, job_ids: str | Sequence[str]) -> list[JobRecord]:
+        """Call this before the compilation, whose threads would otherwise keep as much memory as the plans need."""
+        fix_mmap_threshold()
+        return list(map(self._get_job, [job_ids] if isinstance(job_ids, str) else dict.fromkeys(job_ids)))
 
-        return start_planning(self._loop, self._monitor, reuse)
+    def _plan_reuse(self, compiled: "CompiledJob", sources: list[JobRecord]) -> tuple["CompiledJob", ReusePreview]:
+        from forerun.client.reuse.submission import plan_reuse
+
+        return plan_reuse(self._loop, self._monitor, compiled, sources)
 
     def wait(
         self, job_id: str, *, timeout_s: float | None = None, on_progress: Callable[[Report], object] | None = None

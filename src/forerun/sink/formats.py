@@ -1,9 +1,38 @@
 """The formats of the blobs that logs refer to. docs/sink.md describes them."""
 
+from collections.abc import Container
+from typing import Any
+
+from msgspec import Raw, field, msgpack
+from msgspec.structs import asdict
+
 from forerun.formats import StoredFormat
+from forerun.outputs import Output
 from forerun.sink.protocol import LogEntry
-from forerun.sink.records import CommitBatch
+from forerun.sink.records import CommandRecord, CommitBatch
+
+
+class _EncodedBatch(CommitBatch):
+    outputs: list[Raw] = field(default_factory=list)  # type: ignore[assignment]
+    commands: dict[int, Raw] = field(default_factory=dict)  # type: ignore[assignment]
+
 
 BATCH_FORMAT = StoredFormat("commit-batch", 3, CommitBatch, oldest_version=1)
 PUBLISHED_LIST_FORMAT = StoredFormat("published-list", 1, list[bytes])
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)
+
+_ENCODED_BATCH_FORMAT = BATCH_FORMAT.change_type(_EncodedBatch)
+_decode_output = msgpack.Decoder(Output | None).decode
+_decode_command = msgpack.Decoder(CommandRecord).decode
+
+
+def decode_batch_in_part(data: bytes, tasks: Container[int]) -> CommitBatch:
+    """Return a batch that has the outputs and commands only of tasks. Those take most of the time to decode."""
+    batch = _ENCODED_BATCH_FORMAT.decode(data)
+    rows = zip(batch.tasks, batch.outputs, strict=True)
+    fields: dict[str, Any] = {
+        "outputs": [_decode_output(output) if task in tasks else None for task, output in rows],
+        "commands": {task: _decode_command(record) for task, record in batch.commands.items() if task in tasks},
+        "tool_sets": {data: [task for task in users if task in tasks] for data, users in batch.tool_sets.items()},
+    }
+    return CommitBatch(**asdict(batch) | fields)

@@ -10,6 +10,7 @@ from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.index import JobIndex
 from forerun.job.compile.compiler import compile_tasks
 from forerun.sink.client import _build_job_record
+from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.log_index import MAX_UNINDEXED_ENTRIES, MAX_UNINDEXED_TASKS, LogIndexer
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import CommitBatch, TaskFailure
@@ -35,7 +36,7 @@ class FakeLog:
 
     def commit_tasks(self, tasks, run=1):
         for task in tasks:
-            self.append_batch(CommitBatch(run, tasks=[task], digests=task.to_bytes(32)))
+            self.append_batch(CommitBatch(run, tasks=[task], digests=task.to_bytes(32), outputs=[None]))
 
     def fail_task(self, task, run):
         self.append_batch(CommitBatch(run, failures=[TaskFailure(task, run, "worker", f"failed in run {run}")]))
@@ -47,12 +48,9 @@ class FakeLog:
     async def read_log_entries(self, job, start_indices):
         return {0: self.entries[start_indices[0] :]}
 
-    async def read_batches(self, digests):
-        self.read_indices += digests
-        return [self.batches[index] for index in digests]
-
     async def _read_blobs(self, digests):
-        return {digest: self._indexes[digest] for digest in digests}
+        self.read_indices += [digest for digest in digests if digest not in self._indexes]
+        return {digest: self._indexes.get(digest) or BATCH_FORMAT.encode(self.batches[digest]) for digest in digests}
 
 
 def test_indexed_task_costs_one_batch_and_any_other_only_the_tail():

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Collection, Container, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -11,12 +11,13 @@ from numpy.typing import NDArray
 from forerun.client.export.entries import create_entries, select_rows
 from forerun.client.export.ledger import LedgerEntry
 from forerun.client.reading.catalog import JobCatalog
-from forerun.client.reading.commits import BATCHES_PER_READ, ReplacedLogError, iterate_batches, read_log_tails
+from forerun.client.reading.commits import BATCHES_PER_READ, ReplacedLogError, read_log_tails
 from forerun.client.status.failures import FailureLog
 from forerun.client.status.report import Failure
 from forerun.concurrency import run_until_all, split_batches
 from forerun.outputs import DIGEST_BYTES, OutputFile
 from forerun.sink.client import SinkClient
+from forerun.sink.formats import decode_batch_in_part
 from forerun.sink.log_index import INDEX_FORMAT
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure
@@ -81,7 +82,7 @@ class JobIndex:
             digests = [
                 self._logs[partition][position - 1].batch_digest for position in np.unique(self._positions[indices])
             ]
-            async for batch in iterate_batches(self.sink, digests):
+            async for batch in self._iterate_batches(digests, committed):
                 yield select_rows(batch, [row for row, task in enumerate(batch.tasks) if task in committed])
 
     async def read_entries(self, tasks: Collection[int]) -> dict[int, CommittedTask]:
@@ -123,9 +124,15 @@ class JobIndex:
             np.maximum.at(self._unread_positions, np.frombuffer(b"".join(rows), "<i4"), positions.astype(np.int32))
             unindexed.difference_update(range(end - len(rows), end))
 
+    async def _iterate_batches(self, digests: list[bytes], tasks: Container[int]) -> AsyncIterator[CommitBatch]:
+        for page in split_batches(digests, BATCHES_PER_READ):
+            blobs = await self.sink.blobs.read_blobs(page)
+            for digest in page:
+                yield decode_batch_in_part(blobs[digest], tasks)
+
     async def _read_batches(self, partition: int, indices: list[int]) -> None:
         log, unread = self._logs[partition], iter(indices)
-        async for batch in iterate_batches(self.sink, [log[index].batch_digest for index in indices]):
+        async for batch in self._iterate_batches([log[index].batch_digest for index in indices], ()):
             self._unindexed[partition].discard(index := next(unread))
             rows = np.array(batch.tasks, np.int64)
             self._positions[rows] = index + 1

@@ -19,7 +19,7 @@ from forerun.job.compile.compiler import CompiledJob
 from forerun.job.format.codec import Column, pack_column
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT
-from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
+from forerun.job.format.reuse import REUSE_PLAN_FORMAT, SHORT_OUTPUT_TYPE, ReusePlan
 from forerun.outputs import FileSet, Output
 from forerun.sink.records import PinSet
 from forerun.tools.names import compute_pin_key
@@ -27,6 +27,8 @@ from forerun.tools.sets import pack_pins
 from forerun.worker.synthetic.outputs import wrap_as_file
 
 T = TypeVar("T")
+
+MAX_THREAD_COUNT = 2  # Each needs temporary copies of one plan.
 
 
 def attach_plans(
@@ -42,7 +44,7 @@ def attach_plans(
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))
         return sha256(blob).digest(), blob
 
-    with ThreadPoolExecutor() as executor:
+    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
         plans = list(executor.map(encode_plan, range(compiled.manifest.partition_count)))
     file_digests = set(compiled.manifest.file_digests)
     # The submission refers to the logs and published files, so that deleting their job at once does not take them away.
@@ -69,14 +71,13 @@ def _build_plan(
     vertices, source_indices = (selection.rows[:, start:stop].T >= 0).nonzero()
     rows = selection.rows[source_indices, start + vertices]
 
-    def gather_column(columns: list[Array], plan_rows: Array | slice = slice(None)) -> Array:
-        source_rows = rows[plan_rows]
+    def gather_column(columns: list[Array]) -> Array:
         if len(columns) == 1:
-            return columns[0].take(source_rows)
-        values = np.empty(len(source_rows), columns[0].dtype)
+            return columns[0].take(rows)
+        values = np.empty(len(rows), columns[0].dtype)
         for index, column in enumerate(columns):
-            positions = np.flatnonzero(source_indices[plan_rows] == index)
-            values[positions] = column.take(source_rows[positions])
+            positions = np.flatnonzero(source_indices == index)
+            values[positions] = column.take(rows[positions])
         return values
 
     def gather_indices(tables: list[list[T]], columns: list[Array]) -> tuple[list[T], Column]:
@@ -84,6 +85,15 @@ def _build_plan(
         indices = gather_column(columns) + np.array([0, *accumulate(map(len, tables))], np.int32)[source_indices]
         is_used = np.bincount(indices) > 0
         return list(compress(chain.from_iterable(tables), is_used)), pack_column((is_used.cumsum() - 1).take(indices))
+
+    def gather_short_outputs() -> Array:
+        indices = gather_column([each.short_output_indices for each in sources])
+        values = np.empty(len(rows), SHORT_OUTPUT_TYPE)
+        for index, source in enumerate(sources):
+            is_selected = is_short & (source_indices == index)
+            values[is_selected] = source.short_outputs.take(indices[is_selected])
+        selected: Array = values[is_short]
+        return selected
 
     is_short = gather_column([each.has_short_output for each in sources])
     needs_file = (job.has_command_consumer & ~job.is_command)[start + vertices]
@@ -112,7 +122,7 @@ def _build_plan(
         input_digests=gather_column([each.input_digests for each in sources]).view(np.uint8).data,
         digests=gather_column([each.digests for each in sources]).view(np.uint8).data,
         has_short_output=is_short.view(np.uint8).data,
-        short_outputs=gather_column([each.short_outputs for each in sources], is_short).view(np.uint8).data,
+        short_outputs=gather_short_outputs().view(np.uint8).data,
         other_outputs=other_outputs,
         detail_sizes=pack_column(details.lengths),
         details=details.values.data,

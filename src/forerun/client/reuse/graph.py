@@ -1,17 +1,18 @@
 """A whole compiled job as columns by task index."""
 
 import zlib
-from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Mapping
 from functools import cached_property
 from hashlib import shake_256
+from itertools import pairwise
+from typing import Any
 
 import numpy as np
 
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.parser import PackedStrings
-from forerun.job.format.codec import NAMES_FORMAT, decode_graph
-from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
+from forerun.job.format.codec import GRAPH_FORMAT, NAMES_FORMAT, Column, unpack_column
+from forerun.job.format.graph import COMMAND_FLAG
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_settings, decode_spec, get_task_settings
 
@@ -19,27 +20,44 @@ from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_s
 class JobGraph:
     def __init__(self, manifest: JobManifest, blobs: Mapping[bytes, bytes]) -> None:
         """blobs holds the manifest's graphs and names."""
-        with ThreadPoolExecutor() as executor:
-            graphs = list(executor.map(decode_graph, map(blobs.__getitem__, manifest.graph_digests)))
+        self._graphs = graphs = [GRAPH_FORMAT.decode(blobs[digest]) for digest in manifest.graph_digests]
         self._names_blobs = list(map(blobs.__getitem__, manifest.names_digests))
         self.manifest = manifest
         self.settings = decode_settings(manifest.settings)
-        self.vertex_tasks = list(map(_list_vertex_tasks, graphs))  # For each partition, the task index of each vertex.
-        self.inputs = RaggedArray.concatenate(
-            [RaggedArray(np.diff(each.input_offsets), self.vertex_tasks[each.index][each.inputs]) for each in graphs]
+        self.vertex_tasks = [  # For each partition, the task index of each vertex.
+            np.concatenate([self.list_tasks([each.index]), unpack_column(each.remote_tasks)]) for each in graphs
+        ]
+        self.inputs = RaggedArray(
+            _join_columns(each.input_counts for each in graphs),
+            np.concatenate([self.vertex_tasks[each.index][unpack_column(each.inputs)] for each in graphs]),
         )
-        self.specs = RaggedArray.concatenate(
-            [RaggedArray(np.diff(each.spec_offsets), np.frombuffer(each.specs, np.uint8)) for each in graphs]
-        )
-        self.flags = np.concatenate([each.flags for each in graphs])
-        self.cpus = np.concatenate([each.cpus for each in graphs])
-        self.memory_mb = np.concatenate([each.memory_mb for each in graphs])
-        self.levels = np.concatenate([each.levels for each in graphs])
-        self.is_exported = np.concatenate([np.diff(each.export_offsets) > 0 for each in graphs])
+        self.flags = _join_columns((each.flags for each in graphs), np.uint8)
+        self.cpus = _join_columns((each.cpus for each in graphs), np.uint16)
+        self.memory_mb = _join_columns((each.memory_mb for each in graphs), np.uint32)
+        self.levels = _join_columns(each.levels for each in graphs)
+        self.is_exported = _join_columns(each.export_counts for each in graphs) > 0
         self.is_command = self.flags & COMMAND_FLAG > 0
 
     def __len__(self) -> int:
         return len(self.flags)
+
+    @cached_property
+    def specs(self) -> RaggedArray:
+        lengths = _join_columns(each.spec_sizes for each in self._graphs)
+        specs = RaggedArray(lengths, np.empty(lengths.sum(), np.uint8))
+        bounds = specs.offsets[self.manifest.partition_starts].tolist()
+        for partition, (start, end) in enumerate(pairwise(bounds)):
+            specs.values[start:end] = self.decompress_specs(partition).values
+        return specs
+
+    def decompress_specs(self, partition: int) -> RaggedArray:
+        lengths = unpack_column(self._graphs[partition].spec_sizes)
+        data = zlib.decompress(self._graphs[partition].specs, bufsize=int(lengths.sum()))
+        return RaggedArray(lengths, np.frombuffer(data, np.uint8))
+
+    def release_specs(self) -> None:
+        """Free the largest column until it is used again."""
+        vars(self).pop("specs", None)
 
     @cached_property
     def consumers(self) -> RaggedArray:
@@ -102,6 +120,5 @@ def _unpack_ids(names_blob: bytes) -> PackedStrings:
     return PackedStrings(data, sizes.tobytes(), hashes.tobytes())
 
 
-def _list_vertex_tasks(graph: PartitionGraph) -> Array:
-    own_tasks = np.arange(graph.first_task, graph.first_task + graph.task_count, dtype=np.int32)
-    return np.concatenate([own_tasks, graph.remote_tasks])
+def _join_columns(columns: Iterable[Column], dtype: type[np.integer[Any]] = np.int32) -> Array:
+    return np.concatenate([unpack_column(column, dtype) for column in columns])

@@ -3,7 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache
-from itertools import chain, compress
+from itertools import chain, compress, pairwise
 from operator import ne
 
 import numpy as np
@@ -16,7 +16,7 @@ from forerun.client.reuse.sources import SourceJob
 from forerun.client.reuse.tools import ClusterTools, compare_tools
 from forerun.job.arrays import Array, RaggedArray
 from forerun.job.compile.strings import StringColumn
-from forerun.job.format.spec import CommandSpec, JobSettings, get_task_settings
+from forerun.job.format.spec import CommandSpec, JobSettings, TaskSpec, decode_spec, get_task_settings
 
 # Any other field of a spec or of the settings, a future one too, counts as Reason.DEFINITION.
 FIELD_REASONS = {
@@ -74,10 +74,14 @@ def compare_jobs(job: JobGraph, source: SourceJob, tools: ClusterTools, pins: di
     # A command sees the ids of its inputs, which the input digest does not cover.
     inputs = RaggedArray(job.inputs.lengths, counterparts[job.inputs.values])
     add_reason(tasks[~inputs.compare_rows(tasks, earlier.inputs, counterparts[tasks])], Reason.INPUTS)
-    is_equal = job.specs.compare_rows(tasks, earlier.specs, counterparts[tasks])
-    changed = tasks[~is_equal | (job.is_command[tasks] & (job.settings != earlier.settings))]
-    pairs = zip(changed.tolist(), counterparts[changed].tolist(), strict=True)
-    add_reason(changed, [_compare_definitions(job, task, earlier, counterpart) for task, counterpart in pairs])
+    may_differ = job.is_command & (job.settings != earlier.settings)
+    for partition, (start, end) in enumerate(pairwise(earlier.manifest.partition_starts)):
+        tasks = np.flatnonzero((counterparts >= start) & (counterparts < end))
+        specs = earlier.decompress_specs(partition)
+        changed = tasks[~job.specs.compare_rows(tasks, specs, counterparts[tasks] - start) | may_differ[tasks]]
+        earlier_specs = (decode_spec(specs.get_row(row).data) for row in (counterparts[changed] - start).tolist())
+        pairs = zip(map(job.decode_spec, changed.tolist()), earlier_specs, strict=True)
+        add_reason(changed, [_compare_definitions(job, spec, earlier, earlier_spec) for spec, earlier_spec in pairs])
 
     commands = np.flatnonzero((reasons == Reason.NONE) & job.is_command)
     add_reason(_select_reordered_inputs(job, commands, earlier, counterparts), Reason.FILE_ORDER)
@@ -122,8 +126,7 @@ def _select_reordered_inputs(job: JobGraph, tasks: Array, earlier: JobGraph, cou
     return np.fromiter(filter(is_reordered, tasks.tolist()), np.intp)
 
 
-def _compare_definitions(job: JobGraph, task: int, earlier: JobGraph, earlier_task: int) -> Reason:
-    spec, earlier_spec = job.decode_spec(task), earlier.decode_spec(earlier_task)
+def _compare_definitions(job: JobGraph, spec: TaskSpec, earlier: JobGraph, earlier_spec: TaskSpec) -> Reason:
     reason = _compare_fields(spec, earlier_spec)
     if isinstance(spec, CommandSpec) and isinstance(earlier_spec, CommandSpec):
         settings = get_task_settings(job.settings, spec), get_task_settings(earlier.settings, earlier_spec)

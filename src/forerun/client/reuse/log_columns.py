@@ -2,7 +2,7 @@
 
 from array import array
 from collections import defaultdict
-from itertools import count
+from itertools import compress, count
 from typing import Any
 
 from msgspec.structs import replace
@@ -11,11 +11,11 @@ from forerun.concurrency import split_batches
 from forerun.job.format.result_details import ResultDetails, encode_details
 from forerun.outputs import DIGEST_BYTES, FileSet, Output
 from forerun.sink.client import SinkClient
+from forerun.sink.formats import BATCH_FORMAT
 from forerun.sink.records import CommandRecord, CommitBatch
 
-BATCHES_PER_READ = 64
+BATCHES_PER_READ = 32
 SHORT_OUTPUT_BYTES = DIGEST_BYTES  # The size of job.reuse.SHORT_OUTPUT_TYPE.
-_NO_SHORT_OUTPUT = bytes(SHORT_OUTPUT_BYTES)
 
 # Where the bytes of a result are.
 INLINE = 0
@@ -32,7 +32,7 @@ class LogColumns:
         self.attempts = array("q")
         self.digests = bytearray()
         self.input_digests = bytearray()
-        self.short_outputs = bytearray()  # SHORT_OUTPUT_BYTES per record.
+        self.short_outputs = bytearray()  # Of the records with has_short_output.
         self.has_short_output = bytearray()
         self.details = bytearray()  # Encoded ResultDetails.
         self.detail_sizes = array("i")
@@ -72,9 +72,7 @@ class LogColumns:
     def _add_details(self, batch: CommitBatch) -> None:
         is_short = [type(output) is bytes and len(output) == SHORT_OUTPUT_BYTES for output in batch.outputs]
         self.has_short_output += bytes(is_short)
-        short_outputs: list[Any] = [
-            output if flag else _NO_SHORT_OUTPUT for output, flag in zip(batch.outputs, is_short, strict=True)
-        ]
+        short_outputs: list[Any] = list(compress(batch.outputs, is_short))
         self.short_outputs += b"".join(short_outputs)
         tool_sets = {task: tool_set for tool_set, tasks in batch.tool_sets.items() for task in tasks}
         sizes, template_indices, logs_digest_indices = (array("i", bytes(4 * len(batch.tasks))) for _ in range(3))
@@ -105,8 +103,9 @@ class LogColumns:
 async def read_columns(sink: SinkClient, job_id: str, digests: list[bytes]) -> LogColumns:
     columns = LogColumns(job_id)
     for page in split_batches(digests, BATCHES_PER_READ):
-        for batch in await sink.read_batches(page):
-            columns.add_batch(batch)
+        blobs = await sink.blobs.read_blobs(page)
+        for digest in page:
+            columns.add_batch(BATCH_FORMAT.decode(blobs[digest]))
     return columns
 
 

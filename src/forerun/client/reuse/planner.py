@@ -73,6 +73,7 @@ def select_candidates(job: JobGraph, sources: list[SourceJob], tools: ClusterToo
         cached_count=int((is_evictable & ~may_change)[np.unique(job.list_inputs(np.flatnonzero(may_change)))].sum()),
         reasons=_summarize_reasons(job, reasons.max(axis=0, initial=Reason.NEW_TASK)),
     )
+    job.release_specs()
     flags = ~is_deferred * np.uint8(UNNEEDED_FLAG) | is_delayed * np.uint8(DELAYED_FLAG)
     # An unchanged reference commits at once, which is sooner than its descendants could be matched one by one.
     is_hub = job.flags & HUB_FLAG > 0

@@ -8,7 +8,7 @@ import numpy as np
 
 from forerun.client.reuse.graph import JobGraph
 from forerun.client.reuse.log_columns import IN_SINK, ON_WORKERS, LogColumns
-from forerun.job.arrays import Array, RaggedArray
+from forerun.job.arrays import Array, RaggedArray, compute_offsets
 from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.job.format.result_details import decode_details
 from forerun.job.format.reuse import DIGEST_TYPE, SHORT_OUTPUT_TYPE
@@ -22,25 +22,25 @@ class SourceJob:
     """Only the log is read, so a superseded or unverified result is never seen. A *row* is one commit record."""
 
     def __init__(self, graph: JobGraph, parts: list[LogColumns], image: JobImage | None = None) -> None:
-        tasks = np.concatenate([part.tasks for part in parts])
+        """Takes the large columns out of parts."""
+        tasks = _move_column(parts, "tasks")
         self.graph = graph
         self.pin_sets = image.pin_sets if image else {}
         summaries = image.summaries if image else []
         self.unreproducible_steps = {name for each in summaries for name in each.counters.unreproducible_steps}
         self.rows = np.full(len(graph), -1, np.int32)  # By task index.
         self.rows[tasks] = np.arange(len(tasks))
-        self.attempts = np.concatenate([part.attempts for part in parts])
-        self.digests = np.concatenate([part.digests for part in parts]).view(DIGEST_TYPE)
-        self.input_digests = np.concatenate([part.input_digests for part in parts]).view(DIGEST_TYPE)
-        self.locations = np.concatenate([part.locations for part in parts])
+        self.attempts = _move_column(parts, "attempts")
+        self.digests = _move_column(parts, "digests").view(DIGEST_TYPE)
+        self.input_digests = _move_column(parts, "input_digests").view(DIGEST_TYPE)
+        self.locations = _move_column(parts, "locations")
         published = self.rows[(graph.flags & PUBLISH_FLAG > 0) & (self.rows >= 0)]
         self.locations[published[self.locations[published] == ON_WORKERS]] = IN_SINK
 
-        self.short_outputs = np.concatenate([part.short_outputs for part in parts]).view(SHORT_OUTPUT_TYPE)
-        self.has_short_output = np.concatenate([part.has_short_output for part in parts]).view(np.bool_)
-        self.details = RaggedArray(
-            np.concatenate([part.detail_sizes for part in parts]), np.concatenate([part.details for part in parts])
-        )
+        self.short_outputs = _move_column(parts, "short_outputs").view(SHORT_OUTPUT_TYPE)
+        self.has_short_output = _move_column(parts, "has_short_output").view(np.bool_)
+        self.short_output_indices = compute_offsets(self.has_short_output, np.int32)
+        self.details = RaggedArray(_move_column(parts, "detail_sizes"), _move_column(parts, "details"))
         self.templates, self.template_indices = _merge_tables((each.templates, each.template_indices) for each in parts)
         self.logs_digests, self.logs_digest_indices = _merge_tables(
             (each.logs_digests, each.logs_digest_indices) for each in parts
@@ -61,9 +61,19 @@ class SourceJob:
 
     def decode_output(self, row: int) -> Output | None:
         if self.has_short_output[row]:
-            short_output: bytes = self.short_outputs[row].tobytes()
+            short_output: bytes = self.short_outputs[self.short_output_indices[row]].tobytes()
             return short_output
         return decode_details(self.details.get_row(row).data).output if self.details.lengths[row] else None
+
+
+def _move_column(parts: list[LogColumns], name: str) -> Array:
+    """Concatenate a column of parts, and free each part's as soon as it is copied."""
+    first = np.asarray(getattr(parts[0], name))
+    bounds = compute_offsets(np.array([len(getattr(part, name)) for part in parts])).tolist()
+    column = np.empty(bounds[-1], first.dtype)
+    for part, start, end in zip(parts, bounds, bounds[1:], strict=False):
+        column[start:end] = np.asarray(vars(part).pop(name))
+    return column
 
 
 def _merge_tables(parts: Iterable[tuple[Iterable[T], "array[int]"]]) -> tuple[list[T], Array]:

@@ -27,6 +27,7 @@ from forerun.sink.records import CommitBatch, PartitionSummary, TaskFailure, spl
 
 MAX_BATCH_TASKS = 8192
 MAX_BATCH_FILES = 32_768
+FILES_PER_COMMAND = 15  # A command's fixed fields count as this many. The lookup of a task reads its whole entry.
 MAX_BITMAP_BYTES = 16_384  # Of PartitionSummary.committed_tasks.
 BYTES_PER_FILE = 128  # This much of a CommandRecord counts as one file.
 MAX_REUSABLE_VALUE_BYTES = 128 << 20  # Per job: inline values that are logged only so that a later job can reuse them.
@@ -347,6 +348,7 @@ def _select_batch(attempts: list[Any]) -> tuple[list[Any], dict[str, str]]:
             file_count += attempt.file_count
             if attempt.command:
                 record = attempt.command
+                file_count += FILES_PER_COMMAND
                 file_count += (len(record.stdout) + len(record.stderr) + len(record.tool_set)) // BYTES_PER_FILE
         if attempt.worker is not checked_worker or attempt.auditor is not checked_auditor:
             checked_worker, checked_auditor = attempt.worker, attempt.auditor
