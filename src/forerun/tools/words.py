@@ -19,8 +19,12 @@ _COMMAND_PREFIX = (
     r"(?:if|then|else|elif|while|until|do|!|time|exec|env|nice|nohup|timeout|stdbuf|xargs|command|which|type|hash"
     r"|-\w+|\d+[smhd]?|\w+=[^\s;|&(`]*)"
 )
-_COMMAND_START = rf"(?:^|[\n;|&(`]|\{{ )[ \t]*+(?:{_COMMAND_PREFIX}[ \t]+)*+"
+_COMMAND_START = rf"(?:^|[\n;(`]|(?<![<>])[|&]|\{{ )[ \t]*+(?:{_COMMAND_PREFIX}[ \t]+)*+\\?"
 _find_commands = re.compile(rf"{_COMMAND_START}['\"]?({_WORD}+)(?![=\[(])").findall
+# The first argument of a command that is not known to start another, such as `sort` in `samtools sort`.
+_SUBCOMMAND = re.compile(
+    rf"({_COMMAND_START}(?!(?:[\w./-]*/)?(?:{_COMMAND_PREFIX}|parallel|srun|mpirun|mpiexec|strace) ){_WORD}+) +\w+(?!\S)"
+)
 _find_probes = re.compile(
     rf"(?<![\w-])(?:(?:command -[vV]|which|type|hash)(?: -\w+)* ['\"]?|which\(['\"])({_WORD})"
 ).findall
@@ -28,12 +32,12 @@ _find_path_values = re.compile(r"\bPATH\+?=([^\s;]*)").findall
 _find_sourced_files = re.compile(rf'{_COMMAND_START}(?:source|\.)[ \t]+((?:"[^"\n]*"|[^\s;|&)])+)').findall
 _PATH_CHANGE = re.compile(
     rf"(?<![\w${{])(?:PATH|BASH_ENV)\b|{_COMMAND_START}(?:eval|module|ml)[ \t]"
-    r"|(?:conda|mamba|pixi|uv|poetry|pipenv) run\b|sh (?:-\w*l\w*|--login)\b"
+    r"|(?:conda|mamba|pixi|uv|poetry|pipenv) (?:run|activate)\b|sh (?:-\w*l\w*|--login)\b"
 )
 # An escape, a comment, a string, a here-document, an array, a condition, arithmetic, or a pattern of `case`.
 _SHELL_DATA = re.compile(
     r"""\\.|(?<!\S)#[^\n]*|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!<)<<-? *['"]?(\w+)['"]?([^\n]*)\n(?:.*?\n)??\t*\1$"""
-    r"|=\([^()]*\)|\[\[ [^\n]*? \]\]|\(\([^\n]*?\)\)|(?:\bin|;;)\s+[^\s()]+\)",
+    r"|=\([^()]*\)|\[\[ [^\n]{,999}? \]\]|\(\([^\n]{,999}?\)\)|(?:\bin|;;)\s+[^\s()]+\)",
     re.DOTALL | re.MULTILINE,
 )
 _find_substitutions = re.compile(r"\$\([^)]*").findall
@@ -52,6 +56,7 @@ class Script(Struct, frozen=True):
 
     words: frozenset[str] = frozenset()
     commands: frozenset[str] = frozenset()  # The words that it starts or looks up, so that their absence matters.
+    subcommands: frozenset[str] = frozenset()  # The words that are only the first arguments of commands.
     path_directories: frozenset[str] = frozenset()  # Those that it puts on PATH by their absolute paths.
     changes_path: bool = False  # Whether a word may start another program than that on the task's PATH.
     sourced_names: frozenset[str] = frozenset()  # Base names, like name. Each may change PATH for this script.
@@ -62,22 +67,27 @@ class Script(Struct, frozen=True):
 def parse_script(text: str, name: str, is_wrapper: bool = False) -> Script:
     """Data, such as the name of a sample, must not be among the commands: each would be pinned as absent.
 
-    A wrapper is an installed program. It is read only if it is a shell script, and only for its commands and paths.
+    A wrapper is an installed program. Only its commands and its absolute paths count.
     """
     is_shell = name.endswith((".sh", ".bash")) or _SHELL_SHEBANG.match(text)
-    if "\0" in text or (is_wrapper and not is_shell):
+    if "\0" in text:
         return Script()
     code = _remove_comment_lines(text.partition("\n")[2] if is_wrapper and text.startswith("#!") else text)
     words, commands = set(_find_words(code)), set(_find_probes(code))
     if is_shell:
         commands.update(_find_commands(_remove_data(code.replace("\\\n", " "))))
     if is_wrapper:
-        words = {word for word in words if word[0] == "/"} | list_command_words(code) | commands - _SHELL_WORDS
+        words = (
+            {word for word in words if word[0] == "/"}
+            | list_command_words(code if is_shell else "")
+            | commands - _SHELL_WORDS
+        )
     paths = (each.strip("'\"") for value in _find_path_values(code) for each in value.split(":"))
     sourced_names = [os.path.basename(each).strip("'\"") for each in _find_sourced_files(code) if is_shell]
     return Script(
         frozenset(words),
         frozenset(commands - _SHELL_WORDS),
+        frozenset(words.difference(commands, _find_words(_SUBCOMMAND.sub(r"\1", code))) if is_shell else ()),
         frozenset(os.path.normpath(each) for each in paths if each.startswith("/") and "$" not in each),
         bool(_PATH_CHANGE.search(code) or (is_wrapper and sourced_names)),
         frozenset(() if is_wrapper else sourced_names),

@@ -121,6 +121,7 @@ END
         'eval "$(cat {0}/activate)"; basename',
         "{0}/conda run -n env basename",
         "{0}/wrapper",
+        "source {0}/outer; basename",
     ],
 )
 def test_program_is_not_listed_if_the_script_changes_the_search_path(worker, tmp_path, command):
@@ -128,11 +129,20 @@ def test_program_is_not_listed_if_the_script_changes_the_search_path(worker, tmp
     write_file(directory / "activate", f"export PATH={directory}:$PATH")
     install_program(directory / "conda", '#!/bin/sh\nexec "${0%/*}/$4"')
     install_program(directory / "wrapper", f"#!/bin/sh\n. {directory}/activate\nbasename")
+    install_program(directory / "outer", f'#!/bin/sh\n\\. "{directory}/activate"')  # As conda writes it.
     command, mounts = command.format(directory), [str(directory)]
     assert worker.read_stdout(command, mounts=mounts) == "site\n"
     tools = read_tools(worker, command, mounts=mounts)
     assert "basename" not in tools.programs
     assert f"{PROGRAM}{shutil.which('basename', path=DEFAULT_PATH)}" in tools.versions
+
+
+def test_subcommand_is_not_listed_as_a_program(worker, system_root, options):
+    install_program(system_root / "bin/toolkit", "#!/bin/sh")
+    command = "toolkit sort 2>&1 | timeout 60 toolkit head x | /usr/bin/env cat | toolkit wc | wc"
+    tools = read_tools(worker, command, **options)
+    assert tools.programs.keys() == {"toolkit", "timeout", "/usr/bin/env", "cat", "wc"}
+    assert f"{PROGRAM}/usr/bin/1" not in tools.versions
 
 
 def test_wrapper_that_changes_the_search_path_does_not_affect_its_caller(worker, system_root, options):
@@ -145,6 +155,7 @@ def test_wrapper_that_changes_the_search_path_does_not_affect_its_caller(worker,
     [
         ("cat {}/share/tool/tool.jar", "share/tool/tool.jar"),
         ("wrapper", "share/tool/tool.jar"),
+        ("perl-wrapper", "share/tool/tool.jar"),
         ("installed", "share/tool/tool.jar"),
         ("bash {}/share/steps.sh", "bin/inner"),
         ("export PATH={}/tool-9:$PATH; tool", "tool-9/tool"),
@@ -154,6 +165,7 @@ def test_file_of_the_system_that_a_script_names_is_a_tool(worker, system_root, o
     write_file(system_root / "share/tool/tool.jar", "v1")
     write_file(system_root / "share/steps.sh", "inner")
     install_program(system_root / "bin/wrapper", f"#!/bin/sh\nexec cat {system_root}/share/tool/tool.jar")
+    install_program(system_root / "bin/perl-wrapper", f"#!/usr/bin/perl\nprint '{system_root}/share/tool/tool.jar'")
     install_program(system_root / "share/tool/run", '#!/bin/sh\ncat "$(dirname "$(readlink -f "$0")")/tool.jar"')
     (system_root / "bin/installed").symlink_to("../share/tool/run")
     for each in "bin/inner", "tool-9/tool":

@@ -117,7 +117,12 @@ class ProgramResolver:
                 if is_added or "/" not in word or list_candidates(word, ()) or is_inside(word, *roots):
                     entry = await get_entry(_inspect_word, word, is_added or word in script.commands)
                     versions.update(entry.versions)
-                    if entry.program and not is_added and (is_listed or word[0] == "/"):
+                    if (
+                        entry.program
+                        and not is_added
+                        and (is_listed or word[0] == "/")
+                        and word not in script.subcommands
+                    ):
                         programs[word] = entry.program
                     children.append(entry.script)
             for word in script.words if files else ():
@@ -179,6 +184,8 @@ def _read_script(path: str, is_wrapper: bool) -> Script:
     with suppress(FileNotFoundError, NotADirectoryError, PermissionError):
         if os.path.isfile(path) and may_be_script(path, os.path.getsize(path), is_executable(path)):
             text = Path(path).read_text(errors="replace")
+    if "\0" in text:
+        return Script()
     script = parse_script(text, path, is_wrapper)
     directory = os.fsencode(os.path.dirname(os.path.realpath(path))).decode(errors="replace")
     adjacent = {f"{directory}/{word.partition('/')[2] or word}" for word in list_words(text) if "." in word}
