@@ -29,3 +29,16 @@ rsync compares sizes and whole seconds, so different inputs of one size must sti
 would date the last of 40,000 inputs 11 hours ahead. They step back instead, from the deepest level, which keeps the order of
 levels. If they would reach the task's newest external file, the steps shrink. That gives up rsync's case to keep the order, and
 only when an external file is fewer seconds older than the submission than the task has such inputs.
+
+That case is common, since a script is often saved just before the submission. No dating satisfies all three of a second's distance, the order
+and the past.
+
+| Option | Problem |
+| --- | --- |
+| Step back past the external file | A stale external index looks current. |
+| Step forward | Inputs lie in the future. |
+| Step forward, and start the command once the times have passed | A cohort of 5,000 equal-sized inputs would wait for 83 minutes. |
+| The same, only if the script names `rsync`, waiting for at most 60 s (chosen) | Other tools that compare whole seconds still see a tie, as after a quick plain run. |
+
+The submission's time was the store's, so a store whose clock was ahead dated inputs in the future. It is now the earlier of that and the
+client's. The wait covers a smaller lead of both, and an external file that is dated slightly after the submission.

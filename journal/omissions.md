@@ -80,7 +80,9 @@ four times a second. Counting the step's open tasks is not enough to end the wai
 when two rounds find the whole job idle. A wrong answer fails a task without omitting it.
 
 The rule is weaker than the probes for a step of one task: its three attempts reach six domains, where probes reached at least eight. With 12 of 14
-hosts broken, such a task is now omitted in the simulator. Reused results qualify nothing, because their hosts may have changed since.
+hosts broken, such a task was omitted in the simulator. In a job with `max_failed_inputs`, it now tries every available domain first, in at most 12 attempts.
+With 18 of 20 hosts broken, 5 of 8 simulated jobs omitted a good sample before, and none does now. Merging `alice/call` and `bob/call` into one step was
+rejected: the same rule would let `ref/index` qualify domains for `database/index`. Reused results qualify nothing, because their hosts may have changed since.
 
 ## The cost of a typo
 

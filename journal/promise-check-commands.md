@@ -39,12 +39,9 @@ which also reports the host's other processes. Giving small workers no vote at a
 ## What remains
 
 - A tool that a program starts by a computed name, a Python module in `/usr`, or a script that another task wrote is not pinned.
-- After `source activate`, the ledger's `programs` names what the task's `PATH` resolves to, not what ran. The mount's fingerprint covers the latter.
-- A link from `/usr/local/bin` to an unmounted `/opt` dangles, so a later program of that name on `PATH` runs. The ledger names that one.
+- The ledger after `source activate`, links to an unmounted `/opt` and rsync's times were fixed later: see [pins](tool-pins.md) and [times](input-times.md).
 - Under an overlay, a copied-up file changes its inode number, an earlier `mmap` keeps the old bytes, merged directories have one link, and
   `tar --remove-files` fails on XFS. `copy` has none of these. docs/commands.md lists them.
-- Inputs of one size are dated less than a second apart if an external file is only seconds older than the submission, so rsync may skip one.
-  This was read, not run. Wider steps would date them before that file.
 
 ## Replaced tests
 

@@ -46,9 +46,52 @@ and any in which one of its own executions was void. The second part bounds the 
 found a loop in the first version, which took those for commands too: a host on which an unpinned program shadowed the pinned one
 was void, matched when asked, and was void again.
 
+## Absence
+
+Two hosts without `pigz` committed a result of `command -v pigz || ...`, four hosts with it joined, and the job released both variants. An
+execution reported nothing for a program that it did not find. It now reports each directory of `PATH` as lacking it, and the ballot
+treats that like any version.
+
+| Which absent words are reported | Outcome |
+| --- | --- |
+| Every word | Rejected on reading: each sample's name would be a pin, and a query to every worker. |
+| The operands of `command -v` and `which` | Rejected on reading: `bwa mem <(pigz -dc x)` also survives a missing program. |
+| Every word that starts a command, by the loose pattern | Rejected on reading: it takes `open("s1.txt")` and each line of a here-document for a command. |
+| The same after strings, here-documents, arrays and patterns are removed, plus those operands anywhere | Chosen. Parsing a command of 180 bytes takes 128 µs of CPU on the loaded development machine. |
+
+The first patterns were quadratic: 100 kB of unclosed brackets took 13 to 36 s. Each of 14 such inputs now takes less than 1 s.
+
+## Programs that the sandbox hides
+
+A link from `/usr/local/bin` to an unmounted `/opt` dangled, and the next program on `PATH` ran. So did an unmounted directory on `PATH`, and a
+library had the same gap. Words are now resolved as on the host, and each file that the result loads must be the same file in the sandbox's
+view. Otherwise the task is refused. An argument that merely has a hidden program's name is exempt, unless another program would take its place.
+
+A stub at each dangling target would also catch computed names. It was not built: it adds entries to every sandbox, and needs a channel that
+`|| true` cannot silence.
+
+## What the ledger may say
+
+After `source activate`, the ledger named `/usr/bin/pigz` 2.6 while conda's 2.8 ran. Nothing that an unprivileged worker can observe gives
+the executed files: inotify includes the host's other processes, and intercepting `execve` brings back `EINTR`. So a word is listed only if no
+script on the way to it can change `PATH`. It is still pinned. A sourced file is harmless if it was read and changes nothing. The first version passed its
+tests and failed on a real conda installation, whose `activate` writes `\.` for `.`. Subcommands are left out too, since `samtools sort` listed
+coreutils' `sort`.
+
+## Files that are no programs
+
+A file in `/usr` that a script or a wrapper names by path is now pinned like a program. On Debian 12 that finds the JARs of Picard and FastQC.
+Python modules would need the interpreter's search path and a walk of each package. A mount of their directory already does that.
+
+## Calls that hang
+
+A worker that hung while hashing a program never answered, so its ballot was never deadlocked and the job never ended. Mount scans, large files
+and host scans each had their own timeout, and programs had none. `mounts/calls.py` now runs them all: equal calls share one thread, and 30 s without
+progress is an error. That replaced both monitors. A timeout at the scheduler was rejected, because it cannot tell a hang from a file of 100 GB.
+
 ## Cost per command
 
-A worker keeps the names in each `PATH` directory, and the result for each set of names that a script contains. Before and after a
+A worker keeps the names in each `PATH` directory, and the result for each word. (The figures below are from a cache by set of words.) Before and after a
 command it compares the stat data of those directories, programs and libraries. It does so on the event loop, because each call in
 a thread would wait for the GIL. Mounted files are left to the mount's check, since they may hang.
 
@@ -81,8 +124,9 @@ Only a ballot that every worker has answered, and in which no two domains agree,
 
 The host's fingerprint included a history of ctimes, to notice an edit that was undone between two scans. It also ended all reuse
 after a hard link or a temporary file. Such an edit is outside the fault model, so the history is gone. A mount's stamp likewise
-dropped its large files' ctimes, and keeps only the order of its directories' mtimes, which `ls -td` shows. Directories with Python
-sources are left out, because a new `__pycache__` dates them.
+dropped its large files' ctimes, and keeps only the order of its directories' mtimes, which `ls -td` shows. A new `__pycache__` dates its directory. Leaving out directories with Python
+sources missed those of scripts without a suffix, and hid a real `touch` of the others. A host now remembers each directory's mtime, and keeps it
+when the directory's ignored names change.
 
 Each host keeps its last eight listings, compressed, and names a changed file by comparing two. A host that never had the earlier
 state is compared in the programs that the results used.

@@ -86,3 +86,17 @@ def test_job_does_not_mix_hosts_with_and_without_an_optional_program(cluster, is
     assert job.run_to_end().audit_failure_count == 0
     outputs = job.read_outputs()
     assert {outputs[task_id] for task_id in ["first", *TASK_IDS]} == {"v1" if is_installed_first else "fallback"}
+
+
+def test_job_keeps_to_a_file_that_a_wrapper_names_although_most_hosts_upgrade_it(cluster):
+    for host in "abcde":
+        add_host(cluster, host, '%s "$(cat /usr/local/bin/genotype.jar)"')
+        (cluster.directory / f"bin-{host}" / "genotype.jar").write_text("v1")
+    cluster.wait_until_ready()
+    tasks = [create_command("first", "genotype > output"), create_command("barrier", BARRIER, "touch output")]
+    tasks += [create_command(task_id, "genotype > output", inputs=["barrier"]) for task_id in TASK_IDS]
+    (job := SubmittedJob(cluster, tasks)).wait_for_commits(1)
+    for host in "abc":
+        (cluster.directory / f"bin-{host}" / "genotype.jar").write_text("v2")
+    assert job.run_to_end().audit_failure_count == 0
+    assert set(job.read_outputs().values()) == {"v1", ""}

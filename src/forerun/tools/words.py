@@ -1,4 +1,4 @@
-"""The words of a script that may name programs. Scripts are not parsed: any word counts, wherever it stands."""
+"""The words of a script that may name programs. Any word counts, wherever it stands; no grammar is applied."""
 
 import os
 import re
@@ -23,7 +23,8 @@ _COMMAND_START = rf"(?:^|[\n;(`]|(?<![<>])[|&]|\{{ )[ \t]*+(?:{_COMMAND_PREFIX}[
 _find_commands = re.compile(rf"{_COMMAND_START}['\"]?({_WORD}+)(?![=\[(])").findall
 # The first argument of a command that is not known to start another, such as `sort` in `samtools sort`.
 _SUBCOMMAND = re.compile(
-    rf"({_COMMAND_START}(?!(?:[\w./-]*/)?(?:{_COMMAND_PREFIX}|parallel|srun|mpirun|mpiexec|strace) ){_WORD}+) +\w+(?!\S)"
+    rf"({_COMMAND_START}(?!(?:[\w./-]*/)?(?:{_COMMAND_PREFIX}|parallel|srun|mpirun|mpiexec|strace) ){_WORD}+)"
+    r" +\w+(?!\S)"
 )
 _find_probes = re.compile(
     rf"(?<![\w-])(?:(?:command -[vV]|which|type|hash)(?: -\w+)* ['\"]?|which\(['\"])({_WORD})"
@@ -69,19 +70,16 @@ def parse_script(text: str, name: str, is_wrapper: bool = False) -> Script:
 
     A wrapper is an installed program. Only its commands and its absolute paths count.
     """
-    is_shell = name.endswith((".sh", ".bash")) or _SHELL_SHEBANG.match(text)
     if "\0" in text:
         return Script()
+    is_shell = name.endswith((".sh", ".bash")) or _SHELL_SHEBANG.match(text)
     code = _remove_comment_lines(text.partition("\n")[2] if is_wrapper and text.startswith("#!") else text)
     words, commands = set(_find_words(code)), set(_find_probes(code))
     if is_shell:
         commands.update(_find_commands(_remove_data(code.replace("\\\n", " "))))
     if is_wrapper:
-        words = (
-            {word for word in words if word[0] == "/"}
-            | list_command_words(code if is_shell else "")
-            | commands - _SHELL_WORDS
-        )
+        words = {word for word in words if word[0] == "/"} | list_command_words(code if is_shell else "")
+        words |= commands - _SHELL_WORDS
     paths = (each.strip("'\"") for value in _find_path_values(code) for each in value.split(":"))
     sourced_names = [os.path.basename(each).strip("'\"") for each in _find_sourced_files(code) if is_shell]
     return Script(

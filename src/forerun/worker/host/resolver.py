@@ -92,11 +92,8 @@ class ProgramResolver:
 
         async def get_entry(read_entry: Callable[..., _Entry], *arguments: Hashable) -> _Entry:
             entry = self._entries.get(key := (read_entry, context, *arguments))
-            if (
-                entry is None
-                or None in entry.identities.values()
-                or not are_current(dict(entry.identities.items() - identities.items()))
-            ):
+            is_comparable = entry and None not in entry.identities.values()
+            if not (entry and is_comparable and are_current(dict(entry.identities.items() - identities.items()))):
                 entry = self._entries[key] = await self._calls.run_call(read_entry, context, *arguments)
             for path, identity in entry.identities.items() - identities.items():
                 identities[path] = None if path in identities else identity
@@ -168,9 +165,7 @@ def _inspect_word(context: _Context, word: str, is_command: bool) -> _Entry:
     for kind, _, each in (tool.partition(" ") for tool in sorted(files.versions, reverse=True)):
         if view:
             view.check_path(each, f"the {kind}")
-    script = _read_script(
-        path, is_wrapper=not is_path or (is_executable(path) and not is_inside(path, *context.mount_roots))
-    )
+    script = _read_script(path, not is_path or (is_executable(path) and not is_inside(path, *context.mount_roots)))
     if env_command := {files.env_command} - {""}:
         script = replace(script, words=script.words | env_command, commands=script.commands | env_command)
     versions = {PROGRAM + each: ABSENT for each in candidates[: candidates.index(path)] if not os.path.isfile(each)}

@@ -87,11 +87,8 @@ class HostPrograms:
     def get_current_scan(self) -> asyncio.Future[bytes]:
         """Return the future of the fingerprint that applies now, starting a scan if necessary."""
         if self._current is None or self._current.done():
-            now, has_changed = (
-                time.monotonic(),
-                self._watch_set.paths and not self._get_watcher().is_unchanged(self._watch_set),
-            )
-            if self._current is None or has_changed or now >= self._valid_until:
+            has_changed = self._watch_set.paths and not self._get_watcher().is_unchanged(self._watch_set)
+            if self._current is None or has_changed or (now := time.monotonic()) >= self._valid_until:
                 self._current = self._latest = asyncio.create_task(self._read_scan(0))
             elif now >= self._expires_at and self._latest is self._current:
                 self._latest = asyncio.create_task(self._read_scan(0))
@@ -109,11 +106,9 @@ class HostPrograms:
 
     async def _read_scan(self, earliest_start: float) -> bytes:
         watcher, watch_set = self._get_watcher(), WatchSet()
+        add_watch, paths = partial(watcher.add_watch, watch_set), self._private_paths
         try:
-            add_watch = partial(watcher.add_watch, watch_set)
-            scan = await self._calls.run_call(
-                lambda: HostScanner(self._private_paths).scan_host(earliest_start, add_watch)
-            )
+            scan = await self._calls.run_call(lambda: HostScanner(paths).scan_host(earliest_start, add_watch))
         except OSError as error:
             logger.warning("cannot fingerprint the host's programs, so results will not be reused: %s", error)
             scan = Scan(b"", 0, time.monotonic() + _RETRY_DELAY_S, b"")
@@ -147,15 +142,14 @@ class HostScanner:
             is_recent = scan and earliest_start <= scan.started_at <= time.monotonic() < scan.expires_at
             if scan and is_recent and scan.watched_digest == watched_digest:
                 return scan
-            return self._compute_scan(watched_digest)
+            started_at = time.monotonic()
+            fingerprint = save_listing(HOST_PROGRAMS, self._read_listing())
+            interval_s = max(_MIN_SCAN_INTERVAL_S, (time.monotonic() - started_at) / _MAX_SCAN_TIME_SHARE)
+            return Scan(fingerprint, started_at, time.monotonic() + interval_s, watched_digest)
 
         # A worker in a container or a user namespace may share the directory, but see other files.
-        view = (
-            self._private_paths,
-            [os.stat(path).st_ino for path in self._roots],
-            Path("/proc/self/uid_map").read_text(),
-        )
-        name = f"programs-{crc32(ascii(view).encode()):08x}"
+        inodes, user_map = [os.stat(path).st_ino for path in self._roots], Path("/proc/self/uid_map").read_text()
+        name = f"programs-{crc32(ascii((self._private_paths, inodes, user_map)).encode()):08x}"
         return update_cached_value(name, _SCAN_FORMAT, update_scan)
 
     def _watch_paths(self, add_watch: Callable[[bytes], None]) -> bytes:
@@ -174,12 +168,6 @@ class HostScanner:
                 status = os.lstat(path)  # The target of /etc/mtab differs in every process.
                 hasher.update(b"%d %d %d\n" % (status.st_dev, status.st_ino, status.st_ctime_ns))
         return hasher.digest()
-
-    def _compute_scan(self, watched_digest: bytes) -> Scan:
-        started_at = time.monotonic()
-        fingerprint = save_listing(HOST_PROGRAMS, self._read_listing())
-        interval_s = max(_MIN_SCAN_INTERVAL_S, (time.monotonic() - started_at) / _MAX_SCAN_TIME_SHARE)
-        return Scan(fingerprint, started_at, time.monotonic() + interval_s, watched_digest)
 
     def _read_listing(self) -> bytes:
         """Return what is equal on equal hosts."""

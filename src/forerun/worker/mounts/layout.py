@@ -64,7 +64,7 @@ class SandboxView(NamedTuple):
         needed_path = destination if os.path.realpath(destination) == target else path
         raise ExecutionError(
             ErrorKind.PERMANENT,
-            f"{subject} {path!r} is {target!r} on the host, which the command would not see; "
+            f"{subject} {path!r}{'' if target == path else f' leads to {target!r}, which'} is not in the sandbox; "
             f"add {needed_path!r}, or the directory of its installation, to `mounts`",
         )
 
