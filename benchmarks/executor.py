@@ -114,8 +114,8 @@ def measure_restart(harness: Harness) -> None:
         worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
     measure_calls("restart", lambda: restart_worker(harness))
     executor = harness.workers[-1].executor
-    measure_calls("list_replicas", lambda: executor.list_replicas(JOB_KEY, 0))
-    assert sum(is_complete for _, _, is_complete in executor.list_replicas(JOB_KEY, 0)) == 50_000
+    measure_calls("list_replicas", lambda: executor.holds.list_replicas(JOB_KEY, 0))
+    assert sum(is_complete for _, _, is_complete in executor.holds.list_replicas(JOB_KEY, 0)) == 50_000
 
 
 def measure_mount(harness: Harness, root: Path) -> None:

@@ -62,8 +62,8 @@ class Executor:
         (self._root / CACHE_MARKER).mkdir(exist_ok=True)
         self._cache = BlobCache(self._root / "blobs", self._node.disk_mb)  # Takes back its files from scratch_root.
         await run_blocking(create_scratch_root, scratch_root := self._root / "executions")
-        self._holds = HoldTable(self._cache, HoldLog(self._root / "pins.log", self._config.cluster_id))
-        await self._holds.restore_holds(self._config.cluster_id)
+        self.holds = HoldTable(self._cache, HoldLog(self._root / "pins.log", self._config.cluster_id))
+        await self.holds.restore_holds(self._config.cluster_id)
         self._server = RpcServer()
         blobs = self._cache.blobs
         register_blob_handlers(self._server, blobs, (Role.WORKER, Role.STORE), blobs.read_cached_entries)
@@ -74,13 +74,13 @@ class Executor:
         self._manifests = ManifestCache(self._cache)
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
-        self.small_tasks = SmallTaskRunner(self._cache, self._holds, self._fetcher, self._address)
+        self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
         self._tools = ToolObserver(private_paths)
         self._command_runner = CommandRunner(
             self._cache, self._hold_files, self._tools.host_programs, private_paths, scratch_root
         )
         self._synthetic_runner = SyntheticTaskRunner(self._cache)
-        self._background_tasks.start_task(self._holds.maintain_log())
+        self._background_tasks.start_task(self.holds.maintain_log())
         self._background_tasks.start_task(self._cache.scrub_blobs())
         self._background_tasks.start_task(self._cache.follow_free_space())
         self._background_tasks.start_task(self._cache.packs.maintain_packs())
@@ -148,7 +148,7 @@ class Executor:
         """Fetch and hold the output of each of tasks, or raise ExecutionError."""
         plan = await self._hold_inputs(key, tasks, outputs, [])
         async with self._convert_errors(), self._fetcher.hold_inputs(plan):
-            await self._holds.save_replicas(plan.files)
+            await self.holds.save_replicas(plan.files)
 
     async def describe_difference(self, request: ExecutionRequest) -> str:
         """Say where the two outputs in request.inputs differ. If one is unavailable, only the file is named."""
@@ -156,11 +156,10 @@ class Executor:
         if not pairs:
             return "the two outputs are equal"
         description = describe_file_difference(pairs[0], None)
-        left, right = pairs[0]
-        if left is not None and right is not None:
+        if len(files := list(filter(None, pairs[0]))) == 2:
             compared_outputs = [
                 replace(output, files=[file]) if isinstance(output, FileSet) else output
-                for output, file in zip(request.inputs, (left, right), strict=True)
+                for output, file in zip(request.inputs, files, strict=True)
             ]
             plan = await plan_inputs(request.partition_key, compared_outputs)
             self._cache.suspect_blobs(plan.files)
@@ -174,8 +173,8 @@ class Executor:
 
     def recheck_inputs(self, job_key: int, partition: int, tasks: list[int]) -> None:
         """Hash the outputs of tasks in the background. They and the job's external files are hashed before any use."""
-        digests = self._holds.list_blob_digests(job_key, partition, tasks)
-        self._cache.suspect_blobs(digests + self._holds.list_external_digests(job_key))
+        digests = self.holds.list_blob_digests(job_key, partition, tasks)
+        self._cache.suspect_blobs(digests + self.holds.list_external_digests(job_key))
         self._manifests.clear()
 
         async def hash_outputs() -> None:
@@ -185,20 +184,9 @@ class Executor:
         if digests:
             self._background_tasks.start_task(hash_outputs())
 
-    def hold_file_set(self, job_key: int, partition: int, task: int, output: FileSet) -> None:
-        self._holds.hold_file_set(HoldKey(job_key, partition, task, compute_output_digest(output)), output)
-
-    def list_replicas(self, job_key: int, partition: int) -> list[tuple[int, bytes, bool]]:
-        """Return the task and the output digest of each hold, and whether all of its blobs are present."""
-        return self._holds.list_replicas(job_key, partition)
-
-    def release_replicas(self, job_key: int, partition: int, replicas: list[tuple[int, bytes]]) -> None:
-        """Release each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
-        self._holds.release_replicas(job_key, partition, replicas)
-
     def release_job(self, job_key: int) -> None:
         """Release every output and external file of the job."""
-        self._holds.release_job(job_key)
+        self.holds.release_job(job_key)
         self._manifests.clear()
         for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
             self.take_transferred_bytes(key)
@@ -207,10 +195,6 @@ class Executor:
         """Release the oldest of the jobs if the budget is nearly used, or something has recently not fit."""
         if job_keys and (self._cache.take_shortage() or self.get_disk_usage() > MAX_RESUMABLE_DISK_USAGE):
             self.release_job(min(job_keys))
-
-    def list_job_keys(self) -> list[int]:
-        """Return the jobs that have holds."""
-        return self._holds.list_job_keys()
 
     def get_transfer_speeds(self) -> TransferSpeeds:
         return self._fetcher.meter.measure_speeds(self._server.connections)
@@ -235,9 +219,7 @@ class Executor:
         self._tools.close()
         await self._background_tasks.cancel_tasks()
         await self._cache.packs.close()
-        await asyncio.gather(
-            self._holds.flush_outputs(), self._cache.wait_for_deletions(), self._command_runner.close()
-        )
+        await asyncio.gather(self.holds.flush_outputs(), self._cache.wait_for_deletions(), self._command_runner.close())
 
     @asynccontextmanager
     async def _hold_files(self, request: ExecutionRequest, files: list[ExternalFile]) -> AsyncIterator[None]:
@@ -255,10 +237,10 @@ class Executor:
         self, key: PartitionKey, tasks: list[int], inputs: Sequence[Output], external_files: list[ExternalFile]
     ) -> InputPlan:
         plan = await plan_inputs(key, inputs, external_files)
-        self._holds.hold_external_files(key.job_key, external_files)
+        self.holds.hold_external_files(key.job_key, external_files)
         for task, value, digest in zip(tasks, inputs, plan.output_digests, strict=False):
             if isinstance(value, FileSet):
-                self._holds.hold_file_set(HoldKey(*key, task, digest), value)
+                self.holds.hold_file_set(HoldKey(*key, task, digest), value)
         return plan
 
     async def _hold_output(self, request: ExecutionRequest, produced: ProducedOutput) -> Output:
@@ -267,7 +249,7 @@ class Executor:
         if not (blob_paths and isinstance(output, FileSet)):
             return output
         key = HoldKey(request.job_key, request.partition, request.task, compute_output_digest(output))
-        await self._holds.hold_output(key, output, blob_paths)
+        await self.holds.hold_output(key, output, blob_paths)
         return replace(output, sources=[self._address])
 
     @asynccontextmanager

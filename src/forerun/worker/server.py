@@ -34,7 +34,8 @@ from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
 from forerun.net.framing import MAX_FRAME_BYTES
 from forerun.net.tls import Role
-from forerun.outputs import FileSet
+from forerun.outputs import FileSet, compute_output_digest
+from forerun.worker.cache.hold_log import HoldKey
 from forerun.worker.drain import Handover
 from forerun.worker.executor import Executor
 from forerun.worker.request import ExecutionError, ExecutionRequest, ExecutionResult, Slot
@@ -160,10 +161,10 @@ class WorkerServer:
         self._run_step()
 
     def hold_output(self, key: PartitionKey, task: int, output: FileSet) -> None:
-        self._executor.hold_file_set(*key, task, output)
+        self._executor.holds.hold_file_set(HoldKey(*key, task, compute_output_digest(output)), output)
 
     def list_replicas(self, key: PartitionKey) -> list[tuple[int, bytes, bool]]:
-        return self._executor.list_replicas(*key)
+        return self._executor.holds.list_replicas(*key)
 
     def get_transfer_speeds(self) -> TransferSpeeds:
         return self._executor.get_transfer_speeds()
@@ -207,7 +208,7 @@ class WorkerServer:
         """Free what ended jobs have left because a message was lost."""
         for index in itertools.count():
             await asyncio.sleep(JOB_QUERY_INTERVAL_S)
-            job_keys = list(self._slots.list_job_keys().union(self._executor.list_job_keys()))
+            job_keys = list(self._slots.list_job_keys().union(self._executor.holds.list_job_keys()))
             self._handover.record_jobs(job_keys, time.monotonic())
             if job_keys and self._connections:
                 list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
@@ -237,7 +238,7 @@ class WorkerServer:
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         self._handover.start_waiting(time.monotonic())
-        while self._executor.list_job_keys() and not self._handover.has_ended(
+        while self._executor.holds.list_job_keys() and not self._handover.has_ended(
             self._slots.list_partition_keys(), time.monotonic()
         ):
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)

@@ -138,7 +138,7 @@ class ToolObserver:
             if not guard.is_checked:
                 await guard.check_tools()
                 if isinstance(error, ExecutionError):
-                    error.command = guard.complete_record(error.command)
+                    error.set_report(str(error), guard.complete_record(error.command))
             raise
         finally:
             self._used_mounts.subtract(scanners.keys())

@@ -51,7 +51,7 @@ def test_released_output_goes_before_an_external_file_and_a_held_one_stays(harne
     first, second = store_files(harness, 2)
     worker.run_command("touch out", files=[first])
     held, released = (produce_output(worker, task).files[0] for task in (1, 2))
-    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(2, released.digest)])
+    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(2, released.digest)])
     worker.run_command("touch out", files=[second])
     assert list_presence(worker, first, held, released, second) == [True, True, False, True]
     assert worker.executor.get_disk_usage() == 1 / 3
@@ -65,7 +65,7 @@ def test_released_output_survives_a_restart_and_is_served_and_used_again(harness
     harness.call(worker.executor.release_job, JOB_KEY)
     harness.runner.run(worker.executor.close())
     worker = harness.start_worker(worker.data_dir, disk_mb=None)
-    assert worker.executor.list_job_keys() == []
+    assert worker.executor.holds.list_job_keys() == []
     local = produce_output(worker, 2, [replace(output, sources=[])])
     assert produce_output(peer, 2, [replace(output, sources=[worker.address])]).files == local.files
 
@@ -88,7 +88,7 @@ def test_failed_job_is_released_only_when_space_is_short(harness):
     for task, expected in ((1, [JOB_KEY]), (2, [])):
         produce_output(worker, task)
         harness.call(worker.executor.release_job_for_space, [JOB_KEY])
-        assert worker.executor.list_job_keys() == expected
+        assert worker.executor.holds.list_job_keys() == expected
 
 
 def test_inputs_are_prefetched_only_while_the_budget_has_room(harness):

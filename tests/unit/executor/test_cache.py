@@ -38,7 +38,7 @@ def get_path(worker, output):
 
 
 def list_replicas(worker):
-    return sorted(worker.executor.list_replicas(JOB_KEY, 0))
+    return sorted(worker.executor.holds.list_replicas(JOB_KEY, 0))
 
 
 def restart_worker(harness, worker):
@@ -126,8 +126,8 @@ def test_flush_skips_released_outputs_and_fetched_inputs(harness, worker, peer, 
     monkeypatch.setattr(holds, "WRITE_DELAY_S", 600)
     fetched, released = peer.run_command(PRODUCER), worker.run_command("seq 300000 > out")
     held = worker.run_command("head -n 200000 inputs/task/out > out", inputs=[fetched])
-    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(released))])
-    harness.runner.run(worker.executor._holds.flush_outputs())
+    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(released))])
+    harness.runner.run(worker.executor.holds.flush_outputs())
     assert [str(get_path(worker, each)) in flushed_paths for each in (fetched, released, held)] == [False, False, True]
 
 
@@ -135,12 +135,12 @@ def test_slow_flush_delays_the_next_flush_but_not_the_log(harness, worker, monke
     batches = []
     monkeypatch.setattr(holds, "_flush_paths", lambda paths: batches.append(paths) or 600)
     monkeypatch.setattr(holds, "WRITE_DELAY_S", 0.01)
-    log = worker.executor._holds._log
+    log = worker.executor.holds._log
     outputs = [worker.run_command(PRODUCER)]
     harness.wait_until(lambda: batches)
     outputs += [worker.run_command(f"seq {count} > out") for count in (100_000, 200_000, 300_000)]
     for released_count, output in enumerate(outputs[1:3], 1):
-        harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(output))])
+        harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(output))])
         harness.wait_until(lambda count=released_count: sum(not each.blobs for each in log.read_entries()) == count)
     assert len(batches) == 1
 
@@ -162,7 +162,7 @@ def test_cache_of_another_cluster_is_discarded(harness, worker):
     worker.run_command(PRODUCER)
     harness.config = replace(harness.config, cluster_id="another")
     worker = restart_worker(harness, worker)
-    assert worker.executor.list_job_keys() == worker.list_files() == []
+    assert worker.executor.holds.list_job_keys() == worker.list_files() == []
 
 
 def test_damage_at_any_offset_of_the_log_loses_only_adjacent_lines(tmp_path):
@@ -190,17 +190,19 @@ def test_log_is_compacted_and_released_holds_stay_released(harness, worker, monk
     for task in range(50):
         worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
     first, *others = list_replicas(worker)
-    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [replica[:2] for replica in others])
+    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [replica[:2] for replica in others])
     for task in range(50, 200):
         output = worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task)).output
-        harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(task, compute_output_digest(output))])
+        harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, [(task, compute_output_digest(output))])
     harness.wait_until(lambda: (worker.data_dir / "executor" / "pins.log").stat().st_size < 2000)
     assert list_replicas(restart_worker(harness, worker)) == [first]
 
 
 def test_outputs_of_two_attempts_are_released_separately(harness, worker):
     first, second = worker.run_command(PRODUCER), worker.run_command("seq 5000 > out")
-    harness.call(worker.executor.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(first)), (0, b"unknown")])
+    harness.call(
+        worker.executor.holds.release_replicas, JOB_KEY, 0, [(0, compute_output_digest(first)), (0, b"unknown")]
+    )
     assert list_replicas(worker) == [(0, compute_output_digest(second), True)]
     harness.wait_until(lambda: not get_path(worker, first).exists())
     assert worker.read_stdout(CONSUMER, inputs=[second]) == "5000\n"

@@ -185,7 +185,7 @@ def test_change_during_the_execution_replaces_its_result_or_error(harness, worke
     request = create_mounting_command(root, f"{WAIT_FOR_TEST}; ({root}/bin/tool; seq 5000) > out")
     task = run_during_change(harness, worker, request, lambda: CHANGES[change](root))
     assert task.exception().kind == ErrorKind.MOUNT_CHANGED
-    assert worker.executor.list_job_keys() == []
+    assert worker.executor.holds.list_job_keys() == []
 
 
 def edit_and_revert(root):

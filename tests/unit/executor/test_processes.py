@@ -65,7 +65,7 @@ def test_cancellation_at_any_moment_holds_no_output(harness, worker, confined):
         if not task.cancelled():
             assert task.result().output.files
             break
-        assert worker.executor.list_job_keys() == []
+        assert worker.executor.holds.list_job_keys() == []
         harness.wait_until(lambda: worker.list_files() == [])
     assert count_processes(sleep_command) == 0
 

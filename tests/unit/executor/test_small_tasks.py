@@ -74,7 +74,7 @@ def test_released_outputs_are_kept_unless_the_disk_is_busy(harness, monkeypatch,
     worker = harness.start_worker(disk_mb=100)
     digests = [output.files[0].digest for output in produce_outputs(harness, worker, 600)]
     harness.wait_until(lambda: polls)
-    harness.call(worker.executor.release_replicas, JOB_KEY, 0, list(enumerate(digests))[1:])
+    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, list(enumerate(digests))[1:])
     assert worker.executor._cache.blobs.select_missing(digests) == (digests[1:] if is_disk_busy else [])
 
 
@@ -101,12 +101,12 @@ def test_packed_outputs_survive_a_restart(harness, worker, is_killed):
     outputs, data_dir = produce_outputs(harness, worker, 100), worker.data_dir
     if is_killed:
         harness.wait_until(lambda: not worker.executor._cache.packs._unwritten and "pins.log" in worker.list_files())
-        harness.runner.run(worker.executor._holds.save_replicas([]))
+        harness.runner.run(worker.executor.holds.save_replicas([]))
         data_dir = shutil.copytree(data_dir, harness.directory / "killed")
     harness.runner.run(worker.executor.close())
     worker = harness.start_worker(data_dir)
     expected = [(task, output.files[0].digest, True) for task, output in enumerate(outputs)]
-    assert sorted(worker.executor.list_replicas(JOB_KEY, 0)) == expected
+    assert sorted(worker.executor.holds.list_replicas(JOB_KEY, 0)) == expected
     assert all(run_tasks(harness, worker, [create_task(100, [output]) for output in outputs]))
 
 
@@ -114,7 +114,7 @@ def test_sparse_packs_are_compacted(harness, worker):
     outputs = produce_outputs(harness, worker, 300)
     write_packs(harness, worker)
     released = [(task, output.files[0].digest) for task, output in enumerate(outputs) if task % 10]
-    harness.call(worker.executor.release_replicas, JOB_KEY, 0, released)
+    harness.call(worker.executor.holds.release_replicas, JOB_KEY, 0, released)
     harness.wait_until(lambda: sum(path.stat().st_size for path in write_packs(harness, worker)) < 40 * SIZE)
     assert all(run_tasks(harness, worker, [create_task(300, [output]) for output in outputs[::10]]))
 

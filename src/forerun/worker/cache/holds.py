@@ -70,6 +70,7 @@ class HoldTable:
         self._schedule_flush(digests)
 
     def release_replicas(self, job_key: int, partition: int, replicas: Iterable[tuple[int, bytes]]) -> None:
+        """Release each (task, output digest), whether this worker produced or fetched it. Unknown ones are ignored."""
         holds = self._holds.get((job_key, partition), {})
         blob_digests: list[bytes] = []
         for task, digest in replicas:
@@ -92,6 +93,7 @@ class HoldTable:
         return list(dict.fromkeys(job_key for job_key, _ in self._holds))
 
     def list_replicas(self, job_key: int, partition: int) -> list[tuple[int, bytes, bool]]:
+        """Return the task and the output digest of each hold, and whether all of its blobs are present."""
         entries = self._holds.get((job_key, partition), {}).values()
         return [(each.key.task, each.key.digest, self._cache.contains_blobs(each.blobs)) for each in entries]
 

@@ -42,8 +42,12 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
     match result.outcome:
         case "no-sandbox":
             return build_unavailable_error(result.detail)
-        case "not-staged":
-            return build_io_error(result.detail)
+        case "io-error":
+            is_full = any(message in result.detail for message in FULL_DISK_MESSAGES)
+            kind = ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT
+            return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
+        case "invalid-outputs":
+            return ExecutionError(ErrorKind.TASK_FAILED, result.detail)
         case "not-started":
             return ExecutionError(
                 ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}", is_inconclusive=True
@@ -65,13 +69,6 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
             )
         case "exited":
             return _classify_exit_status(result, launch, scratch_directory)
-
-
-def build_io_error(detail: str) -> ExecutionError:
-    is_full = any(message in detail for message in FULL_DISK_MESSAGES)
-    return ExecutionError(
-        ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT, f"I/O error on the worker: {detail}"
-    )
 
 
 def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directory: Path) -> ExecutionError:

@@ -23,7 +23,6 @@ from forerun.worker.command.launcher.protocol import (
     INTERCEPTING_MESSAGE,
     LENGTH_BYTES,
     READY_MESSAGE,
-    Collection,
     Launch,
     ProcessResult,
     encode_message,
@@ -74,11 +73,12 @@ class SupervisorConnection:
     async def run_command(self) -> ProcessResult:
         return ProcessResult(*await self._exchange_messages(CONTINUE) or ["lost"])
 
-    async def collect_outputs(self) -> Collection:
-        fields = await self._exchange_messages(CONTINUE)
-        if fields and isinstance(fields[0], list):
-            return Collection(*fields)
-        return Collection([], io_error=f"the supervisor ended during the collection of the outputs: {fields}")
+    async def collect_outputs(self, result: ProcessResult) -> ProcessResult:
+        collected = await self.run_command()
+        if collected.outcome != "lost":
+            return collected
+        detail = f"the supervisor ended during the collection of the outputs: {collected.detail or 'it was killed'}"
+        return result._replace(outcome="io-error", detail=detail)
 
     async def end_execution(self) -> bool:
         """Wait until the processes and the mounts are gone. Returns whether the supervisor takes another Launch."""

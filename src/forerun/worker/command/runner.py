@@ -23,7 +23,7 @@ from forerun.worker.command.corruption import corrupt_files
 from forerun.worker.command.directory import remove_tree
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
-from forerun.worker.command.failure import build_io_error, classify_failure, format_failure
+from forerun.worker.command.failure import classify_failure, format_failure
 from forerun.worker.command.images import hold_image, plan_image_root
 from forerun.worker.command.launcher.protocol import ROOT_NAME, SHELL, Entry, Launch, Mount, ProcessResult
 from forerun.worker.command.launcher.trees import create_tree
@@ -134,22 +134,21 @@ class CommandRunner:
                 await self.startup_window.wait_until_passed()
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
                 return ProducedOutput(bytes([result.exit_status]), {})
+            if _has_succeeded(result):
+                check_script_success(launch)
+                result = await supervisor.collect_outputs(result)
             if not _has_succeeded(result):
-                result = await run_blocking(append_redirected_log, result, spec.command, launch)
                 if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
                     self._trees.retire_trees()
+                result = await run_blocking(append_redirected_log, result, spec.command, launch)
                 raise await run_blocking(classify_failure, result, launch, self._root)
-            check_script_success(launch)
-            collected_files, violation, io_error = await supervisor.collect_outputs()
-            if violation or io_error:
-                raise ExecutionError(ErrorKind.TASK_FAILED, violation) if violation else build_io_error(io_error)
-            files = [OutputFile(*fields) for fields in collected_files]
+            files = [OutputFile(*fields) for fields in result.files]
             if jvm_options:
                 await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)
             if request.corruption:
                 files = await run_blocking(corrupt_files, files, directory, request.corruption)
         except ExecutionError as error:
-            if result and _has_succeeded(result):  # An output is invalid.
+            if result and _has_succeeded(result):
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
             record = await self._create_record(result, tools) if result else None
             error.set_report(format_failure(str(error), spec.command, result), record)

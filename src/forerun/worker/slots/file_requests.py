@@ -32,7 +32,7 @@ class FileRequests:
     ) -> None:
         match message:
             case Release(key, replicas):
-                self._executor.release_replicas(*key, replicas)
+                self._executor.holds.release_replicas(*key, replicas)
             case Recheck(key, tasks):
                 self._executor.recheck_inputs(*key, tasks)
             case Replicate():
@@ -54,7 +54,7 @@ class FileRequests:
             await self._executor.replicate_outputs(key, message.tasks, message.outputs)
         except ExecutionError as error:
             logger.warning("cannot get all of %d outputs from other workers: %s", len(replicas), error)
-            present = set(self._executor.list_replicas(*key))
+            present = set(self._executor.holds.list_replicas(*key))
             replicas = [(task, digest, (task, digest, True) in present) for task, digest, _ in replicas]
         self._send_reply(scheduler, Replicated(key, replicas))
 

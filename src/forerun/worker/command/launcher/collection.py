@@ -7,7 +7,7 @@ from contextlib import suppress
 from hashlib import sha256
 
 from forerun.worker.command.launcher.output_listing import Node, OutputError, OutputLister
-from forerun.worker.command.launcher.protocol import ROOT_NAME, CollectedFile, Collection, Launch
+from forerun.worker.command.launcher.protocol import ROOT_NAME, CollectedFile, Launch, ProcessResult
 from forerun.worker.command.launcher.trees import StagedVersion, get_staged_version, write_file
 
 _EMPTY_DIGEST = sha256().digest()  # This also initializes OpenSSL, before the forks.
@@ -34,16 +34,16 @@ class OutputCollector:
         self._staged_versions = staged_versions
         self._check_cancellation = check_cancellation
 
-    def collect_outputs(self) -> Collection:
+    def collect_outputs(self, result: ProcessResult) -> ProcessResult:
         try:
             nodes = OutputLister(self._launch, self._visible_root, self._is_staged).list_outputs()
-            return Collection(self._describe_nodes(nodes))
+            return result._replace(files=tuple(self._describe_nodes(nodes)))
         except OutputError as error:
             if self._read_version(f"{self._name}/{ROOT_NAME}") is None:
-                return Collection([], io_error="another program has deleted the command's directory")
-            return Collection([], violation=str(error))
+                return result._replace(outcome="io-error", detail="another program has deleted the command's directory")
+            return result._replace(outcome="invalid-outputs", detail=str(error))
         except OSError as error:
-            return Collection([], io_error=str(error))
+            return result._replace(outcome="io-error", detail=str(error))
 
     def _get_host_path(self, path: str) -> str:
         return f"{self._name}/{ROOT_NAME}/{path.removeprefix(self._visible_root)}"

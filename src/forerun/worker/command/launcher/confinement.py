@@ -43,9 +43,10 @@ class Confinement:
 
     def __init__(self, configuration_directory: str, private_paths: list[str]) -> None:
         linux.unshare_namespaces(linux.CLONE_NEWNS)
-        self._empty_namespace_fd = _create_empty_namespace()
         self._pid_namespace_fd = os.open("/proc/self/ns/pid", os.O_RDONLY)
         self._mount_namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+        self._empty_namespace_fd = _create_empty_namespace()
+        linux.enter_namespace(self._mount_namespace_fd)
         self._proc_fd = os.open("/proc", os.O_PATH)
         with open("/proc/sys/kernel/cap_last_cap", "rb") as file:
             for capability in range(int(file.read()) + 1):
@@ -76,6 +77,7 @@ class Confinement:
         """Call function in a thread, whose end releases its descriptors and mounts.
 
         Returns whether function returned True, and the next command could not tell that there was an earlier one.
+        Raises OSError on a host that cannot restart the process ids.
         """
         results: list[bool] = []
         (thread := threading.Thread(target=lambda: results.append(function()))).start()
@@ -165,14 +167,12 @@ class Confinement:
 
 
 def _create_empty_namespace() -> int:
-    """Return the descriptor of a new mount namespace whose only mount is an empty, read-only and private tmpfs."""
-    with open("/proc/self/ns/mnt", "rb", buffering=0) as own_namespace:
-        linux.unshare_namespaces(linux.CLONE_NEWNS)
-        namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
-        linux.mount_filesystem("tmpfs", _TEMPLATE)
-        linux.restrict_tree(_TEMPLATE, linux.MOUNT_ATTR_RDONLY)
-        linux.replace_root(_TEMPLATE)
-        linux.enter_namespace(own_namespace.fileno())
+    """Enter a new mount namespace whose only mount is an empty, read-only and private tmpfs. Returns its descriptor."""
+    linux.unshare_namespaces(linux.CLONE_NEWNS)
+    namespace_fd = os.open("/proc/self/ns/mnt", os.O_RDONLY)
+    linux.mount_filesystem("tmpfs", _TEMPLATE)
+    linux.restrict_tree(_TEMPLATE, linux.MOUNT_ATTR_RDONLY)
+    linux.replace_root(_TEMPLATE)
     return namespace_fd
 
 

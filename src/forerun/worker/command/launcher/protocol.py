@@ -5,7 +5,7 @@ The worker passes one end of a socket pair to the launcher, which forks a superv
 | The worker sends | The supervisor | and answers |
 | A Launch | stages the files and enters the sandbox, | END, or a ProcessResult if it cannot |
 | CONTINUE, once a slot is free | runs the script until its last process has ended, | A ProcessResult |
-| CONTINUE, after a success | hashes the outputs, | A Collection |
+| CONTINUE, after a success | hashes the outputs, | A ProcessResult with the files |
 | END, instead of any of these or after them | deletes the directory and unmounts the sandbox, | END |
 
 It then takes the next Launch, unless it has exited instead of answering. End of file from the worker, which its death
@@ -51,7 +51,8 @@ Outcome = Literal[
     "timeout",
     "memory",
     "idle",  # The script succeeded, but left processes that made no progress.
-    "not-staged",  # A read or write on the worker's disk failed.
+    "invalid-outputs",
+    "io-error",  # On the worker's disk.
     "no-sandbox",  # The host does not allow confinement.
     "not-started",
     "lost",  # The supervisor itself was killed.
@@ -76,13 +77,14 @@ class Launch(NamedTuple):
 
 class ProcessResult(NamedTuple):
     outcome: Outcome
-    detail: str = ""  # The remaining processes, or why the command was not started.
+    detail: str = ""  # The remaining processes, or the cause of the outcome.
     exit_status: int | None = None  # Of the script; 128 + n after signal n.
     stdout_tail: bytes = b""
     stderr_tail: bytes = b""
     duration_s: float = 0.0
     cpu_s: float = 0.0
     peak_memory_mb: float = 0.0
+    files: tuple[CollectedFile, ...] = ()  # In path order.
 
     @property
     def stdout_text(self) -> str:
@@ -91,12 +93,6 @@ class ProcessResult(NamedTuple):
     @property
     def stderr_text(self) -> str:
         return self.stderr_tail.decode(errors="replace")
-
-
-class Collection(NamedTuple):
-    files: list[CollectedFile]  # In path order.
-    violation: str = ""  # Why the outputs are invalid.
-    io_error: str = ""
 
 
 def encode_message(message: tuple[Any, ...]) -> bytes:

@@ -157,7 +157,7 @@ class _Session:
         if not (fields := self._receive_message()):
             return
         launch = Launch(*fields)
-        with _report_errors("not-staged"):
+        with _report_errors("io-error"):
             parent, name = os.path.split(launch.directory)
             os.makedirs(launch.directory)
             cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
@@ -173,9 +173,9 @@ class _Session:
             if not self._exchange_messages(END):
                 return
             supervisor.start_script(self._standard_fds)
-        if self._exchange_messages(supervisor.wait_for_result()):
+        if self._exchange_messages(result := supervisor.wait_for_result()):
             collector = OutputCollector(launch, scratch_fd, staged_versions, self._raise_if_closed)
-            self._exchange_messages(collector.collect_outputs())
+            self._exchange_messages(collector.collect_outputs(result))
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
         self._send_message(message)
