@@ -99,4 +99,4 @@ def test_job_keeps_to_a_file_that_a_wrapper_names_although_most_hosts_upgrade_it
     for host in "abc":
         (cluster.directory / f"bin-{host}" / "genotype.jar").write_text("v2")
     assert job.run_to_end().audit_failure_count == 0
-    assert set(job.read_outputs().values()) == {"v1", ""}
+    assert set(job.read_outputs().values()) == {"v1"}
