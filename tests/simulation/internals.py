@@ -168,7 +168,7 @@ def find_partition_leaks(partition):
     """Return what a partition still holds, which must be nothing once its whole job is committed."""
     parts = partition.reactor.parts
     outputs = parts.outputs
-    # No partition learns when the others can no longer recompute the consumers of an exported output.
+    # A partition that has seen no departure and no loss does not retire its remote inputs.
     kept = {each for each in parts.checkpoints.table.store_numbers.nonzero()[0] if parts.exports.is_exported[each]}
     kept.update(filter(outputs.is_published, range(len(outputs.values))))
     return _select_nonempty(

@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from forerun.messages.worker import AUDIT, RECOMPUTE, ErrorKind
+from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, ErrorKind
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
@@ -79,6 +79,18 @@ def test_duplicate_on_a_hanging_worker_is_duplicated_again():
     cluster.kill_node(worker)
     cluster.wait_for_jobs()
     assert hanging
+
+
+@pytest.mark.parametrize("duration_s", [1, 20])
+def test_attempt_whose_executions_both_hang_is_duplicated_by_the_durations_of_its_step(duration_s):
+    cluster = start_cluster(make_workers(4, slots=1), tick_interval_s=0.25)
+    program = Program(duration_s=duration_s)
+    job = cluster.submit_job([make_command("a", [], program, step="s"), make_command("b", ["a"], program, step="s")])
+    cluster.run_for(duration_s / 2)
+    hanging = [hang_next_execution(cluster, lambda role, hung=hung: role == hung) for hung in (PRIMARY, AUDIT)]
+    cluster.run_for(16 * duration_s)
+    assert all(hanging) and len(cluster.executions) == 4
+    cluster.run_until(lambda: len(cluster.executions) == 5, timeout_s=16 * duration_s + 40)
 
 
 def test_containers_of_a_rebooted_host_stay_one_domain():

@@ -159,13 +159,14 @@ def test_output_that_a_drain_left_unverified_is_not_committed():
     assert cluster.counts["recomputations"] == 0
 
 
+@pytest.mark.parametrize("partitions", [None, [0, 1, 1, 1], [0, 1, 2, 0]])
 @pytest.mark.parametrize("restarts_scheduler", [False, True])
-def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler):
+def test_checkpoint_stays_until_no_task_could_need_it(restarts_scheduler, partitions):
     """The output of `large` fits no store, so it is recomputed from that of `first`."""
     cluster = start_cluster(checkpoint_capacities=(4 * BLOB_BYTES,) * 3)
     lines = [make_step("first"), make_step("large", ["first"], output_bytes=1 << 30, cpus=WIDE_CPUS)]
     lines += [make_step("small", ["large"], cpus=2 * WIDE_CPUS), make_step("last", ["small"], duration_s=10)]
-    job = cluster.submit_job(lines)
+    job = cluster.submit_job(lines, partitions=partitions)
     wait_for_commit(cluster, job["first"])
     drain_all(cluster)
     add_wide_workers(cluster)

@@ -31,6 +31,7 @@ class Consumed(Message):
     """Consumer to producer: every consumer of these tasks is committed."""
 
     tasks: list[int]
+    is_final: bool = False  # No recomputation would need them either, even if every worker vanished.
 
 
 class Missing(Message):

@@ -2,8 +2,6 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from forerun.costs.estimates import CostEstimates
 from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph
 from forerun.job.format.manifest import JobManifest
@@ -75,14 +73,13 @@ class Components:
         self.outputs = outputs = OutputTable(graph, tasks, log, replicas)
         self.redo_costs = redo_costs = RedoCosts(log, claim.job.submitted_at, tasks, attempts, outputs, costs)
         table = CheckpointTable(claim.job.key, log, tasks, outputs, statistics, instructions)
-        is_exported = np.diff(graph.export_offsets) > 0
-        self.checkpoints = CheckpointPolicy(
-            is_exported, stored.previous_turnover, tasks, outputs, table, redo_costs, statistics, replicas
-        )
         self.exposures = exposures = ExposureEstimator(tasks)
         self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
+        self.checkpoints = CheckpointPolicy(
+            stored.previous_turnover, tasks, outputs, exports, imports, table, redo_costs, statistics, replicas
+        )
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
         self.deferrals = deferrals = DeferralTable(tasks, attempts)
         self.commits = commits = CommitPipeline(

@@ -8,6 +8,8 @@ from numpy.typing import NDArray
 from forerun.lineage.tasks import COMMITTED, TaskTable
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
+from forerun.partition.edges.exports import Exports
+from forerun.partition.edges.imports import Imports
 from forerun.partition.interfaces import Fleet, Replicas
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
@@ -19,6 +21,7 @@ BLOB_OVERHEAD_BYTES = 32 << 10  # Creating, listing and deleting a file takes a 
 MAX_AWAITED_FAILURES = 3  # After that many failed copies of an output, no drain or eviction waits for it.
 MAX_BACKOFF_EXPONENT = 6
 REVIEW_INTERVAL_S = 0.25
+LISTED_PER_VISIT = 10  # Listing this many tasks takes as long as visiting one.
 MIN_INTERVAL_PER_VISIT_S = 0.00005  # Keeps the search for unneeded checkpoints to a few percent of a core.
 
 
@@ -27,10 +30,11 @@ class CheckpointPolicy:
 
     def __init__(
         self,
-        is_exported: NDArray[np.bool_],
         previous_turnover: float,
         tasks: TaskTable,
         outputs: OutputTable,
+        exports: Exports,
+        imports: Imports,
         table: CheckpointTable,
         redo_costs: RedoCosts,
         statistics: Statistics,
@@ -38,7 +42,8 @@ class CheckpointPolicy:
     ) -> None:
         self.table = table
         self.turnover = min(previous_turnover, 1)  # The chance that a worker leaves during the job.
-        self._is_exported = is_exported
+        self._exports = exports
+        self._imports = imports
         self._previous_turnover = previous_turnover
         self._tasks = tasks
         self._outputs = outputs
@@ -79,7 +84,7 @@ class CheckpointPolicy:
             fleet = self._replicas.measure_fleet()
             self.turnover = min(max(self._statistics.record_turnover(fleet), self._previous_turnover), 1)
             self.table.set_queue(self._select_copies(fleet) if is_active else [])
-        if self.table.has_checkpoints and now >= self._next_drop_at:
+        if (is_active or self.table.has_checkpoints) and now >= self._next_drop_at:
             self._next_drop_at = now + max(REVIEW_INTERVAL_S, self._drop_unneeded() * MIN_INTERVAL_PER_VISIT_S)
         self.table.send_requests(now)
 
@@ -115,13 +120,14 @@ class CheckpointPolicy:
     def _drop_unneeded(self) -> int:
         """Drop the checkpoints that no task would need if every worker vanished. Returns the number of visited tasks.
 
-        An exported output keeps its checkpoint, because another partition may have to recompute its consumers.
+        Such a remote input is *retired*. An exported output keeps its checkpoint until each consumer has retired it.
         """
         tasks, outputs, store_numbers = self._tasks, self._outputs, self.table.store_numbers
-        vertices = np.flatnonzero(store_numbers)
-        candidates = vertices[(outputs.reference_counts[vertices] == 0) & ~self._is_exported[vertices]].tolist()
+        exported, own = self._exports.collect_unretired(), np.flatnonzero(store_numbers).tolist()
+        vertices = np.array([*own, *self._imports.list_unretired()], np.int32)
+        candidates = set(vertices[outputs.reference_counts[vertices] == 0].tolist()) - exported
         # Find the descendants that would be recomputed from the candidates, and go back from the referenced ones.
-        queue, descendants, needed = candidates.copy(), set(), list[int]()
+        queue, descendants, needed = list(candidates), set(), list[int]()
         for vertex in queue:
             for consumer in tasks.get_consumers(vertex):
                 if consumer not in descendants and not outputs.is_stored(consumer):
@@ -133,5 +139,6 @@ class CheckpointPolicy:
             inputs = unneeded.intersection(tasks.get_inputs(vertex))
             unneeded -= inputs
             needed += inputs & descendants
-        self.table.drop_checkpoints([vertex for vertex in candidates if vertex in unneeded])
-        return len(queue) + len(needed)
+        self.table.drop_checkpoints([vertex for vertex in own if vertex in unneeded])
+        self._imports.retire_inputs(unneeded)
+        return len(queue) + len(needed) + (len(vertices) + len(exported)) // LISTED_PER_VISIT

@@ -53,6 +53,7 @@ class Exports:
         partitions = np.unique(graph.export_partitions).tolist()
         self._vertices = {partition: producers[graph.export_partitions == partition] for partition in partitions}
         self._needed = {partition: np.ones(len(vertices), np.bool_) for partition, vertices in self._vertices.items()}
+        self._unretired = self._vertices.copy()  # Those that the partition may need, if only for a recomputation.
 
     def is_subscriber(self, partition: int, epoch: int) -> bool:
         return partition in self._subscribers and self._subscribers[partition].epoch == epoch
@@ -82,6 +83,13 @@ class Exports:
         changed = vertices[self._needed[partition][edges] != needed]
         self._needed[partition][edges] = needed
         self._outputs.change_references(changed, 1 if needed else -1)
+
+    def retire_tasks(self, partition: int, tasks: list[int]) -> None:
+        vertices = np.array(tasks, np.int32) - np.int32(self._tasks.first_task)
+        self._unretired[partition] = np.setdiff1d(self._unretired[partition], vertices)
+
+    def collect_unretired(self) -> set[int]:
+        return {vertex for vertices in self._unretired.values() for vertex in vertices.tolist()}
 
     def announce_outputs(self, vertices: Iterable[int]) -> None:
         descriptions = self._describe_outputs(filter(self.is_exported.__getitem__, vertices))

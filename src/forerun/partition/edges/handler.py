@@ -44,6 +44,8 @@ def apply_envelope(parts: Components, scheduler: str, envelope: Envelope) -> boo
         case Subscribe(subscribed_tasks):
             owner = Ownership(scheduler, epoch=envelope.sender_epoch)
             parts.exports.add_subscriber(envelope.sender, owner, subscribed_tasks)
+        case Consumed(consumed_tasks, is_final=True):
+            parts.exports.retire_tasks(envelope.sender, consumed_tasks)
         case Consumed(consumed_tasks):
             parts.exports.set_needed(envelope.sender, consumed_tasks, False)
         case Missing() as missing:

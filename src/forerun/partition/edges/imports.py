@@ -1,7 +1,7 @@
 """The consumer's side of the edges that enter a partition: its subscriptions and requests."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Container
+from collections.abc import Collection, Container
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from itertools import pairwise
@@ -30,6 +30,7 @@ class Subscription:
     owner: Ownership = field(default_factory=Ownership)
     state: SubscriptionState = SubscriptionState.UNSENT
     snapshot_outputs: list[RemoteOutput] = field(default_factory=list)  # Of the parts that have arrived.
+    unretired: Collection[int] = ()  # The vertices of which the present owner has had no final Consumed.
 
 
 class Imports:
@@ -78,7 +79,7 @@ class Imports:
         return replace(part, outputs=outputs)
 
     def mark_synchronized(self, subscription: Subscription) -> None:
-        subscription.state = SubscriptionState.SYNCHRONIZED
+        subscription.state, subscription.unretired = SubscriptionState.SYNCHRONIZED, subscription.vertices
         self._outputs.release_unreferenced(list(subscription.vertices))
 
     def send_consumed(self) -> None:
@@ -88,6 +89,16 @@ class Imports:
             tasks_by_partition.setdefault(self._find_partition(task), []).append(task)
         for partition, tasks in tasks_by_partition.items():
             self._send_if_synchronized(partition, Consumed(tasks))
+
+    def list_unretired(self) -> list[int]:
+        return [vertex for subscription in self.subscriptions.values() for vertex in subscription.unretired]
+
+    def retire_inputs(self, vertices: set[int]) -> None:
+        """Let the producers drop the checkpoints of the remote inputs among vertices."""
+        for partition, subscription in self.subscriptions.items():
+            if retired := [self._tasks.get_task(each) for each in subscription.unretired if each in vertices]:
+                subscription.unretired = [each for each in subscription.unretired if each not in vertices]
+                self._send_if_synchronized(partition, Consumed(retired, is_final=True))
 
     def send_missing(self, vertex: int, failed_holders: list[str], has_checkpoint_failed: bool = False) -> None:
         task = self._tasks.get_task(vertex)
