@@ -30,6 +30,7 @@ FAULTS = {
     "restart-schedulers": restart_schedulers,
     "leave-two-workers": leave_two_workers,
     "isolate-half": lambda cluster, outage_s: cluster.isolate_nodes(list(cluster.worker_options)[::2], outage_s),
+    "isolate-all": lambda cluster, outage_s: cluster.isolate_nodes(list(cluster.worker_options), outage_s),
 }
 
 

@@ -85,7 +85,7 @@ def test_duplicate_on_a_hanging_worker_is_duplicated_again():
 def test_attempt_whose_executions_both_hang_is_duplicated_by_the_durations_of_its_step(duration_s):
     cluster = start_cluster(make_workers(4, slots=1), tick_interval_s=0.25)
     program = Program(duration_s=duration_s)
-    job = cluster.submit_job([make_command("a", [], program, step="s"), make_command("b", ["a"], program, step="s")])
+    cluster.submit_job([make_command("a", [], program, step="s"), make_command("b", ["a"], program, step="s")])
     cluster.run_for(duration_s / 2)
     hanging = [hang_next_execution(cluster, lambda role, hung=hung: role == hung) for hung in (PRIMARY, AUDIT)]
     cluster.run_for(16 * duration_s)

@@ -186,7 +186,8 @@ class Recovery:
 
     def _supersede_lost_attempt(self, attempt: Attempt) -> None:
         """A history would make the next attempt urgent, so only failed fetches leave one, and departures do not."""
-        if self._replicas.take_failed_holders(self._tasks.get_task(attempt.vertex)):
+        failed_holders = self._replicas.take_failed_holders(self._tasks.get_task(attempt.vertex))
+        if any(self._replicas.get_responsive_since(name) is not None for name in failed_holders):
             sites = [site for site in (attempt.worker, attempt.auditor) if site]
             history = self._attempts.get_history(attempt.vertex)
             if history.notes:

@@ -1,0 +1,44 @@
+# Which outputs a worker flushes
+
+## Problem
+
+A power cut of 60 machines during `lab` recomputed 10,417 of 10,484 committed tasks. A worker flushed only the outputs of executions
+of 5 s or more, and left the others to the kernel. The reasoning was that a short task is cheap to repeat. But a commit releases the task's
+inputs, so the newest output of a sample stands for its whole chain, and in a chain of short tasks that output is always recent.
+
+The simulator's test of a power cut passed, because a restarted worker kept every blob. It now loses those that were not flushed.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| The owner requests a flush when the work behind a committed output exceeds a price | Not built. It starts at the commit, which also releases the inputs, so each output is at risk for part of its short life. It also needs the cost of every commit on a quiet night. |
+| Flush each output before it is reported | Not built. It puts a journal commit into every execution. |
+| Flush after a fixed age | Not built. No age suits both an SSD and 24 workers on one disk. |
+| `syncfs` | Not built. It also writes the scratch files of running commands, and the fetched references. |
+| **Flush what is still held in one batch, and pause 20 times as long as the batch took** | Chosen. The only input is the measured cost. |
+
+On a fast disk a batch follows every 0.5 s, which is usually before the output's audit has ended. On a slow one the pauses grow, short-lived
+outputs are released before their turn, and the long-lived ones are still flushed. Fetched inputs are skipped, because their producers flush them.
+Released blobs stay in the cache, so the kernel would have written most of these bytes anyway.
+
+Stores now flush a checkpoint before they list it. After a drain it is the only copy.
+
+## What remains at risk
+
+A chain whose tasks all commit faster than the flush interval is lost whole, however long it is. Only holding each input until its
+consumer's output is flushed would close that. It needs a further message for every output, and loses at most the chains that were running.
+
+In `test_power_cut_loses_only_the_outputs_since_the_last_flush`, an audit delay of 1 s makes the loss 0, and a disk that never finishes a
+flush loses over 300 of 400 commits.
+
+## Figures
+
+`run.py lab --samples 160 --seed 3 --workers 24 --slots 1` on a dedicated 32-core machine, where all workers share one ext4, alternately:
+
+| | Seconds |
+| --- | --- |
+| ce91a9b, without flushes | 96.9, 92.4, 87.5 |
+| 5410a18 | 93.3, 86.9, 85.1 |
+
+We expected a loss from the added journal commits. There is none, and the apparent gain is within the drift of the series.
