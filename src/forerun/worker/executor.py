@@ -135,13 +135,12 @@ class Executor:
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
-            self._tools.guard_tools(request, scripts, partial(self._read_file, request)) as tool_guard,
+            self._tools.guard_tools(request, scripts, partial(self._read_file, request)) as check_tools,
             task as produced,
         ):
-            await tool_guard.check_tools()
+            record = await check_tools(produced.command)
             await self._fetcher.check_inputs(plan, copies)
             output = await self._hold_output(request, produced)
-        record = tool_guard.complete_record(produced.command)
         return ExecutionResult(output, combine_input_digests(plan.output_digests), record)
 
     async def replicate_outputs(self, key: PartitionKey, tasks: list[int], outputs: Sequence[Output]) -> None:

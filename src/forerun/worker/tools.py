@@ -38,23 +38,8 @@ _MOUNT_IDLE_TIMEOUT_S = 3600.0
 _MAX_CLOCK_SKEW_S = 60.0  # Between the submitting client and a mount's filesystem.
 _REHASH_REPEAT_COUNTS = frozenset(2 * 8**power for power in range(8))  # A lasting difference may be a misread, or real.
 
-
-class ToolGuard:
-    """The tools of one execution. read_tools returns them with the stamps of the mounts."""
-
-    def __init__(self, read_tools: Callable[[], Awaitable[tuple[ToolSet, list[bytes]]]]) -> None:
-        self.is_checked = False
-        self._read_tools = read_tools
-        self._tools, self._stamps = ToolSet(), list[bytes]()
-
-    async def check_tools(self) -> None:
-        """Raise ExecutionError unless the command, which has ended, saw one version of each tool."""
-        self.is_checked = True
-        self._tools, self._stamps = await self._read_tools()
-
-    def complete_record(self, record: CommandRecord | None) -> CommandRecord | None:
-        """Return record with what check_tools has found."""
-        return record and replace(record, mount_stamps=tuple(self._stamps), tool_set=encode_tool_set(self._tools))
+# Raises ExecutionError unless a command, which has ended, saw one version of each tool. Adds those to its record.
+CheckTools = Callable[[CommandRecord | None], Awaitable[CommandRecord | None]]
 
 
 class ToolObserver:
@@ -90,8 +75,8 @@ class ToolObserver:
     @asynccontextmanager
     async def guard_tools(
         self, request: ExecutionRequest, scripts: list[ExternalFile], read_file: ReadFile
-    ) -> AsyncIterator[ToolGuard]:
-        """The caller awaits check_tools before it accepts a result. A change also replaces an error of the block."""
+    ) -> AsyncIterator[CheckTools]:
+        """The caller awaits the check before it accepts a result. A change also replaces an error of the block."""
         spec, settings = request.spec, request.settings
         scanners = {path: self._get_scanner(path) for path in sorted(settings.mounts) if isinstance(spec, CommandSpec)}
         snapshots = {path: await scanner.read_snapshot(MAX_SNAPSHOT_AGE_S) for path, scanner in scanners.items()}
@@ -106,9 +91,11 @@ class ToolObserver:
         key = tuple(before.programs.items()), frozenset(before.identities.items())
         if (packages := self._packages.get(key)) is None:
             packages = self._packages[key] = asyncio.create_task(self._add_packages(before.programs))
+        is_checked = False
 
-        async def read_tools() -> tuple[ToolSet, list[bytes]]:
-            versions, stamps = {}, []
+        async def check_tools(record: CommandRecord | None) -> CommandRecord | None:
+            nonlocal is_checked
+            is_checked, versions, stamps = True, {}, []
             for path, scanner in scanners.items():
                 opened_paths = self._large_file_watcher.list_opened_files(scanner.large_file_watches, open_position)
                 if opened_paths is None:  # Do not hash every large file in vain.
@@ -125,20 +112,19 @@ class ToolObserver:
                 stamps.append(snapshot.stamp if snapshot.stamp == snapshots[path].stamp else b"changed")
             after = before if are_current(before.identities) else await self._resolver.resolve_script(*arguments)
             if changes := after.versions.items() ^ before.versions.items():
-                raise ExecutionError(
-                    ErrorKind.TERMINATED, f"the {describe_tool(min(changes)[0])} changed while the task ran"
-                )
-            return ToolSet(versions | after.versions, await asyncio.shield(packages)), stamps
+                tool = describe_tool(min(changes)[0])
+                raise ExecutionError(ErrorKind.TERMINATED, f"the {tool} changed while the task ran")
+            tool_set = encode_tool_set(ToolSet(versions | after.versions, await asyncio.shield(packages)))
+            return record and replace(record, mount_stamps=tuple(stamps), tool_set=tool_set)
 
-        guard = ToolGuard(read_tools)
         self._used_mounts.update(scanners.keys())
         try:
-            yield guard
+            yield check_tools
         except (ExecutionError, OSError) as error:
-            if not guard.is_checked:
-                await guard.check_tools()
-                if isinstance(error, ExecutionError):
-                    error.set_report(str(error), guard.complete_record(error.command))
+            if not is_checked and isinstance(error, ExecutionError):
+                error.set_report(str(error), await check_tools(error.command))
+            elif not is_checked:
+                await check_tools(None)
             raise
         finally:
             self._used_mounts.subtract(scanners.keys())

@@ -73,6 +73,16 @@ def test_hidden_library_is_refused(worker, tmp_path):
     check_refusal(worker, "cat <<< site", copy, environment=environment)
 
 
+def test_installation_that_is_mounted_through_a_link_loads_its_own_libraries(worker, tmp_path):
+    library = next(tool for tool in read_tools(worker, "cat /dev/null").versions if "libc.so" in tool).split()[1]
+    for source, name in (library, "lib"), (shutil.which("cat", path=DEFAULT_PATH), "bin"):
+        (directory := tmp_path / "tool-9" / name).mkdir(parents=True)
+        shutil.copy(source, directory)
+    (link := tmp_path / "current").symlink_to("tool-9")
+    environment = {"PATH": f"{link}/bin:{DEFAULT_PATH}", "LD_LIBRARY_PATH": "$ORIGIN/../lib"}
+    assert f"{link}/lib/libc" in worker.read_stdout("cat /proc/self/maps", mounts=[str(link)], environment=environment)
+
+
 def test_argument_with_the_name_of_a_hidden_program_is_no_program(worker, system_root, options, tmp_path):
     install_program(tmp_path / "opt/editor", "#!/bin/sh")
     (system_root / "bin/subcommand").symlink_to(tmp_path / "opt/editor")

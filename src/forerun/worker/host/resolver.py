@@ -163,7 +163,8 @@ def _inspect_word(context: _Context, word: str, is_command: bool) -> _Entry:
         return _Entry(_remove_mounted(context, identities), versions=versions)
     files = describe_program(path := paths[0], context.library_path)
     for kind, _, each in (tool.partition(" ") for tool in sorted(files.versions, reverse=True)):
-        if view:
+        # The loader names a mounted program's libraries by the real path of the mount, which may have another name.
+        if view and (each == path or not is_inside(each, *context.mount_roots)):
             view.check_path(each, f"the {kind}")
     script = _read_script(path, not is_path or (is_executable(path) and not is_inside(path, *context.mount_roots)))
     if env_command := {files.env_command} - {""}:
