@@ -6,6 +6,7 @@ import pytest
 
 from forerun.partition.reactor import PartitionReactor
 from forerun.scheduler.core import Scheduler
+from forerun.worker.slots.grants import MAX_BYPASS_COUNT
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import make_tasks, make_workers, start_cluster
 from tests.simulation.worker import WorkerOptions
@@ -171,3 +172,15 @@ def test_many_jobs_that_wait_for_large_workers_hide_no_other_demand():
 
     assert waiting.owners[0].scheduler == guest.owners[0].scheduler != night.owners[0].scheduler
     assert not guest.is_running
+
+
+def test_worker_that_a_wide_execution_leaves_serves_a_bounded_series_of_them():
+    cluster = start_cluster(make_workers(2, slots=8))
+    lines = make_tasks("wide", 40, sleep_ms=500, cpus=8) + make_chain([1] * 3, 500)
+    job = cluster.submit_job(lines)
+
+    def count_committed_wide():
+        return sum(bool(task.committed_attempt) for task in job.tasks if task.id.startswith("wide"))
+
+    cluster.run_until(lambda: job["chain-2"].attempts)
+    assert 8 <= count_committed_wide() <= 2 * MAX_BYPASS_COUNT + 2

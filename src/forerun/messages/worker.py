@@ -138,8 +138,9 @@ class Grant(Message):
     memory_mb_per_slot: float
     max_duration_s: float = inf  # Finite if the capacity is reserved from then on.
     drain_s: float = 0  # An estimate of the time until the long running executions have ended.
-    is_fillable: bool = True  # Otherwise it admits only short executions whose inputs the worker holds.
+    is_fillable: bool = True  # Otherwise it admits only instant executions, and short ones with local inputs.
     demand: DemandKey | None = None  # Whom it serves. None if no demand fits: every scheduler then gets it.
+    is_exclusive: bool = False  # No narrower execution may fill it, unless it is urgent or has a higher priority.
     dispatch_count: int = 0  # The connection's Dispatch and StartEarly messages that are already deducted.
 
     @classmethod

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
-from forerun.placement.loads import MAX_HORIZON_S, WorkerLoad
+from forerun.placement.loads import MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
 from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request, SpreadLimit
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.placement.waiting import GroupKey
+from forerun.placement.waiting import NEW, GroupKey
 
 MIN_BULK_COUNT = 12  # From this many attempts on, numpy estimates their durations sooner.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
@@ -22,6 +22,7 @@ MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers cos
 # they would need, and a backlog declines the idle ones as long. Otherwise every reference would go to every worker.
 SPREAD_DELAY_FACTOR = 3
 MAX_DECLINE_S = 60.0  # An attempt of this age takes a slow worker too, because the others may never be free.
+MAX_UNGRANTED_COUNT = 3072  # With this many primaries assigned, new attempts need a grant even if they are instant.
 
 Batch = dict[Attempt, float]  # Attempts with equal requirements, all short or all long, and their estimated durations.
 
@@ -54,6 +55,10 @@ class Batcher:
         if count < capacity and grant.idle_slots > 0:
             count = grant.idle_slots // cpus
         return max(min(capacity, max(count, int(MIN_FRAME_WORK_S / (group.duration_s or 1e-6)))), 1)
+
+    def needs_grant(self, group: Group) -> bool:
+        is_limited = group.key.stage == NEW and self._tables.executions.count_primaries() >= MAX_UNGRANTED_COUNT
+        return is_limited or group.duration_s >= MAX_INSTANT_S
 
     def take_batches(self, group: Group, candidates: Candidates, now: float) -> dict[WorkerLoad, Batch]:
         """Remove the leading attempts for which a worker is chosen. Short ones with inputs are placed one by one."""
@@ -152,6 +157,7 @@ class Batcher:
             group.duration_s,
             inf if output_bytes is None else output_bytes,
             max_delay_s,
+            self.needs_grant(group),
         )
 
     def _fill_grant(self, group: Group, load: WorkerLoad, request: Request) -> Batch:

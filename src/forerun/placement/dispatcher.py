@@ -145,8 +145,9 @@ class Dispatcher:
 
     def _launch_group(self, group: Group, ready_count: int, now: float) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
-        request = Request(group.demand.cpus, group.demand.memory_mb, max_duration_s=0.0, max_delay_s=inf)
+        cpus, memory_mb = group.demand.cpus, group.demand.memory_mb
         while ready_count and not (self._waiting.get_group(group.key) or self._has_restricted_backlog(group.key)):
+            request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(group))
             load = self._selector.choose_worker(group.demand, self._exclude_congested(group), request)
             if not load or (load.is_disk_full and (self._has_runnable_waiting() or not self._disks.is_quiescent())):
                 break

@@ -59,6 +59,10 @@ class ExecutionTable:
     def is_busy(self, worker: str) -> bool:
         return bool(self.by_worker.get(worker))
 
+    def count_primaries(self) -> int:
+        """Count the attempts that have an assigned execution other than an audit."""
+        return len(self._latest[False])
+
     def list_running(self, worker: str) -> list[Execution]:
         """Return the worker's executions that occupy a slot or are queued for one."""
         return [execution for execution in self.by_worker.get(worker, {}).values() if execution.cpus]

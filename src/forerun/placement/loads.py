@@ -15,6 +15,8 @@ MAX_TRANSFER_HORIZON_S = 10.0
 MAX_PREFETCH_COUNT = 1024
 MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
+# A full queue of *instant* executions ends before a busy scheduler has answered a grant, so they need none.
+MAX_INSTANT_S = 0.0002
 FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker causes no launches and is chosen last.
 
 
@@ -23,6 +25,7 @@ class WorkerLoad:
         self.worker = worker
         self.grant = Grant.from_capacity(worker.size.slots, worker.size.memory_mb)  # Less what was sent since.
         self.deductions: deque[tuple[int, int, float]] = deque()  # Those that grant.dispatch_count does not cover.
+        self.takes_instant = False  # It counts as spare even if its grant is not fillable.
         self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s, in order of start.
         self.disk_usage = 0.0
         self.execution_count = 0
@@ -64,13 +67,14 @@ class LoadTable:
     def record_grant(self, load: WorkerLoad, grant: Grant) -> None:
         for _ in range(min(grant.dispatch_count - load.grant.dispatch_count, len(load.deductions))):
             load.deductions.popleft()
-        load.grant = grant
+        load.grant, load.takes_instant = grant, 0 < self.mean_duration_s < MAX_INSTANT_S
         for deduction in load.deductions:
             grant.deduct_executions(*deduction)
         self._update_availability(load)
 
     def drop_grant(self, load: WorkerLoad) -> None:
         load.grant.mark_lapsed()
+        load.takes_instant = False
         self._update_availability(load)
 
     def deduct_executions(self, load: WorkerLoad, cpus: int, memory_mb: int, weight: float) -> None:
@@ -94,7 +98,7 @@ class LoadTable:
     def _update_availability(self, load: WorkerLoad) -> None:
         grant = load.grant
         if (
-            grant.is_fillable
+            (grant.is_fillable or load.takes_instant)
             and grant.slots > 0
             and (grant.slot_credit > 0 or (grant.slots > 1 and grant.memory_credit > 0))
         ):

@@ -82,6 +82,7 @@ class Request(NamedTuple):
     duration_s: float = 0.0
     output_bytes: float = inf
     max_delay_s: float = 0.0  # What a slow worker may add before another one would finish sooner.
+    needs_grant: bool = True
 
 
 def order_workers(loads: Collection[WorkerLoad], position: float) -> Pool:
@@ -183,6 +184,8 @@ class WorkerSelector:
             return False  # An urgent job would wait behind a running execution at each of its levels.
         if granted is None or demand.rank.negated_priority < granted.rank.negated_priority:
             return load.grant.is_fillable
+        if load.grant.is_exclusive and demand.cpus < granted.cpus and not demand.urgent:
+            return False
         is_vacant = granted.partition_key == demand.partition_key or not self._backlogged[granted.partition_key]
         return is_vacant and demand.rank <= granted.rank and demand.urgent >= granted.urgent
 
@@ -219,7 +222,8 @@ class WorkerSelector:
                 return False
             if may_overdraw:
                 return grant.slot_credit > -MAX_OVERDRAFT_HORIZONS * grant.slots
-            return grant.compute_credit(cpus, memory_mb) > 0 and self.can_fill(load, demand)
+            is_free = not (request.needs_grant or grant.demand)
+            return grant.compute_credit(cpus, memory_mb) > 0 and (is_free or self.can_fill(load, demand))
 
         available = chain(self._iterate_idle(demand, pool) if idle else (), self._loads.spare)
         usable = filter(is_usable, available)

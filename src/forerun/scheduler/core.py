@@ -319,10 +319,8 @@ class Scheduler:
         return self._ownership.predict_claims(self.partitions.assignments)
 
     def _claim_partitions(self) -> None:
-        for expected in [
-            *self._ownership.find_claimable(self.partitions.assignments),
-            *self.partitions.abandoned.values(),
-        ]:
+        claims = [*self._ownership.find_claimable(self.partitions.assignments), *self.partitions.abandoned.values()]
+        for expected in sorted(claims, key=lambda each: -each.job.priority):
             self._claim_partition(expected)
 
     def _claim_partition(self, expected: Claim) -> None:

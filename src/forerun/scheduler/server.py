@@ -52,6 +52,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 RETRY_INTERVAL_S = 0.2
+WATCH_PAUSE_PER_JOB_S = 50e-6  # Each reading of the assignments costs a store about a fifth of this for every job.
 
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
 
@@ -176,6 +177,7 @@ class SchedulerServer:
                 self._has_jobs.set()
             else:
                 self._has_jobs.clear()
+            await asyncio.sleep(WATCH_PAUSE_PER_JOB_S * len(assignments.jobs))
 
     async def _exchange_heartbeats(self) -> None:
         while True:

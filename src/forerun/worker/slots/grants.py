@@ -19,6 +19,7 @@ from forerun.worker.slots.queue import ExecutionQueue
 GRANT_TIMEOUT_S = 0.5  # The demands of a scheduler that leaves a grant unanswered for this long are skipped.
 CHECK_INTERVAL_S = MIN_HORIZON_S  # The schedulers without a demand learn of a change within this time.
 MIN_HOLD_S = 0.1  # Covers the round trip from an execution's end to its consumer's Dispatch.
+MAX_BYPASS_COUNT = 8  # Consecutive grants that may go to a wider demand of the same job than the first that fits.
 
 _LAST_LEVEL = 1 << 62, True
 
@@ -87,6 +88,7 @@ class GrantTable:
         self._queue = queue
         self._get_time = get_time
         self._has_changed = False
+        self._bypass_count = 0
         self._is_settled = False  # Only the grantee has a fillable grant, so a check has nothing to correct.
         # Start-time fair queueing among jobs, in slot-seconds. A job without an entry is at the virtual time.
         self._service_s: dict[int, float] = {}
@@ -120,6 +122,7 @@ class GrantTable:
         account.grant.deduct_executions(count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
         account.grant.dispatch_count += 1
         account.served_at = self._get_time()
+        self._bypass_count = self._bypass_count + 1 if account.grant.is_exclusive else 0
         is_exhausted = self._slots == 1 and account.grant.demand is not None and account.grant.slot_credit <= 0
         account.answer_due_at, self._has_changed = inf, self._has_changed or not is_exhausted
         self._virtual_time_s = self._get_service_s(job_key)
@@ -309,10 +312,12 @@ class GrantTable:
             for index, (key, lead, *_) in enumerate(account.demands)
         )
         by_level: dict[tuple[int, bool], Grant] = {}
-        grantee, grant, reservation = None, space, None
+        grantee, chosen, reservation = None, space, None
         waiting_priority = -inf  # The highest of an urgent or reserving demand that does not fit.
         for *_, name, index in ranked:
             key, _, max_duration_s, reserves = self.accounts[name].demands[index]
+            if chosen.demand and not self._may_bypass(key, chosen.demand, space):
+                continue
             priority, level = -key.rank.negated_priority, (key.rank.negated_priority, not key.urgent)
             if level not in by_level:
                 running = self.measure_space(now, URGENT_HORIZON_S) if key.urgent else space
@@ -322,8 +327,9 @@ class GrantTable:
             # A lower priority may neither queue, nor backfill on an estimate.
             is_barred = priority < waiting_priority and (grant.idle_slots < key.cpus or grant.max_duration_s < inf)
             if grant.can_admit(key.cpus, key.memory_mb) and max_duration_s <= grant.max_duration_s and not is_barred:
-                grantee, grant = name, replace(grant, demand=key)
-                break
+                grantee, chosen = name, replace(grant, demand=key, is_exclusive=grantee is not None)
+            if grantee is not None:
+                continue
             is_reserving = reserves and not (reservation or grant.has_space(key.cpus, key.memory_mb))
             if is_reserving:
                 reservation = self._plan_reservation(key, level, now)
@@ -336,7 +342,16 @@ class GrantTable:
         common = _restrict_grant(common, reservation, 1, 0)
         is_barred = common.max_duration_s < inf or (waiting_priority > -inf and common.idle_slots < 1)
         common.is_fillable = grantee is None and common.can_admit(1, 0) and not is_barred
-        return grantee, grant, common
+        return grantee, chosen, common
+
+    def _may_bypass(self, later: DemandKey, first: DemandKey, space: Grant) -> bool:
+        """Slots that are idle together go to a wide execution, because gathering them again would idle them longer."""
+        return (
+            first.cpus < later.cpus <= space.idle_slots
+            and later.partition_key.job_key == first.partition_key.job_key
+            and not first.urgent
+            and self._bypass_count < MAX_BYPASS_COUNT
+        )
 
     def _plan_reservation(self, key: DemandKey, level: tuple[int, bool], now: float) -> Reservation:
         holders = [*self._running, *islice(self._queue.executions, self._queue.count_ahead(level))]
