@@ -81,6 +81,9 @@ class PartialBlob:
         self.bits = 0
         self._changed = asyncio.Event()  # Replaced after each change.
 
+    def set_size(self, size: int) -> None:
+        self.size = size
+
     def set_bits(self, bits: int) -> None:
         self.bits = bits
         self.notify_waiters()
@@ -137,6 +140,13 @@ class PieceServer:
         server.register(GetPieces, self._get_pieces, [Role.WORKER])
         server.register_bulk(ReadPiece, self._read_piece, [Role.WORKER])
         server.register(HashPieces, self._hash_pieces, [Role.WORKER])
+
+    def add_partial_blob(self, digest: bytes, blob: PartialBlob) -> None:
+        self.partial_blobs[digest] = blob
+
+    def remove_partial_blob(self, digest: bytes) -> None:
+        if blob := self.partial_blobs.pop(digest, None):
+            blob.notify_waiters()
 
     def _get_swarm(self, digest: bytes) -> _Swarm:
         if (swarm := self._swarms.get(digest)) is None:

@@ -111,7 +111,7 @@ class Executor:
         plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, files)
         plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
         if not method.has_overlay:
-            plan.copied_bytes = sum(file.size for file in plan.files.values())
+            plan.require_copies()
         scripts = list(chain(select_scripts(spec.files), *(each.scripts for each in layouts)))
         return await self._execute_task(request, plan, scripts, self._command_runner.run_task(request, layouts, method))
 
@@ -187,8 +187,7 @@ class Executor:
         """Release every output and external file of the job."""
         self.holds.release_job(job_key)
         self._manifests.clear()
-        for key in [key for key in self._fetcher.transferred_bytes if key.job_key == job_key]:
-            self.take_transferred_bytes(key)
+        self._fetcher.forget_job(job_key)
 
     def release_job_for_space(self, job_keys: list[int]) -> None:
         """Release the oldest of the jobs if the budget is nearly used, or something has recently not fit."""
@@ -203,7 +202,7 @@ class Executor:
 
     def take_transferred_bytes(self, key: PartitionKey) -> int:
         """Return the size of the blobs that were fetched for the partition since the last call."""
-        return self._fetcher.transferred_bytes.pop(key, 0)
+        return self._fetcher.take_transferred_bytes(key)
 
     async def read_tool_versions(self, tools: list[str], repeat_count: int = 0) -> dict[str, bytes]:
         """A tool that is missing, unreadable or hanging is ABSENT. repeat_count is as in GetToolVersions."""

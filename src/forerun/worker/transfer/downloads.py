@@ -71,7 +71,7 @@ class DownloadTable:
         download = SwarmDownload(digest, blob, self._server, self._own_address, self._peer_client, self.meter)
         try:
             async with self._cache.hold_blobs([digest]), self._limit:
-                self._server.partial_blobs[digest] = blob
+                self._server.add_partial_blob(digest, blob)
                 if not await download.download_blob(sources):
                     return download.list_corrupt_senders()
                 if not directory.contains_blobs([digest]):
@@ -79,8 +79,7 @@ class DownloadTable:
                     await directory.install_file(digest, blob.path)
                 return []
         finally:
-            self._server.partial_blobs.pop(digest, None)
-            blob.notify_waiters()
+            self._server.remove_partial_blob(digest)
             count_bytes(download.received_bytes)
             try:
                 await run_blocking(lambda: blob.path.unlink(missing_ok=True))

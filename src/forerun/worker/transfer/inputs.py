@@ -54,6 +54,9 @@ class InputPlan:
     in_place_files: dict[bytes, ExternalFile] = field(default_factory=dict)  # By digest; the stores lack these.
     copied_bytes: int = 0  # Of the private copies that staging will make.
 
+    def require_copies(self) -> None:
+        self.copied_bytes = sum(file.size for file in self.files.values())
+
     def allow_packs(self, max_bytes: float, max_total_bytes: float = math.inf) -> None:
         """External files stay unpacked, because the trees that are built from them expire with their files."""
         sizes = {digest: file.size for digest, file in self.files.items() if file.size <= max_bytes}
@@ -90,7 +93,7 @@ class InputFetcher:
     ) -> None:
         """No in-place file may lie in private_paths."""
         self._private_paths = [path.resolve() for path in private_paths]
-        self.transferred_bytes: Counter[PartitionKey] = Counter()
+        self._transferred_bytes: Counter[PartitionKey] = Counter()
         self._cache = cache
         self._admission = SpaceAdmission(cache)
         self._is_worker = config.role is Role.WORKER  # `forerun debug` fetches as a client, and serves no peers.
@@ -147,10 +150,17 @@ class InputFetcher:
         async def copy_blobs(digests: list[bytes]) -> None:
             await self._worker_client.copy_blobs(digests, [peer] if peer else [], self._cache.blobs)
             for digest in digests:
-                self.transferred_bytes[keys[digest]] += self._cache.blobs.get_size(digest)
+                self._transferred_bytes[keys[digest]] += self._cache.blobs.get_size(digest)
 
         async with self._cache.hold_blobs(keys):
             await self._cache.fetch_blobs(keys, copy_blobs)
+
+    def take_transferred_bytes(self, key: PartitionKey) -> int:
+        return self._transferred_bytes.pop(key, 0)
+
+    def forget_job(self, job_key: int) -> None:
+        for key in [key for key in self._transferred_bytes if key.job_key == job_key]:
+            del self._transferred_bytes[key]
 
     async def close(self) -> None:
         await self._downloads.close()
@@ -231,7 +241,7 @@ class InputFetcher:
         target = self._cache.directory if plan.packable_digests.isdisjoint(digests) else self._cache.blobs
 
         def count_bytes(byte_count: int) -> None:
-            self.transferred_bytes[plan.partition_key] += byte_count
+            self._transferred_bytes[plan.partition_key] += byte_count
 
         async with self._cache.reserve_space(sum(plan.files[digest].size for digest in digests)):
             large_digests = [digest for digest in digests if plan.files[digest].size >= MIN_SWARM_BYTES]

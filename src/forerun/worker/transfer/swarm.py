@@ -212,7 +212,7 @@ class SwarmDownload:
         request = GetPieces(self._digest, self._own_address, holder.bits.bit_count())
         status: PieceStatus = await holder.client.call_server(holder.address, request, PieceStatus)
         if status.size and not self._blob.size:
-            self._blob.size = status.size
+            self._blob.set_size(status.size)
             check_free_space(self._blob.path.parent, status.size)
         if status.size not in (0, self._blob.size):
             raise BlobUnavailableError(f"expected size {self._blob.size}, got {status.size}")
