@@ -23,6 +23,14 @@ throttle.
 | --- | --- | --- |
 | A launched task has been running since its launch | Prefetched tasks counted as done. The job's share of the slots came out as 4.2, and the estimate was 27% of the night too short. | Only the elapsed time that workers report counts. |
 
+Real runs found three more. The simulator's outage had cut workers off, and had not paused them.
+
+| Guess | Result | Fix |
+| --- | --- | --- |
+| A reported duration is the task's | Workers paused for 20 s reported the pause in every running execution. `mixed` was then 31% of the night too long, and the seed made the next `nightly` 27% too long. | Limiting each sample to 3 times its group's estimate left 19 to 23%, because the steps' means stayed wrong. Limiting the means too would misjudge a step with a few giant tasks, and was not built. The worker's absence is now subtracted from what exceeds the estimate. |
+| The 90th percentile of the verdict latency bounds the last verdict | The verdicts that spanned the pause were more than a tenth of all: 22.6 s instead of 5.7 s. | The 75th percentile |
+| A task that has outrun its estimate ends now | "1 s" stayed on the page during a task of 60 s. | It is presumed to need its excess again, and the estimate is uncertain once that dominates. |
+
 ## Results
 
 The worst error of each run from 20% of the night on, as a share of the night (`time_left_error` of `run.py`). Seeds 1-5, sleeping tasks,
@@ -38,4 +46,20 @@ each run on one 8-core VM. A negative error means that the estimate was too shor
 | `mesh`, first night | | -17 to -25% |
 
 No estimate foresees the failed audit of `storm`'s reference. `mesh` is limited by the throttle, which the share of the slots captures only
-in part. Twice the samples, half the workers and an outage are covered by `tests/simulation/test_time_left.py`, within 15%.
+in part.
+
+`benchmarks/time_left.py` runs successive nights on one cluster. These are the extremes of the certain estimates, with sleeping tasks on a shared
+32-core machine at load averages of 30 to 180. The outage pauses the stores and every worker for 20 s.
+
+| Night | `mixed`, seeds 2-4 | `nightly --samples 1600`, 24 slots | `mesh` |
+| --- | --- | --- | --- |
+| First | -11 to +5% (3 runs) | -2 to +3% | -16 to +1% |
+| With an outage | -10 to +7% (3) | -5 to 0% | -5 to +9% |
+| Half the workers | -11 to +3% (2) | -1 to +3% | |
+| Twice the samples, on half the workers | -13 to +2% (2) | -15 to +17% | |
+| Unchanged | -14 to +2% (1) | | -1 to +40% |
+| Back to the usual samples, on half the workers | -20 to +3% (2) | | |
+
+With all workers and before the last fixes, twice the samples gave -9 to +7% on `mixed` (3 runs), and an unchanged `mesh` -13 to +4%.
+The three results beyond 15% coincide with the load average reaching 170 during that night or the one before, but were not repeated on a quiet
+machine. In the last row the remaining work was also 12% too low from the start, for a reason that was not found.
