@@ -91,7 +91,7 @@ progress is an error. That replaced both monitors. A timeout at the scheduler wa
 
 ## Cost per command
 
-A worker keeps the names in each `PATH` directory, and the result for each word. (The figures below are from a cache by set of words.) Before and after a
+A worker keeps the names in each `PATH` directory, and the result for each set of names that a script contains. Before and after a
 command it compares the stat data of those directories, programs and libraries. It does so on the event loop, because each call in
 a thread would wait for the GIL. Mounted files are left to the mount's check, since they may hang.
 
@@ -109,6 +109,9 @@ On the 2,033 scripts of `lab --samples 40`, at a load average of 50 to 75:
 | --- | --- | --- |
 | a5099bc, without pinned programs | 66.3, 63.6, 61.8 | 752, 656, 653 |
 | 2ad15dd, with them | 63.1, 61.1, 63.2 | 654, 658, 708 |
+
+Those figures precede absence and the rules for the ledger. With them, both checks of a pipeline of six programs take 383 to 500 µs of CPU instead of
+285 to 333, and of `true` 122 to 151 instead of 80 to 103 (three alternating runs of 2,000 commands, load average 53). A cache by word alone took 524 to 835 µs.
 
 Libraries come from `ld.so --list`. `ldd` is a shell script, which the job's `LD_LIBRARY_PATH` would affect outside the sandbox. A
 program's own version uses the default library path, or else two tasks with different environments would contradict each other.

@@ -98,6 +98,7 @@ def test_scripts_with_the_same_programs_share_one_resolution(worker, options, mo
     monkeypatch.setattr("forerun.worker.command.files.TIMESTAMP_RESOLUTION_S", 0)
     tools = read_tools(worker, "tool sample1", **options)
     monkeypatch.setattr(resolver, "describe_program", None)
+    monkeypatch.setattr(resolver.ProgramResolver, "_follow_words", None)
     assert read_tools(worker, "tool sample2", **options) == tools
 
 

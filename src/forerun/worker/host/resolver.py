@@ -34,13 +34,14 @@ from forerun.worker.mounts.layout import build_view, is_inside, normalize_mount
 ReadFile = Callable[[ExternalFile], Awaitable[bytes]]
 
 _MAX_CACHED_WORD_COUNT = 400_000
+_MAX_KEY_SIZE = 1000  # Bounds the memory of the cached resolutions.
 _ENTRY_WORD_COUNT = 40  # An entry without words takes as much memory as these.
 
 
 class _Context(NamedTuple):
     """What decides the program of a word, besides the host's own files."""
 
-    directories: tuple[str, ...]  # Of PATH.
+    directories: tuple[str, ...] | None  # Of PATH. None for an image.
     library_path: str
     is_confined: bool
     mounts: tuple[str, ...]
@@ -70,9 +71,11 @@ class ProgramResolver:
         self._entries = LruCache[Hashable, _Entry](
             _MAX_CACHED_WORD_COUNT, lambda entry: len(entry.script.words) + _ENTRY_WORD_COUNT
         )
+        self._resolutions = LruCache[Hashable, Resolution](256)
 
     def clear_cache(self) -> None:
         self._entries.clear()
+        self._resolutions.clear()
 
     async def resolve_script(
         self, text: str, settings: JobSettings, mounts: dict[str, bytes], files: list[ExternalFile], read_file: ReadFile
@@ -80,62 +83,87 @@ class ProgramResolver:
         """A word names one of files by its base name. mounts has the fingerprints by real path. Raises OSError."""
         if not text:
             return Resolution({}, {}, {})
-        command = parse_command(text, settings.environment)
         roots = tuple(filter(None, [*map(normalize_mount, settings.mounts), *mounts]))
         library_path = settings.environment.get("LD_LIBRARY_PATH", "").partition("\0")[0]
-        directories, fingerprints = list_path_directories(settings.environment), tuple(mounts.values())
-        context = _Context(directories, library_path, settings.confined, tuple(settings.mounts), roots, fingerprints)
+        directories = None if settings.image else list_path_directories(settings.environment)
+        context = _Context(
+            directories, library_path, settings.confined, tuple(settings.mounts), roots, tuple(mounts.values())
+        )
+        command, identities = parse_command(text, settings.environment), Identities()
+        names = (await self._get_entry(identities, _list_directories, context, directories or ())).script.words
+        # The tasks of a step differ only in words that name nothing.
+        file_keys = frozenset((file.name.rpartition("/")[2], file.digest) for file in files)
+        words = command.words & names | {word for word in command.words if word[0] == "/"}
+        if file_names := {name for name, _ in file_keys}:
+            words |= {word for word in command.words if word.rpartition("/")[2] in file_names}
+        key = context, names, file_keys, replace(command, words=words, subcommands=command.subcommands & words)
+        resolution = self._resolutions.get(key)
+        if resolution is None or not _are_still_current(resolution.identities, identities):
+            resolution, is_shared = await self._follow_words(command, context, names, identities, files, read_file)
+            if is_shared and len(words) + len(file_keys) < _MAX_KEY_SIZE:
+                self._resolutions[key] = resolution
+        return resolution
+
+    async def _follow_words(
+        self,
+        command: Script,
+        context: _Context,
+        names: frozenset[str],
+        identities: Identities,
+        files: list[ExternalFile],
+        read_file: ReadFile,
+    ) -> tuple[Resolution, bool]:
+        """names are those on PATH. Also return whether only the words among them, and paths, have had an effect."""
         files_by_name = defaultdict(list)
         for file in files:
             files_by_name[file.name.rpartition("/")[2]].append(file)
-        versions, programs, identities = dict[str, bytes](), dict[str, Program](), Identities()
-
-        async def get_entry(read_entry: Callable[..., _Entry], *arguments: Hashable) -> _Entry:
-            entry = self._entries.get(key := (read_entry, context, *arguments))
-            is_comparable = entry and None not in entry.identities.values()
-            if not (entry and is_comparable and are_current(dict(entry.identities.items() - identities.items()))):
-                entry = self._entries[key] = await self._calls.run_call(read_entry, context, *arguments)
-            for path, identity in entry.identities.items() - identities.items():
-                identities[path] = None if path in identities else identity
-            return entry
-
-        names = (await get_entry(_list_directories, () if settings.image else directories)).script.words
-        pending, seen, scripts = [(command, True)], set[Hashable](), {command}
+        versions, programs, uses_host = dict[str, bytes](), dict[str, Program](), context.directories is not None
+        pending, scripts, directories = [(command, True)], {command}, set[str]()
         for script, is_listed in pending:
             is_listed &= not script.changes_path  # Its children inherit the change.
-            paths = {word for word in script.words if word[0] == "/"}
-            for directory in () if settings.image else {each for other in scripts for each in other.path_directories}:
-                entries = (await get_entry(_list_directories, (directory,))).script.words
+            directories |= script.path_directories if uses_host else set()
+            paths, children = {word for word in script.words if word[0] == "/"}, []
+            for directory in directories:
+                entries = (await self._get_entry(identities, _list_directories, context, (directory,))).script.words
                 words = {word for other in scripts for word in other.words & entries | other.commands}
                 paths.update(f"{directory}/{word}" for word in words if "/" not in word)
-            children = []
-            for word in () if settings.image else sorted(script.words & names | script.commands | paths):
+            for word in sorted(script.words & names | script.commands | paths) if uses_host else ():
                 is_added = word[0] == "/" and word not in script.words
-                if is_added or "/" not in word or list_candidates(word, ()) or is_inside(word, *roots):
-                    entry = await get_entry(_inspect_word, word, is_added or word in script.commands)
+                if is_added or "/" not in word or list_candidates(word, ()) or is_inside(word, *context.mount_roots):
+                    is_command = is_added or word in script.commands
+                    entry = await self._get_entry(identities, _inspect_word, context, word, is_command)
                     versions.update(entry.versions)
-                    if (
-                        entry.program
-                        and not is_added
-                        and (is_listed or word[0] == "/")
-                        and word not in script.subcommands
-                    ):
+                    is_certain = not is_added and (is_listed or word[0] == "/") and word not in script.subcommands
+                    if entry.program and is_certain:
                         programs[word] = entry.program
                     children.append(entry.script)
-            for word in script.words if files else ():
-                for file in files_by_name.get(word.rpartition("/")[2], ()):
-                    if (cached := self._entries.get(key := (file.digest, file.name))) is None:
-                        text = (await read_file(file)).decode(errors="replace")
-                        cached = self._entries[key] = _Entry({}, parse_script(text, file.name))
-                    children.append(cached.script)
-            new_scripts = {(child, is_listed) for child in children if child.words} - seen
-            pending += new_scripts
-            seen |= new_scripts
-            scripts.update(child for child, _ in new_scripts)
+            for file in (each for word in script.words for each in files_by_name.get(word.rpartition("/")[2], ())):
+                if (cached := self._entries.get(key := (file.digest, file.name))) is None:
+                    text = (await read_file(file)).decode(errors="replace")
+                    cached = self._entries[key] = _Entry({}, parse_script(text, file.name))
+                children.append(cached.script)
+            children = [child for child in children if child.words]  # Nothing is known of a file that was not read.
+            pending += {(child, is_listed) for child in children}.difference(pending)
+            scripts.update(children)
         harmless_names = {each.name for each in scripts} - {each.name for each in scripts if each.changes_path}
         if not all(each.sourced_names <= harmless_names for each in scripts):
             programs = {word: each for word, each in programs.items() if word[0] == "/"}
-        return Resolution(versions, programs, identities, any(each.names_rsync for each in scripts))
+        return Resolution(versions, programs, identities, any(each.names_rsync for each in scripts)), not directories
+
+    async def _get_entry(
+        self, identities: Identities, read_entry: Callable[..., _Entry], *arguments: Hashable
+    ) -> _Entry:
+        """identities are those that this resolution has checked, and get the entry's."""
+        entry = self._entries.get(key := (read_entry, *arguments))
+        if entry is None or not _are_still_current(entry.identities, identities):
+            entry = self._entries[key] = await self._calls.run_call(read_entry, *arguments)
+        for path, identity in entry.identities.items() - identities.items():
+            identities[path] = None if path in identities else identity
+        return entry
+
+
+def _are_still_current(identities: Identities, checked: Identities) -> bool:
+    return None not in identities.values() and are_current(dict(identities.items() - checked.items()))
 
 
 def _list_directories(context: _Context, directories: tuple[str, ...]) -> _Entry:
@@ -151,8 +179,10 @@ def _inspect_word(context: _Context, word: str, is_command: bool) -> _Entry:
     is_path = word[0] == "/"
     if is_path and not is_command and is_inside(word, *context.mount_roots):  # Its fingerprint is enough for data.
         return _Entry({}, _read_script(word, is_wrapper=False))
-    candidates = [word] if is_path else list_candidates(word, context.directories)
-    identities = read_identities(candidates)
+    candidates = [word] if is_path else list_candidates(word, context.directories or ())
+    identities = read_identities(map(os.path.dirname, candidates)) | read_identities(
+        filter(os.path.lexists, candidates)
+    )
     paths = list(filter(os.path.isfile if is_path else is_executable, candidates))
     view = build_view(context.mounts, None) if context.is_confined else None
     if view and not (is_command or is_path or any(view.find_host_path(view.resolve_path(each)) for each in paths)):
