@@ -184,3 +184,12 @@ def test_worker_that_a_wide_execution_leaves_serves_a_bounded_series_of_them():
 
     cluster.run_until(lambda: job["chain-2"].attempts)
     assert 8 <= count_committed_wide() <= 2 * MAX_BYPASS_COUNT + 2
+
+
+def test_reservation_leaves_a_worker_whose_task_outlasts_its_step():
+    cluster = start_cluster(make_workers(6, slots=4))
+    durations_ms = [100_000 if n in (3, 9) else 500 + n % 7 * 100 for n in range(1000)]
+    cluster.submit_job([make_synthetic(f"bulk-{n}", sleep_ms=each) for n, each in enumerate(durations_ms)])
+    cluster.run_for(0.3)
+
+    assert time_job(cluster, [make_synthetic("wide", cpus=4)], priority=1) < 10

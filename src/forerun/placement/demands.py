@@ -19,6 +19,9 @@ from forerun.placement.waiting import CONTINUING
 
 MAX_DEMAND_COUNT = 32  # On one worker. The rest wait until one of these has been served.
 LEAD_STEPS_PER_DOUBLING = 8
+# A reservation that moves loses the slots that it has gathered. Once the first answers have arrived, it moves only to a
+# worker that will be free about four times sooner.
+MOVE_MARGIN_DOUBLINGS = 2
 
 _get_partition_key = attrgetter("key.partition_key")
 _get_size_key = attrgetter("partition_key", "cpus", "memory_mb")
@@ -144,9 +147,10 @@ class DemandTable:
                 asked_loads.add(load)
                 self._asked.setdefault(load, {})[key], self._outdated[load] = pool.loads[load], None
         if (key.cpus > 1 or key.memory_mb) and pool.slot_count > len(pool.loads):
-            # A reservation moves only while the first answers arrive, because moving it loses what it has gathered.
-            if key.cpus > 1 and key.rank.stage != CONTINUING and now < backlog.since + MIN_HORIZON_S:
-                loads.sort(key=lambda load: int(log2(1 + load.grant.drain_s)))
+            if key.cpus > 1:
+                is_new = key.rank.stage != CONTINUING and now < backlog.since + MIN_HORIZON_S
+                margins = dict.fromkeys(() if is_new else preferred, MOVE_MARGIN_DOUBLINGS)
+                loads.sort(key=lambda load: int(log2(1 + load.grant.drain_s)) - margins.get(load, 0))
             reserving = dict.fromkeys([load for load in loads[: backlog.count] if load.worker.size.slots > 1])
             self._reservations |= {(load, key): None for load in reserving}
             self._preferred[size_key] = list(reserving | preferred)[: len(reserving) + 2]
