@@ -50,7 +50,9 @@ async def serve_blobs(root, credentials, pipe):
     server = RpcServer()
     directory = BlobDirectory(root)
     register_blob_handlers(server, directory, [Role.WORKER])
-    register_upload_handlers(server, directory.temporary_directory, lambda group: nullcontext(directory), [Role.WORKER])
+    register_upload_handlers(
+        server, directory.temporary_directory, lambda bucket: nullcontext(directory), [Role.WORKER]
+    )
     pipe.send(Listener("127.0.0.1:0", credentials, server.get_acceptors()).port)
     await asyncio.to_thread(pipe.recv)
     print(f"server peak RSS {get_peak_rss_mb()} MB")

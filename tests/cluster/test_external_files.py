@@ -45,13 +45,13 @@ def check_result(client, job_id, contents):
 def test_client_sends_a_file_once_and_none_that_the_stores_hold(client, job_file, contents, monkeypatch, transport):
     transfers, upload_blobs, upload_file = [], BlobClient.upload_blobs, UploadChains.upload_file
 
-    async def record_upload(self, address, group, blobs):
+    async def record_upload(self, address, bucket, blobs):
         transfers.extend(("rpc", content.name) for content in blobs.values() if not isinstance(content, bytes))
-        await upload_blobs(self, address, group, blobs)
+        await upload_blobs(self, address, bucket, blobs)
 
-    async def record_stream(self, links, group, digest, path):
+    async def record_stream(self, links, bucket, digest, path):
         transfers.append(("streams", path.name))
-        await upload_file(self, links, group, digest, path)
+        await upload_file(self, links, bucket, digest, path)
 
     monkeypatch.setattr(BlobClient, "upload_blobs", record_upload)
     monkeypatch.setattr(UploadChains, "upload_file", record_stream)
@@ -72,8 +72,8 @@ def test_files_outlast_a_store_that_dies_during_the_upload_and_go_with_their_job
     names = {node.address: node.name for node in cluster.list_nodes("store")}
     addresses, upload_blobs = [], BlobClient.upload_blobs
 
-    async def kill_store_after_upload(self, address, group, blobs):
-        await upload_blobs(self, address, group, blobs)
+    async def kill_store_after_upload(self, address, bucket, blobs):
+        await upload_blobs(self, address, bucket, blobs)
         if not addresses:
             cluster.kill_node(names[address])
         addresses.append(address)

@@ -166,8 +166,8 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.AppendBatch(job, 0, ownership, 0, entry, PartitionSummary(), blobs), {Role.SCHEDULER}),
             (protocol.ClaimPartition(job, 0, ownership), {Role.SCHEDULER}),
             (protocol.ExchangeHeartbeat("a", Heartbeat(1, 1, 1)), {Role.SCHEDULER}),
-            (blob_protocol.PublishBlobs(group := "0" * 32, {}), {Role.SCHEDULER}),
-            (blob_protocol.PrepareUpload(group, []), {Role.CLIENT, Role.SCHEDULER}),
+            (blob_protocol.PublishBlobs(bucket := "0" * 32, {}), {Role.SCHEDULER}),
+            (blob_protocol.PrepareUpload(bucket, []), {Role.CLIENT, Role.SCHEDULER}),
             (protocol.SubmitJob(job, blobs, 0), {Role.CLIENT}),
             (protocol.CancelJob(job), {Role.CLIENT}),
             (protocol.DeleteJob(job), {Role.CLIENT}),
@@ -178,9 +178,9 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
             (protocol.PinTools(job, []), {Role.SCHEDULER}),
             (protocol.PutWorkerRecord("a", None, 0), {Role.SCHEDULER}),
             (protocol.RestoreJob(await cluster.client.get_job_image("job"), [], blobs, 0), {Role.CLIENT}),
-            (blob_protocol.StoreBlobs(group, blobs), {Role.STORE}),
+            (blob_protocol.StoreBlobs(bucket, blobs), {Role.STORE}),
             (protocol.ReadLogs(job, {}), {Role.CLIENT, Role.SCHEDULER}),
-            (WriteBlobs(group, {sha256(b"").digest(): b""}), {Role.CLIENT, Role.SCHEDULER}),
+            (WriteBlobs(bucket, {sha256(b"").digest(): b""}), {Role.CLIENT, Role.SCHEDULER}),
         ]
         for request, roles in allowed_roles:
             for role in set(Role) - roles:

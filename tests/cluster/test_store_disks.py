@@ -121,13 +121,13 @@ async def test_copy_that_was_misread_once_is_served_while_a_store_is_paused(tmp_
 @run_async
 async def test_store_that_cannot_write_blobs_is_not_ready_until_it_can(tmp_path):
     async with run_stores(tmp_path) as cluster:
-        groups_path = cluster.get_data_dir("store-0") / "blobs/groups"
-        groups_path.rmdir()
-        groups_path.touch()  # Unlike a change of mode, this also stops root.
+        buckets_path = cluster.get_data_dir("store-0") / "blobs/groups"
+        buckets_path.rmdir()
+        buckets_path.touch()  # Unlike a change of mode, this also stops root.
         job = await cluster.submit_job("job")
         status = await cluster.wait_for_status("store-0", lambda status: status.state == "faulty")
         assert "cannot write blobs" in status.detail
-        groups_path.unlink()
+        buckets_path.unlink()
         await cluster.wait_until_ready()
         await wait_until(lambda: job.manifest_digest in cluster.list_blobs("store-0"))
 

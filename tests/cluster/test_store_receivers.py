@@ -20,7 +20,7 @@ from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores
 from tests.harness.support import find_paths
 
-GROUP = "0" * 32
+BUCKET = "0" * 32
 
 
 def write_file(directory, size):
@@ -49,9 +49,9 @@ async def test_chain_stores_checked_files_on_each_of_its_stores(tmp_path):
         config = cluster.get_config(Role.CLIENT)
         with closing(StorePool(config)) as pool, closing(UploadChains(config.credentials)) as chains:
             links = list(pool.links.values())
-            await asyncio.gather(*(chains.upload_file(links, GROUP, *file) for file in files.items()))
+            await asyncio.gather(*(chains.upload_file(links, BUCKET, *file) for file in files.items()))
             with pytest.raises(ClusterUnavailableError, match="lacks blob 0000"):
-                await chains.upload_file(links, GROUP, bytes(32), write_file(tmp_path, BLOCK_BYTES)[1])
+                await chains.upload_file(links, BUCKET, bytes(32), write_file(tmp_path, BLOCK_BYTES)[1])
             await wait_for_cleanup(cluster)
         assert all(cluster.list_blobs(name) == set(files) for name in cluster.stores)
         assert await cluster.client.blobs.read_blobs(files) == {key: path.read_bytes() for key, path in files.items()}
@@ -70,7 +70,7 @@ async def test_stream_needs_a_token_and_the_certificate_of_a_client(tmp_path):
         with pytest.raises(OSError):
             send_file(Role.CLIENT)
         await cluster.call_store(Role.CLIENT, OpenReceiver(token, None), None)
-        installation = cluster.call_store(Role.CLIENT, InstallReceivedBlob(token, GROUP, digest), None)
+        installation = cluster.call_store(Role.CLIENT, InstallReceivedBlob(token, BUCKET, digest), None)
         with pytest.raises(ClusterUnavailableError, match=r"role worker may not upload|has ended"):
             await asyncio.gather(installation, asyncio.to_thread(send_file, Role.WORKER))
         await wait_for_cleanup(cluster)

@@ -119,9 +119,9 @@ async def test_backup_waits_for_no_other_file_system(tmp_path, monkeypatch):
 async def test_restore_sends_each_blob_once(tmp_path, monkeypatch):
     sent_digests, upload_blobs = [], BlobClient.upload_blobs
 
-    async def record_upload(client, address, group, blobs):
+    async def record_upload(client, address, bucket, blobs):
         sent_digests.extend(blobs)
-        await upload_blobs(client, address, group, blobs)
+        await upload_blobs(client, address, bucket, blobs)
 
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))

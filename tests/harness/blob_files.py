@@ -12,13 +12,13 @@ from tests.harness.disk_damage import flip_bits
 def iterate_copies(data_dir):
     """Yield the digest, path and offset of each intact copy of a blob."""
     layout = Layout(data_dir / "blobs")
-    for group in layout.list_groups():
-        packs, digests = layout.list_files(group)
+    for bucket in layout.list_buckets():
+        packs, digests = layout.list_files(bucket)
         for pack in packs:
-            path = layout.get_path(group, pack)
+            path = layout.get_path(bucket, pack)
             yield from ((digest, path, offset) for digest, offset, _ in parse_records(read_regular_file(path)))
         for digest in digests:
-            if sha256(read_regular_file(path := layout.get_path(group, NO_PACK, digest))).digest() == digest:
+            if sha256(read_regular_file(path := layout.get_path(bucket, NO_PACK, digest))).digest() == digest:
                 yield digest, path, 0
 
 

@@ -138,8 +138,8 @@ class BlobClient:
             paths, sources, lambda blobs: self._access_small_files(lambda: write_files(blobs)), save_large_blob
         )
 
-    async def upload_blobs(self, address: str, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
-        """Write blobs, given as content or as a file, to a group on one server.
+    async def upload_blobs(self, address: str, bucket: str, blobs: Mapping[bytes, bytes | Path]) -> None:
+        """Write blobs, given as content or as a file, to a bucket on one server.
 
         Raises PeerUnreachableError, or the server's DiskFullError or DigestMismatchError.
         """
@@ -148,9 +148,9 @@ class BlobClient:
             while items:
                 small_blobs, large_sizes = await self._access_small_files(lambda: _take_upload_batch(items))
                 if small_blobs:
-                    await self._call_server(client, WriteBlobs(group, small_blobs))
+                    await self._call_server(client, WriteBlobs(bucket, small_blobs))
                 for digest, size in large_sizes.items():
-                    await self._upload_large_blob(client, group, digest, blobs[digest], size)
+                    await self._upload_large_blob(client, bucket, digest, blobs[digest], size)
 
     async def call_server(
         self, address: str, request: Struct, reply_type: Any = None, timeout_s: float = _BUSY_TIMEOUT_S
@@ -270,7 +270,7 @@ class BlobClient:
             return await save_large(digest, size, chunks)
 
     async def _upload_large_blob(
-        self, client: RpcClient, group: str, digest: bytes, content: bytes | Path, size: int
+        self, client: RpcClient, bucket: str, digest: bytes, content: bytes | Path, size: int
     ) -> None:
         upload_id = os.urandom(16)
 
@@ -282,7 +282,7 @@ class BlobClient:
             async for _ in _pipeline_calls(map(write_chunk, range(0, size, CHUNK_BYTES))):
                 pass
             timeout_s = _BUSY_TIMEOUT_S + size / MIN_DISK_BYTES_PER_S
-            await self._call_server(client, FinishUpload(upload_id, group, digest), timeout_s=timeout_s)
+            await self._call_server(client, FinishUpload(upload_id, bucket, digest), timeout_s=timeout_s)
 
         async with self._stream_limit:
             await run_until_first(client.call(OpenUpload(upload_id), None, None), write_blob())

@@ -19,8 +19,8 @@ UploadId = Annotated[bytes, Meta(min_length=16, max_length=16)]
 Offset = Annotated[int, Meta(ge=0, lt=1 << 62)]
 ReadTimeout = Annotated[float, Meta(ge=SLOW_READ_S, le=MAX_READ_S)]
 # Names the blobs that a store deletes together, and their directory. See forerun.sink.blob_protocol.
-GROUP_PATTERN = r"\A[0-9a-f]{32}(-[0-9]{1,20})?\Z"
-Group = Annotated[str, Meta(pattern=GROUP_PATTERN)]
+BUCKET_PATTERN = r"\A[0-9a-f]{32}(-[0-9]{1,20})?\Z"
+Bucket = Annotated[str, Meta(pattern=BUCKET_PATTERN)]
 
 
 class SlowReadError(ClusterUnavailableError):
@@ -57,7 +57,7 @@ class VerifyBlob(Struct, tag="blobs.verify"):
 
 
 class WriteBlobs(Struct, tag="blobs.write"):
-    group: Group
+    bucket: Bucket
     blobs: Annotated[dict[Digest, bytes], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
@@ -77,5 +77,5 @@ class FinishUpload(Struct, tag="blobs.finish_upload"):
     """Turns the chunks of upload_id into a blob."""
 
     upload_id: UploadId
-    group: Group
+    bucket: Bucket
     digest: Digest

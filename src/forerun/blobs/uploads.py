@@ -15,15 +15,15 @@ from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 
-GroupOpener = Callable[[str], AbstractAsyncContextManager[BlobTarget]]
+BucketOpener = Callable[[str], AbstractAsyncContextManager[BlobTarget]]
 
 _MAX_REORDERED_CHUNKS = 64  # Further ones are hashed at the end.
 
 
 def register_upload_handlers(
-    server: RpcServer, temporary_directory: Path, open_group: GroupOpener, roles: Collection[Role]
+    server: RpcServer, temporary_directory: Path, open_bucket: BucketOpener, roles: Collection[Role]
 ) -> None:
-    handlers = _UploadHandlers(temporary_directory, open_group)
+    handlers = _UploadHandlers(temporary_directory, open_bucket)
     server.register(WriteBlobs, handlers.write_blobs, roles)
     server.register(OpenUpload, handlers.open_upload, roles)
     server.register(WriteChunk, handlers.write_chunk, roles)
@@ -67,14 +67,14 @@ class _Upload:
 
 
 class _UploadHandlers:
-    def __init__(self, temporary_directory: Path, open_group: GroupOpener) -> None:
+    def __init__(self, temporary_directory: Path, open_bucket: BucketOpener) -> None:
         self._temporary_directory = temporary_directory
-        self._open_group = open_group
+        self._open_bucket = open_bucket
         self._uploads: dict[bytes, _Upload] = {}
         self._tasks = BackgroundTasks()
 
     async def write_blobs(self, request: WriteBlobs) -> None:
-        async with self._open_group(request.group) as target:
+        async with self._open_bucket(request.bucket) as target:
             await target.write_blobs(request.blobs)
 
     def open_upload(self, request: OpenUpload) -> asyncio.Future[None]:
@@ -90,7 +90,7 @@ class _UploadHandlers:
             await run_disk_io(upload.write_chunk, request.offset, request.data)
 
     async def finish_upload(self, request: FinishUpload) -> None:
-        async with self._lock_upload(request.upload_id) as upload, self._open_group(request.group) as target:
+        async with self._lock_upload(request.upload_id) as upload, self._open_bucket(request.bucket) as target:
             try:
                 check_digest(request.digest, await run_disk_io(upload.compute_digest))
                 await target.install_file(request.digest, upload.path)

@@ -1,7 +1,7 @@
 """The requests that write blobs to a store. Each is safe to send more than once.
 
-A store keeps each blob in a *group*, the unit of deletion. A job has two: its *submission group*, which exists before
-the job has a key, and its *result group*. A blob in a submission group counts as present in its result groups.
+A store keeps each blob in a *bucket*, the unit of deletion. A job has two: its *submission bucket*, which exists before
+the job has a key, and its *result bucket*. A blob in a submission bucket counts as present in its result buckets.
 """
 
 from hashlib import sha256
@@ -9,7 +9,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from forerun.blobs.protocol import MAX_BATCH_BLOBS, Digest, Group
+from forerun.blobs.protocol import MAX_BATCH_BLOBS, Bucket, Digest
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.formats import StoredFormat
 from forerun.sink.records import JobRecord
@@ -42,16 +42,16 @@ class BlobSet(Struct):
 
 
 class PrepareUpload(Struct, tag=True):
-    """Adds to group the blobs that the store already holds. Answered by the other digests."""
+    """Adds to bucket the blobs that the store already holds. Answered by the other digests."""
 
-    group: Group
+    bucket: Bucket
     digests: DigestBatch
 
 
 class HoldUploads(Struct, tag=True):
-    """Never answered. The store does not collect group until the caller cancels this request or disconnects."""
+    """Never answered. The store does not collect bucket until the caller cancels this request or disconnects."""
 
-    group: Group
+    bucket: Bucket
 
 
 class CheckSpace(Struct, tag=True):
@@ -63,7 +63,7 @@ class CheckSpace(Struct, tag=True):
 class CopyBlobs(Struct, tag=True):
     """Like PrepareUpload, but the store also pulls from the other stores."""
 
-    group: Group
+    bucket: Bucket
     digests: DigestBatch
 
 
@@ -75,41 +75,41 @@ class OpenReceiver(Struct, tag=True):
 
 
 class InstallReceivedBlob(Struct, tag=True):
-    """Adds the next file of the upload stream with token to group. Answered once that file is durable."""
+    """Adds the next file of the upload stream with token to bucket. Answered once that file is durable."""
 
     token: Token
-    group: Group
+    bucket: Bucket
     digest: Digest
 
 
 class PublishBlobs(Struct, tag=True):
     """The store pulls blobs from the workers with these addresses. Answered by the digests that it could not get."""
 
-    group: Group
+    bucket: Bucket
     sources: Annotated[dict[Digest, list[str]], Meta(max_length=MAX_BATCH_BLOBS)]
 
 
 class StoreBlobs(Struct, tag=True):
     """Answered by the store's incarnation, once the blobs are durable."""
 
-    group: Group
+    bucket: Bucket
     blobs: BlobSet
 
 
 class FindMissingBlobs(Struct, tag=True):
-    """Answered by those of the digests that the store has in no group."""
+    """Answered by those of the digests that the store has in no bucket."""
 
     digests: DigestBatch
 
 
-def get_submission_group(job_id: str, group_key: bytes) -> str:
-    return sha256(group_key + job_id.encode()).hexdigest()[:32]
+def get_submission_bucket(job_id: str, bucket_key: bytes) -> str:
+    return sha256(bucket_key + job_id.encode()).hexdigest()[:32]
 
 
-def get_result_group(job: JobRecord) -> str:
-    return f"{get_submission_group(job.id, job.group_key)}-{job.key}"
+def get_result_bucket(job: JobRecord) -> str:
+    return f"{get_submission_bucket(job.id, job.bucket_key)}-{job.key}"
 
 
-def get_parent_group(group: str) -> str:
-    """Return the submission group of a result group. A submission group is its own parent."""
-    return group.partition("-")[0]
+def get_parent_bucket(bucket: str) -> str:
+    """Return the submission bucket of a result bucket. A submission bucket is its own parent."""
+    return bucket.partition("-")[0]

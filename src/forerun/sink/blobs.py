@@ -24,9 +24,9 @@ from forerun.sink.blob_protocol import (
     CopyBlobs,
     PrepareUpload,
     PublishBlobs,
-    get_parent_group,
-    get_result_group,
-    get_submission_group,
+    get_parent_bucket,
+    get_result_bucket,
+    get_submission_bucket,
 )
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
@@ -83,15 +83,15 @@ class SinkBlobs:
     async def stage_submission(
         self,
         job_id: str,
-        group_key: bytes,
+        bucket_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
         reused_digests: Sequence[bytes] = (),
     ) -> BlobSet:
         """reused_digests are blobs of other jobs that this one refers to as well."""
-        group = get_submission_group(job_id, group_key)
+        bucket = get_submission_bucket(job_id, bucket_key)
 
         async def adopt_batch(digests: list[bytes]) -> None:
-            request = PrepareUpload(group, digests)
+            request = PrepareUpload(bucket, digests)
             replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
             # A committed blob is on a majority, so one of these stores has it, and supplies the others.
             if missing := set(digests).intersection(*replies.values()):
@@ -104,12 +104,12 @@ class SinkBlobs:
             await retry_write(self._outage_timeout_s, partial(adopt_batch, digests))
 
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
-        return await self._stage_blobs(group, blobs, reused_digests)
+        return await self._stage_blobs(bucket, blobs, reused_digests)
 
     async def stage_commit(
         self, job: JobRecord, blobs: Mapping[bytes, bytes], published: Mapping[bytes, Sequence[str]]
     ) -> BlobSet:
-        staged = await self._stage_blobs(get_result_group(job), blobs)
+        staged = await self._stage_blobs(get_result_bucket(job), blobs)
         staged.published = {digest: list(addresses) for digest, addresses in published.items()}
         return staged
 
@@ -118,7 +118,7 @@ class SinkBlobs:
         unavailable: list[bytes] = []
         for sources in _split_publication(blobs):
             while sources:
-                request = PublishBlobs(get_result_group(job), sources)
+                request = PublishBlobs(get_result_bucket(job), sources)
                 try:
                     await retry_write(math.inf, partial(self._publish_batch, request))
                     break
@@ -171,7 +171,7 @@ class SinkBlobs:
         return [link.address for link in self._pool.rank_links()]
 
     async def _stage_blobs(
-        self, group: str, blobs: Mapping[bytes, bytes | Path], adopted: Sequence[bytes] = ()
+        self, bucket: str, blobs: Mapping[bytes, bytes | Path], adopted: Sequence[bytes] = ()
     ) -> BlobSet:
         """Return blobs inline if they are small, and otherwise upload them to a majority. That has adopted already."""
         if can_send_inline(blobs) and len(adopted) <= MAX_LISTED_UPLOADS:
@@ -180,10 +180,10 @@ class SinkBlobs:
         if len(digests) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
-        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(group, {**blobs, **lists}))
+        await retry_write(self._outage_timeout_s, lambda: self._upload_blobs(bucket, {**blobs, **lists}))
         return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
-    async def _upload_blobs(self, group: str, blobs: Mapping[bytes, bytes | Path]) -> None:
+    async def _upload_blobs(self, bucket: str, blobs: Mapping[bytes, bytes | Path]) -> None:
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
         preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
@@ -193,11 +193,11 @@ class SinkBlobs:
             missing: list[bytes] = []
 
             async def prepare_batch(digests: list[bytes]) -> None:
-                missing.extend(await link.call(PrepareUpload(group, digests), list[bytes]))
+                missing.extend(await link.call(PrepareUpload(bucket, digests), list[bytes]))
 
             async def send_blobs(digests: list[bytes]) -> None:
                 if digests:
-                    await self._blob_client.upload_blobs(link.address, group, {each: blobs[each] for each in digests})
+                    await self._blob_client.upload_blobs(link.address, bucket, {each: blobs[each] for each in digests})
 
             async def upload_batch(digests: list[bytes]) -> None:
                 """A file that is being sent to another store is copied from there, if that succeeds."""
@@ -211,16 +211,16 @@ class SinkBlobs:
                 for upload in set(others.values()):
                     await upload.wait()
                 if others:
-                    await send_blobs(await link.call(CopyBlobs(group, list(others)), list[bytes]))
+                    await send_blobs(await link.call(CopyBlobs(bucket, list(others)), list[bytes]))
 
             await run_for_each(prepare_batch, _split_streams(list(blobs)), _STREAM_COUNT)
-            if missing and group == get_parent_group(group):
+            if missing and bucket == get_parent_bucket(bucket):
                 await link.call(CheckSpace(await asyncio.to_thread(_sum_sizes, map(blobs.__getitem__, missing))), None)
             await run_for_each(upload_batch, _split_streams(missing), _STREAM_COUNT)
 
         async def upload_to_store(link: StoreLink) -> None:
             try:
-                await link.call(PrepareUpload(group, []), list[bytes])
+                await link.call(PrepareUpload(bucket, []), list[bytes])
                 while link not in preferred_links and not all(each.is_suspected for each in preferred_links):
                     await asyncio.sleep(RETRY_INTERVAL_S)
             finally:

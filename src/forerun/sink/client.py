@@ -17,7 +17,7 @@ from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.status import SchedulerStatus
 from forerun.sink import protocol
-from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_group
+from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_bucket
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT
@@ -84,8 +84,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs}
         reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
-        group_key = upload_key or compiled.manifest_digest
-        job = await self._create_job(job_id, group_key, blobs, build_request, reused_digests)
+        bucket_key = upload_key or compiled.manifest_digest
+        job = await self._create_job(job_id, bucket_key, blobs, build_request, reused_digests)
         if not compiled.has_content(job.content_digest):
             raise InvalidInputError(f"job id {job_id!r} already belongs to a job with different content")
         return job
@@ -103,7 +103,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         """
         job, build_request = image.assignment.job, partial(protocol.RestoreJob, image, segments, replaced=replaced)
         replaced_key = replaced[0].key if replaced else 0
-        return await self._create_job(job.id, job.group_key, blobs, build_request, replaced_key=replaced_key)
+        return await self._create_job(job.id, job.bucket_key, blobs, build_request, replaced_key=replaced_key)
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
@@ -319,7 +319,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
     async def _create_job(
         self,
         job_id: str,
-        group_key: bytes,
+        bucket_key: bytes,
         blobs: Mapping[bytes, bytes | Path],
         build_request: Callable[[BlobSet, int], protocol.SubmitJob | protocol.RestoreJob],
         reused_digests: Sequence[bytes] = (),
@@ -332,13 +332,13 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         preparation = protocol.PrepareSubmission(job_id, replaced_key)
         with ExitStack() as stack:
             if reused_digests or not can_send_inline(blobs):
-                hold = asyncio.create_task(hold_uploads(self._pool, get_submission_group(job_id, group_key)))
+                hold = asyncio.create_task(hold_uploads(self._pool, get_submission_bucket(job_id, bucket_key)))
                 stack.callback(hold.cancel)
             while job is None:
                 reply: JobRecord | int = await self._pool.call_any(preparation, JobRecord | int)
                 if isinstance(reply, JobRecord):
                     return reply
-                staged = staged or await self.blobs.stage_submission(job_id, group_key, blobs, reused_digests)
+                staged = staged or await self.blobs.stage_submission(job_id, bucket_key, blobs, reused_digests)
                 try:
                     job = await self._pool.call_any(build_request(staged, reply), JobRecord | None)
                 except MissingUploadError:

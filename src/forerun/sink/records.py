@@ -188,8 +188,8 @@ class JobRecord(Struct, frozen=True):
         return min(self.submitted_at, self.client_time or self.submitted_at)
 
     @property
-    def group_key(self) -> bytes:
-        """With id, this determines the job's groups of blobs."""
+    def bucket_key(self) -> bytes:
+        """With id, this determines the job's buckets of blobs."""
         return self.upload_key or self.manifest_digest
 
 

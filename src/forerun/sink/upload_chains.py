@@ -37,11 +37,11 @@ class UploadChains:
         for chain in list(self._idle_chains):
             self._close_idle_chain(chain)
 
-    async def upload_file(self, links: Sequence[StoreLink], group: str, digest: bytes, path: Path) -> None:
+    async def upload_file(self, links: Sequence[StoreLink], bucket: str, digest: bytes, path: Path) -> None:
         """Make a file of more than CHUNK_BYTES durable on the stores of links. Raises ForerunError or OSError."""
         async with self._limit:
             chain = self._take_idle_chain(links) or await self._open_chain(links)
-            await _transfer_file(chain, group, digest, path)
+            await _transfer_file(chain, bucket, digest, path)
             timer = asyncio.get_running_loop().call_later(_IDLE_TIMEOUT_S, self._close_idle_chain, chain)
             self._idle_chains[chain] = timer
 
@@ -62,10 +62,10 @@ class UploadChains:
         return _Chain(set(links), token, await run_blocking(UploadStream, links[0].address, self._credentials, token))
 
 
-async def _transfer_file(chain: _Chain, group: str, digest: bytes, path: Path) -> None:
+async def _transfer_file(chain: _Chain, bucket: str, digest: bytes, path: Path) -> None:
     """Closes the chain unless it succeeds."""
     sending = asyncio.get_running_loop().run_in_executor(None, _send_file, chain.stream, digest, path)
-    request = InstallReceivedBlob(chain.token, group, digest)
+    request = InstallReceivedBlob(chain.token, bucket, digest)
 
     async def start_timeout_once_sent() -> None:
         timeout_s = STALL_TIMEOUT_S + await asyncio.shield(sending) / MIN_DISK_BYTES_PER_S

@@ -12,7 +12,7 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
-from forerun.sink.blob_protocol import CheckSpace, CopyBlobs, HoldUploads, PrepareUpload, get_submission_group
+from forerun.sink.blob_protocol import CheckSpace, CopyBlobs, HoldUploads, PrepareUpload, get_submission_bucket
 from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool
 from forerun.sink.protocol import PrepareSubmission
 from forerun.sink.records import JobRecord
@@ -24,13 +24,13 @@ MIN_STREAMED_BYTES = 64 << 20  # Of a submission so far. With less, starting the
 _CHAIN_RETRY_INTERVAL_S = 30.0
 
 
-async def hold_uploads(pool: StorePool, group: str) -> None:
-    """Keep every store from collecting group, until cancelled."""
+async def hold_uploads(pool: StorePool, bucket: str) -> None:
+    """Keep every store from collecting bucket, until cancelled."""
 
     async def hold_on_store(link: StoreLink) -> None:
         while True:
             with suppress(ForerunError):
-                await link.client.call(HoldUploads(group), None, None)
+                await link.client.call(HoldUploads(bucket), None, None)
             await asyncio.sleep(RETRY_INTERVAL_S)
 
     await run_until_all(*map(hold_on_store, pool.links.values()))
@@ -57,7 +57,7 @@ class EarlyUploader:
     async def hold_uploads(self) -> None:
         """Run this until the submission has ended."""
         await self._has_started.wait()
-        await hold_uploads(self._pool, get_submission_group(self._job_id, self.upload_key))
+        await hold_uploads(self._pool, get_submission_bucket(self._job_id, self.upload_key))
 
     async def upload_file(self, digest: bytes, path: Path, size: int) -> None:
         """Bring the file to a majority, and send it at most once unless something fails."""
@@ -92,11 +92,11 @@ class EarlyUploader:
         """Return whether the stores of links have the file now."""
         if time.monotonic() < self._chain_retry_time:
             return False
-        group = get_submission_group(self._job_id, self.upload_key)
+        bucket = get_submission_bucket(self._job_id, self.upload_key)
         try:
-            replies = await asyncio.gather(*(link.call(PrepareUpload(group, [digest]), list[bytes]) for link in links))
+            replies = await asyncio.gather(*(link.call(PrepareUpload(bucket, [digest]), list[bytes]) for link in links))
             if targets := list(itertools.compress(links, replies)):
-                await self._chains.upload_file(targets, group, digest, path)
+                await self._chains.upload_file(targets, bucket, digest, path)
             return True
         except (ForerunError, OSError) as error:
             logger.info("cannot stream %s to the stores: %s", path, error)
@@ -111,11 +111,11 @@ class EarlyUploader:
             return False
 
     async def _upload_to_store(self, link: StoreLink, digest: bytes, path: Path, is_on_another_store: bool) -> None:
-        group = get_submission_group(self._job_id, self.upload_key)
-        request = (CopyBlobs if is_on_another_store else PrepareUpload)(group, [digest])
+        bucket = get_submission_bucket(self._job_id, self.upload_key)
+        request = (CopyBlobs if is_on_another_store else PrepareUpload)(bucket, [digest])
         try:
             if await link.call(request, list[bytes]):
-                await self._client.upload_blobs(link.address, group, {digest: path})
+                await self._client.upload_blobs(link.address, bucket, {digest: path})
         except (ForerunError, OSError) as error:
             logger.info("cannot upload %s to store %s: %s", path, link.name, error)
             self._failed_stores.add(link.name)

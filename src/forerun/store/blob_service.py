@@ -24,8 +24,8 @@ from forerun.sink.blob_protocol import (
     PublishBlobs,
     StoreBlobs,
     StoreFullError,
-    get_result_group,
-    get_submission_group,
+    get_result_bucket,
+    get_submission_bucket,
 )
 from forerun.sink.pool import StoreLink, StorePool
 from forerun.sink.records import JobRecord
@@ -46,7 +46,7 @@ class BlobService:
         self._storage = BlobStorage(node.data_dir / "blobs")
         self.space = self._storage.space
         self._replica = Replica(node.name, self._storage, config.credentials, pool)
-        self.receivers = ReceiverTable(config, self._storage.temporary_directory, self._replica.open_group)
+        self.receivers = ReceiverTable(config, self._storage.temporary_directory, self._replica.open_bucket)
         self._maintenance = Maintenance(self._replica, self._storage, catalog, pool, excluded_stores)
         self._checkpoints = CheckpointService(
             node.data_dir / "checkpoints",
@@ -108,26 +108,26 @@ class BlobService:
         """Like replicate_blobs, for a job that has no key yet."""
         if blobs.published:  # Only a scheduler knows whether a worker's bytes are verified.
             raise InvalidInputError("a submission cannot have published blobs")
-        return await self._replicate_blobs(get_submission_group(job.id, job.group_key), blobs)
+        return await self._replicate_blobs(get_submission_bucket(job.id, job.bucket_key), blobs)
 
     async def replicate_blobs(self, job: JobRecord, blobs: BlobSet) -> Acknowledgements:
         """Send blobs to every store, and return as soon as a majority has acknowledged them."""
-        return await self._replicate_blobs(get_result_group(job), blobs)
+        return await self._replicate_blobs(get_result_bucket(job), blobs)
 
     def register_handlers(self, server: RpcServer) -> None:
         storage, replica, writers = self._storage, self._replica, {Role.CLIENT, Role.SCHEDULER}
         register = server.register
         register_blob_handlers(server, self._checkpoints, set(Role))
         PieceServer(self._checkpoints).register_handlers(server)
-        register_upload_handlers(server, storage.temporary_directory, replica.open_group, writers)
+        register_upload_handlers(server, storage.temporary_directory, replica.open_bucket, writers)
         self.receivers.register_handlers(server)
-        register(PrepareUpload, lambda request: replica.prepare_upload(request.group, request.digests), writers)
+        register(PrepareUpload, lambda request: replica.prepare_upload(request.bucket, request.digests), writers)
         register(CheckSpace, self._check_space, {Role.CLIENT})
-        register(HoldUploads, lambda request: self._maintenance.collector.hold_group(request.group), {Role.CLIENT})
-        register(CopyBlobs, lambda each: replica.pull_blobs(each.group, dict.fromkeys(each.digests, ())), writers)
-        register(PublishBlobs, lambda request: replica.pull_blobs(request.group, request.sources), {Role.SCHEDULER})
+        register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), {Role.CLIENT})
+        register(CopyBlobs, lambda each: replica.pull_blobs(each.bucket, dict.fromkeys(each.digests, ())), writers)
+        register(PublishBlobs, lambda request: replica.pull_blobs(request.bucket, request.sources), {Role.SCHEDULER})
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
-        register(StoreBlobs, lambda request: replica.store_blobs(request.group, request.blobs), {Role.STORE})
+        register(StoreBlobs, lambda request: replica.store_blobs(request.bucket, request.blobs), {Role.STORE})
         register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
 
     def get_samples(self) -> list[Sample]:
@@ -150,11 +150,11 @@ class BlobService:
             await self._maintenance.wait_for_collection()
             await self.space.check_submission(request.byte_count)
 
-    async def _replicate_blobs(self, group: str, blobs: BlobSet) -> Acknowledgements:
+    async def _replicate_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgements:
         async def store_blobs(link: StoreLink) -> int:
             if link.name == self._replica.name:
-                return await self._replica.store_blobs(group, blobs)
-            incarnation: int = await link.call(StoreBlobs(group, blobs), int)
+                return await self._replica.store_blobs(bucket, blobs)
+            incarnation: int = await link.call(StoreBlobs(bucket, blobs), int)
             return incarnation
 
         return await self._pool.run_on_all(store_blobs)

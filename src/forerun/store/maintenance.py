@@ -13,12 +13,12 @@ from typing import NoReturn
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import ClusterUnavailableError, ForerunError
-from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_group, get_result_group
+from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_bucket, get_result_bucket
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import Catalog, RetainedJob
 from forerun.store.collection import Collector
-from forerun.store.disk.layout import UNGROUPED
+from forerun.store.disk.layout import ROOT_BUCKET
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.disk.write_queue import DiskError
 from forerun.store.references import ReferenceCursor
@@ -55,9 +55,9 @@ class Maintenance:
         self._excluded_stores = excluded_stores
         self._collection_requested = asyncio.Event()
         self._next_collection = asyncio.Event()  # Set once a collection that has not begun yet has ended.
-        self._stale_groups: set[str] = set()  # Their jobs must be repaired from the start.
-        self._rescan_times: dict[str, float] = {}  # By group: the earliest time.monotonic() of its next rescan.
-        # By result group.
+        self._stale_buckets: set[str] = set()  # Their jobs must be repaired from the start.
+        self._rescan_times: dict[str, float] = {}  # By bucket: the earliest time.monotonic() of its next rescan.
+        # By result bucket.
         self._cursors: dict[str, ReferenceCursor] = {}  # Every blob before the cursor is here.
         self._fingerprints: dict[str, bytes] = {}  # Of the ended jobs whose blobs are all here. Survives a restart.
         self._lost_digests: defaultdict[str, set[bytes]] = defaultdict(set)  # Referenced, but on no store.
@@ -90,11 +90,11 @@ class Maintenance:
         self._cursors.clear()
         while True:
             with self._record_errors():
-                await self.collector.collect_groups()  # The repair may need the space.
+                await self.collector.collect_buckets()  # The repair may need the space.
             with self._record_errors():
                 self._fingerprints = await self._storage.read_fingerprints()
-                for group in await self._storage.list_set_aside_groups():  # Its job may have ended differently there.
-                    self._fingerprints.pop(group, None)
+                for bucket in await self._storage.list_set_aside_buckets():  # Its job may have ended differently there.
+                    self._fingerprints.pop(bucket, None)
                 self._incomplete_keys.update(self._jobs)
                 # In this order: every commit that an earlier incarnation acknowledged is then visible to the repair.
                 incarnation = await self._catalog.register_incarnation(self._replica.name)
@@ -110,7 +110,7 @@ class Maintenance:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             if time.monotonic() - retried_at > LOST_BLOB_RETRY_INTERVAL_S:
                 retried_at = time.monotonic()
-                self._stale_groups.update(self._lost_digests)
+                self._stale_buckets.update(self._lost_digests)
             with self._record_errors():
                 await self._repair_jobs()
 
@@ -120,7 +120,7 @@ class Maintenance:
                 finished, self._next_collection = self._next_collection, asyncio.Event()
                 try:
                     with self._record_errors():
-                        await self.collector.collect_groups()
+                        await self.collector.collect_buckets()
                 finally:
                     finished.set()
 
@@ -166,65 +166,67 @@ class Maintenance:
 
     def _apply_job_change(self, key: int, retained: RetainedJob | None) -> None:
         previous = self._jobs.pop(key, None)
-        if previous and not (retained and get_result_group(retained.job) == get_result_group(previous.job)):
-            self._discard_progress(get_result_group(previous.job))
+        if previous and not (retained and get_result_bucket(retained.job) == get_result_bucket(previous.job)):
+            self._discard_progress(get_result_bucket(previous.job))
             self._incomplete_keys.discard(key)
         if retained:
             self._jobs[key] = retained
             self._incomplete_keys.add(key)
 
     async def _reset_damaged_jobs(self) -> None:
-        self._stale_groups |= self._storage.damage.take_groups()  # UNGROUPED includes the index, so it affects all.
-        if not self._stale_groups:
+        self._stale_buckets |= self._storage.damage.take_buckets()  # ROOT_BUCKET includes the index, so it affects all.
+        if not self._stale_buckets:
             return
         for key, (job, _) in self._jobs.items():
-            if self._stale_groups.isdisjoint((group := get_result_group(job), get_parent_group(group), UNGROUPED)):
+            if self._stale_buckets.isdisjoint(
+                (bucket := get_result_bucket(job), get_parent_bucket(bucket), ROOT_BUCKET)
+            ):
                 continue
-            if self._fingerprints.get(group):
-                await self._storage.create_group(group)
-                await self._storage.write_fingerprint(group, b"")
-            self._discard_progress(group)
+            if self._fingerprints.get(bucket):
+                await self._storage.create_bucket(bucket)
+                await self._storage.write_fingerprint(bucket, b"")
+            self._discard_progress(bucket)
             self._incomplete_keys.add(key)
-        self._stale_groups.clear()
+        self._stale_buckets.clear()
 
-    def _discard_progress(self, group: str) -> None:
+    def _discard_progress(self, bucket: str) -> None:
         for table in (self._cursors, self._fingerprints, self._lost_digests):
-            table.pop(group, None)
+            table.pop(bucket, None)
 
     async def _repair_job(self, job: JobRecord, sealed_digests: list[bytes]) -> None:
-        group = get_result_group(job)
+        bucket = get_result_bucket(job)
         has_ended = job.state != "running"
         fingerprint = sha256(b"%d:%b" % (job.run, b"".join(sealed_digests))).digest()
-        if has_ended and self._fingerprints.get(group) == fingerprint:
+        if has_ended and self._fingerprints.get(bucket) == fingerprint:
             return
-        if group not in self._cursors:
-            await self._storage.create_group(group)
-            self._cursors[group] = ReferenceCursor(self._catalog, self._replica.read_blobs)
-        await self._cursors[group].visit_new_references(job, sealed_digests, partial(self._repair_blobs, job))
+        if bucket not in self._cursors:
+            await self._storage.create_bucket(bucket)
+            self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
+        await self._cursors[bucket].visit_new_references(job, sealed_digests, partial(self._repair_blobs, job))
         if has_ended:
-            await self._storage.write_fingerprint(group, fingerprint)
-            self._fingerprints[group] = fingerprint
+            await self._storage.write_fingerprint(bucket, fingerprint)
+            self._fingerprints[bucket] = fingerprint
 
-    async def _repair_blobs(self, job: JobRecord, group: str, digests: list[bytes]) -> set[bytes]:
-        missing = await self._storage.find_missing_digests(group, digests)
+    async def _repair_blobs(self, job: JobRecord, bucket: str, digests: list[bytes]) -> set[bytes]:
+        missing = await self._storage.find_missing_digests(bucket, digests)
         if not missing:
             return set()
-        lost = await self._replica.pull_blobs(group, dict.fromkeys(missing, ()))
-        if lost and await self._rescan_if_due(job, group):
-            lost = list(await self._storage.verify_blobs(group, lost))
+        lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()))
+        if lost and await self._rescan_if_due(job, bucket):
+            lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:
             await self._confirm_loss(job, lost)
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
-            self._lost_digests[get_result_group(job)].update(lost)
+            self._lost_digests[get_result_bucket(job)].update(lost)
         return set(lost)
 
-    async def _rescan_if_due(self, job: JobRecord, group: str) -> bool:
+    async def _rescan_if_due(self, job: JobRecord, bucket: str) -> bool:
         """A copy that was unreadable may have recovered, and the only other one may be on an absent store."""
         started_at = time.monotonic()
-        if get_result_group(job) in self._lost_digests or started_at < self._rescan_times.get(group, 0):
+        if get_result_bucket(job) in self._lost_digests or started_at < self._rescan_times.get(bucket, 0):
             return False
-        await self._storage.rescan_group(group)
-        self._rescan_times[group] = started_at + (time.monotonic() - started_at) / _SCRUB_DUTY_CYCLE
+        await self._storage.rescan_bucket(bucket)
+        self._rescan_times[bucket] = started_at + (time.monotonic() - started_at) / _SCRUB_DUTY_CYCLE
         return True
 
     async def _confirm_loss(self, job: JobRecord, digests: list[bytes]) -> None:
@@ -258,12 +260,12 @@ class Maintenance:
                 return await cursor.visit_new_references(job, sealed_digests, partial(self._scrub_blobs, job))
             await asyncio.sleep(REPAIR_INTERVAL_S)
 
-    async def _scrub_blobs(self, job: JobRecord, group: str, digests: list[bytes]) -> set[bytes]:
-        lost = self._lost_digests.get(get_result_group(job), set())
+    async def _scrub_blobs(self, job: JobRecord, bucket: str, digests: list[bytes]) -> set[bytes]:
+        lost = self._lost_digests.get(get_result_bucket(job), set())
         for batch in split_batches(digests, _SCRUB_BATCH_BLOBS):
             started_at = time.monotonic()
-            if await self._storage.verify_blobs(group, batch) - lost:
-                self._storage.damage.request_repair(group)
+            if await self._storage.verify_blobs(bucket, batch) - lost:
+                self._storage.damage.request_repair(bucket)
             await asyncio.sleep((time.monotonic() - started_at) * (1 / _SCRUB_DUTY_CYCLE - 1))
         return lost.intersection(digests)
 

@@ -6,13 +6,13 @@ from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
 from forerun.job.format.manifest import MANIFEST_FORMAT
-from forerun.sink.blob_protocol import get_result_group, get_submission_group
+from forerun.sink.blob_protocol import get_result_bucket, get_submission_bucket
 from forerun.sink.formats import PUBLISHED_LIST_FORMAT
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
 
-# Takes a group and digests that belong in it. Returns those that no store holds.
+# Takes a bucket and digests that belong in it. Returns those that no store holds.
 Visitor = Callable[[str, list[bytes]], Awaitable[set[bytes]]]
 BlobLoader = Callable[[list[bytes]], Awaitable[list[bytes]]]
 
@@ -34,7 +34,7 @@ class ReferenceCursor:
             await self._visit_submission(job, visit)
             self._log_lengths = dict.fromkeys(range(job.partition_count), 0)
         if new_digests := set(sealed_digests) - self._visited_sealed_digests:
-            if await visit(get_result_group(job), list(new_digests)):
+            if await visit(get_result_bucket(job), list(new_digests)):
                 return  # The logs cannot be read.
             self._visited_sealed_digests |= new_digests
         entry_count = MAX_PAGE_ENTRIES
@@ -42,19 +42,19 @@ class ReferenceCursor:
             logs = await self._catalog.read_logs(job, self._log_lengths)
             entries = [entry for log in logs.values() for entry in log]
             if entry_count := len(entries):
-                await self._visit_entries(get_result_group(job), entries, visit)
+                await self._visit_entries(get_result_bucket(job), entries, visit)
             for partition, log in logs.items():
                 self._log_lengths[partition] += len(log)
 
     async def _visit_submission(self, job: JobRecord, visit: Visitor) -> None:
-        group, digest = get_submission_group(job.id, job.group_key), job.manifest_digest
-        if not await visit(group, [digest]):
+        bucket, digest = get_submission_bucket(job.id, job.bucket_key), job.manifest_digest
+        if not await visit(bucket, [digest]):
             manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
-            await visit(group, manifest.list_blob_digests())
+            await visit(bucket, manifest.list_blob_digests())
 
-    async def _visit_entries(self, group: str, entries: list[LogEntry], visit: Visitor) -> None:
+    async def _visit_entries(self, bucket: str, entries: list[LogEntry], visit: Visitor) -> None:
         list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
-        lost = await visit(group, [digest for entry in entries for digest in astuple(entry) if digest])
+        lost = await visit(bucket, [digest for entry in entries for digest in astuple(entry) if digest])
         for batch in split_batches((digest for digest in list_digests if digest not in lost), _LISTS_PER_READ):
             lists = map(PUBLISHED_LIST_FORMAT.decode, await self._read_blobs(batch))
-            await visit(group, [digest for digests in lists for digest in digests])
+            await visit(bucket, [digest for digests in lists for digest in digests])

@@ -20,7 +20,7 @@ from forerun.blobs.reads import limit_total_duration
 from forerun.concurrency import BackgroundTasks, run_for_each, run_until_all, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploadError, get_parent_group
+from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploadError, get_parent_bucket
 from forerun.sink.pool import StorePool
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.disk.write_queue import DiskError
@@ -38,26 +38,26 @@ _CONCURRENT_WORKER_PULLS = 64  # For the whole store.
 _MAX_IDLE_WORKER_CONNECTIONS = 2048  # A TLS handshake costs more than the transfer of a small result.
 
 
-class _GroupTarget:
-    """Implements BlobTarget for one group."""
+class _BucketTarget:
+    """Implements BlobTarget for one bucket."""
 
-    def __init__(self, storage: BlobStorage, group: str) -> None:
+    def __init__(self, storage: BlobStorage, bucket: str) -> None:
         self.temporary_directory = storage.temporary_directory
         self._storage = storage
-        self._group = group
+        self._bucket = bucket
 
     async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
-        await self._storage.write_blobs(self._group, blobs)
+        await self._storage.write_blobs(self._bucket, blobs)
 
     async def install_file(self, digest: bytes, path: Path) -> None:
-        await self._storage.install_file(self._group, digest, path)
+        await self._storage.install_file(self._bucket, digest, path)
 
 
-class _BufferedTarget(_GroupTarget):
+class _BufferedTarget(_BucketTarget):
     """Lets the replies of many workers share one flush and one index transaction."""
 
-    def __init__(self, storage: BlobStorage, group: str) -> None:
-        super().__init__(storage, group)
+    def __init__(self, storage: BlobStorage, bucket: str) -> None:
+        super().__init__(storage, bucket)
         self._blobs: dict[bytes, bytes] = {}
         self._byte_count = 0
 
@@ -88,7 +88,7 @@ class Replica:
             FetcherConfig(credentials, _STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )
         self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
-        self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By group and digest. Set when the pull ends.
+        self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By bucket and digest. Set when the pull ends.
         self._user_counts: Counter[str] = Counter()
         self._started_at = time.monotonic()
         self._use_times: dict[str, float] = {}
@@ -101,32 +101,32 @@ class Replica:
         self._store_client.close()
         self._worker_client.close()
 
-    async def store_blobs(self, group: str, blobs: BlobSet) -> int:
+    async def store_blobs(self, bucket: str, blobs: BlobSet) -> int:
         """Make blobs durable, and return the incarnation that acknowledges them."""
         incarnation = self.incarnation  # Read first: a collection that starts later must revoke this acknowledgement.
         if incarnation is None:
             raise ClusterUnavailableError("the store has not caught up")
-        async with self.open_group(group):
+        async with self.open_bucket(bucket):
             if blobs.inline:
-                await self._write_inline_blobs(group, blobs)
-            await self._require_uploads(group, blobs.uploaded + blobs.upload_lists)
+                await self._write_inline_blobs(bucket, blobs)
+            await self._require_uploads(bucket, blobs.uploaded + blobs.upload_lists)
             for digest in blobs.upload_lists:
-                await self._require_uploads(group, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))
-            if missing := await self.pull_blobs(group, blobs.published):
+                await self._require_uploads(bucket, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))
+            if missing := await self.pull_blobs(bucket, blobs.published):
                 sources = ", ".join(blobs.published[missing[0]])
                 raise BlobUnavailableError(
                     f"no store and none of the workers {sources} supplied blob {missing[0].hex()}"
                 )
         return incarnation
 
-    async def prepare_upload(self, group: str, digests: Collection[bytes]) -> list[bytes]:
+    async def prepare_upload(self, bucket: str, digests: Collection[bytes]) -> list[bytes]:
         if problem := self._storage.describe_problem():
             raise ClusterUnavailableError(problem)
-        async with self.open_group(group):
-            return await self._storage.adopt_blobs(group, digests)
+        async with self.open_bucket(bucket):
+            return await self._storage.adopt_blobs(bucket, digests)
 
-    async def pull_blobs(self, group: str, sources: Sources) -> list[bytes]:
-        """Add blobs to group from this disk, workers or other stores. Return the digests that none of them supplied."""
+    async def pull_blobs(self, bucket: str, sources: Sources) -> list[bytes]:
+        """Add blobs to bucket from this disk, workers or other stores. Return the digests that none supplied."""
         if not sources:
             return []
         missing: list[bytes] = []
@@ -134,9 +134,9 @@ class Replica:
         async def pull_batch(digests: list[bytes]) -> None:
             # One request at a time transfers a blob. If it fails, the next may have other sources.
             while digests:
-                shared = {digest: self._pulls[group, digest] for digest in digests if (group, digest) in self._pulls}
+                shared = {digest: self._pulls[bucket, digest] for digest in digests if (bucket, digest) in self._pulls}
                 own_sources = {digest: sources[digest] for digest in digests if digest not in shared}
-                missing.extend(await self._pull_exclusively(group, own_sources))
+                missing.extend(await self._pull_exclusively(bucket, own_sources))
                 for pull in set(shared.values()):
                     await pull.wait()
                 digests = list(shared)
@@ -160,63 +160,63 @@ class Replica:
         return [blobs[digest] for digest in digests]
 
     @asynccontextmanager
-    async def open_group(self, group: str) -> AsyncIterator[BlobTarget]:
-        """Every write passes here. It keeps group and its parent from being deleted, and follows a deletion."""
-        groups = {group, get_parent_group(group)}
-        self._user_counts.update(groups)
+    async def open_bucket(self, bucket: str) -> AsyncIterator[BlobTarget]:
+        """Every write passes here. It keeps bucket and its parent from being deleted, and follows a deletion."""
+        buckets = {bucket, get_parent_bucket(bucket)}
+        self._user_counts.update(buckets)
         try:
-            if deletions := [self._deletions[name] for name in groups & self._deletions.keys()]:
+            if deletions := [self._deletions[name] for name in buckets & self._deletions.keys()]:
                 await asyncio.wait(deletions)
-            yield _GroupTarget(self._storage, group)
+            yield _BucketTarget(self._storage, bucket)
         except DiskFullError as error:
             raise await self._storage.space.record_failed_write(error) from error
         except OSError as error:
             raise DiskError(f"cannot write blobs: {error}") from error
         finally:
-            self._user_counts -= Counter(groups)
-            self._use_times.update(dict.fromkeys(groups, time.monotonic()))
+            self._user_counts -= Counter(buckets)
+            self._use_times.update(dict.fromkeys(buckets, time.monotonic()))
 
-    def get_use_time(self, group: str) -> float:
-        """Return the time.monotonic() of the last write to group, or of the start of the process."""
-        return time.monotonic() if group in self._user_counts else self._use_times.get(group, self._started_at)
+    def get_use_time(self, bucket: str) -> float:
+        """Return the time.monotonic() of the last write to bucket, or of the start of the process."""
+        return time.monotonic() if bucket in self._user_counts else self._use_times.get(bucket, self._started_at)
 
-    async def delete_group(self, group: str, unused_since: float) -> bool:
-        """Delete group and return True, unless a write has used it since unused_since."""
-        if self.get_use_time(group) >= unused_since or group in self._deletions:
+    async def delete_bucket(self, bucket: str, unused_since: float) -> bool:
+        """Delete bucket and return True, unless a write has used it since unused_since."""
+        if self.get_use_time(bucket) >= unused_since or bucket in self._deletions:
             return False
-        self._use_times.pop(group, None)
-        deletion = self._deletions[group] = self._tasks.start_task(self._storage.delete_group(group))
-        deletion.add_done_callback(lambda _: self._deletions.pop(group))
+        self._use_times.pop(bucket, None)
+        deletion = self._deletions[bucket] = self._tasks.start_task(self._storage.delete_bucket(bucket))
+        deletion.add_done_callback(lambda _: self._deletions.pop(bucket))
         await asyncio.shield(deletion)
         return True
 
-    async def _write_inline_blobs(self, group: str, blobs: BlobSet) -> None:
+    async def _write_inline_blobs(self, bucket: str, blobs: BlobSet) -> None:
         digest, others = blobs.shareable, blobs.inline.copy()
         if digest is None or len(others.get(digest, b"")) < MIN_SHARED_FILE_BYTES:
-            return await self._storage.write_blobs(group, others)
+            return await self._storage.write_blobs(bucket, others)
         data = others.pop(digest)
-        await run_until_all(self._storage.write_file(group, digest, data), self._storage.write_blobs(group, others))
+        await run_until_all(self._storage.write_file(bucket, digest, data), self._storage.write_blobs(bucket, others))
 
-    async def _require_uploads(self, group: str, digests: list[bytes]) -> None:
-        if missing := await self.pull_blobs(group, dict.fromkeys(digests, ())):
+    async def _require_uploads(self, bucket: str, digests: list[bytes]) -> None:
+        if missing := await self.pull_blobs(bucket, dict.fromkeys(digests, ())):
             raise MissingUploadError(f"no store supplied the uploaded blob {missing[0].hex()}")
 
     def _list_peer_addresses(self) -> list[str]:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]
 
-    async def _pull_exclusively(self, group: str, sources: Sources) -> list[bytes]:
-        pulls = dict.fromkeys(((group, digest) for digest in sources), ended := asyncio.Event())
+    async def _pull_exclusively(self, bucket: str, sources: Sources) -> list[bytes]:
+        pulls = dict.fromkeys(((bucket, digest) for digest in sources), ended := asyncio.Event())
         self._pulls.update(pulls)
         try:
-            async with self.open_group(group) as target:
-                missing = await self._storage.adopt_blobs(group, sources)
+            async with self.open_bucket(bucket) as target:
+                missing = await self._storage.adopt_blobs(bucket, sources)
                 if missing and self._storage.space.is_full:
                     await self._storage.space.check_reserve()  # A full store transfers nothing.
-                missing = await self._pull_through_fetchers(group, {key: sources[key] for key in missing})
+                missing = await self._pull_through_fetchers(bucket, {key: sources[key] for key in missing})
                 # The first round asks each worker once, for all blobs of which it is the best source.
                 for is_last_round in (False, True):
                     missing = await self._pull_from_workers(
-                        group, {key: sources[key] for key in missing}, is_last_round
+                        bucket, {key: sources[key] for key in missing}, is_last_round
                     )
                 unavailable = await _copy_blobs(self._store_client, missing, self._list_peer_addresses(), target, True)
                 self.copied_count += len(missing) - len(unavailable)
@@ -226,16 +226,16 @@ class Replica:
                 del self._pulls[key]
             ended.set()
 
-    async def _pull_through_fetchers(self, group: str, sources: Sources) -> list[bytes]:
+    async def _pull_through_fetchers(self, bucket: str, sources: Sources) -> list[bytes]:
         """Return the digests that are still missing."""
         addresses = {digest: self._worker_client.rank_sources(each)[0] for digest, each in sources.items() if each}
         if not addresses or not (self._fetchers.has_started or len(self._pulls) >= BURST_BLOB_COUNT):
             return list(sources)
-        stored = await self._fetchers.fetch_blobs(group, addresses)
+        stored = await self._fetchers.fetch_blobs(bucket, addresses)
         return [digest for digest in sources if digest not in stored]
 
-    async def _pull_from_workers(self, group: str, sources: Sources, is_last_round: bool) -> list[bytes]:
-        target = _BufferedTarget(self._storage, group)
+    async def _pull_from_workers(self, bucket: str, sources: Sources, is_last_round: bool) -> list[bytes]:
+        target = _BufferedTarget(self._storage, bucket)
         by_addresses = defaultdict(list)
         for digest, addresses in sources.items():
             ranked = self._worker_client.rank_sources(addresses) if addresses else ()

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from forerun.atomic import sync_path
-from forerun.store.disk.layout import UNGROUPED, Layout
+from forerun.store.disk.layout import ROOT_BUCKET, Layout
 from forerun.store.ordering.position import Position
 
 logger = logging.getLogger(__name__)
@@ -29,11 +29,11 @@ def set_copy_aside(data_dir: Path, position: Position, add_records: Callable[[Pa
     directory.mkdir(mode=0o700)
     add_records(directory)
     source, target = Layout(data_dir / "blobs"), Layout(directory / "blobs")
-    for group in (UNGROUPED, *source.list_groups()):
-        target.get_directory(group).mkdir(parents=True)
-        for path in source.list_paths(group):
+    for bucket in (ROOT_BUCKET, *source.list_buckets()):
+        target.get_directory(bucket).mkdir(parents=True)
+        for path in source.list_paths(bucket):
             with suppress(FileNotFoundError):  # Its job is being deleted.
-                os.link(path, target.get_directory(group) / path.name)
+                os.link(path, target.get_directory(bucket) / path.name)
     for subdirectory, _, _ in os.walk(directory):
         sync_path(Path(subdirectory))
     destination.parent.mkdir(mode=0o700, exist_ok=True)
@@ -47,5 +47,5 @@ def list_set_aside_copies(data_dir: Path) -> list[Path]:
     return sorted(data_dir.absolute().glob(f"{_DIRECTORY_NAME}/*"))
 
 
-def list_set_aside_groups(data_dir: Path) -> set[str]:
-    return {group for copy in list_set_aside_copies(data_dir) for group in Layout(copy / "blobs").list_groups()}
+def list_set_aside_buckets(data_dir: Path) -> set[str]:
+    return {bucket for copy in list_set_aside_copies(data_dir) for bucket in Layout(copy / "blobs").list_buckets()}

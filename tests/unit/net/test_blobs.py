@@ -24,7 +24,7 @@ from tests.harness.coroutines import wait_until
 from tests.harness.slow_link import run_slow_link
 from tests.harness.support import find_paths
 
-GROUP = "0" * 32
+BUCKET = "0" * 32
 LARGE_BYTES = 5 * CHUNK_BYTES + 7
 with_both_sizes = pytest.mark.parametrize("size", [100, LARGE_BYTES])
 
@@ -42,7 +42,9 @@ def start_server(network, root):
     directory = BlobDirectory(root)
     server = network.add_resource(RpcServer())
     register_blob_handlers(server, directory, [Role.CLIENT, Role.WORKER])
-    register_upload_handlers(server, directory.temporary_directory, lambda group: nullcontext(directory), [Role.CLIENT])
+    register_upload_handlers(
+        server, directory.temporary_directory, lambda bucket: nullcontext(directory), [Role.CLIENT]
+    )
     return directory, network.start_listener(server.get_acceptors())[1]
 
 
@@ -70,14 +72,14 @@ async def test_blobs_of_every_size_survive_upload_and_fetch(network, tmp_path):
     client = create_client(network)
     boundary_blobs = dict(map(create_blob, [0, CHUNK_BYTES, CHUNK_BYTES + 1, 2 * CHUNK_BYTES, LARGE_BYTES]))
     blobs = boundary_blobs | dict(map(create_blob, range(MAX_BATCH_BLOBS + 10)))
-    await client.upload_blobs(address, GROUP, blobs)
+    await client.upload_blobs(address, BUCKET, blobs)
     assert await client.read_blobs(blobs, [address]) == blobs
     target = BlobDirectory(tmp_path / "target")
     await client.copy_blobs(blobs, [address], target)
     assert {digest: target.get_path(digest).read_bytes() for digest in target.list_digests()} == blobs
 
     _, second_address = start_server(network, tmp_path / "second")
-    await client.upload_blobs(second_address, GROUP, {digest: target.get_path(digest) for digest in boundary_blobs})
+    await client.upload_blobs(second_address, BUCKET, {digest: target.get_path(digest) for digest in boundary_blobs})
     paths = {digest: [tmp_path / f"{digest.hex()}-{index}" for index in range(2)] for digest in boundary_blobs}
     await client.download_blobs(paths, [second_address])
     for digest, data in boundary_blobs.items():
@@ -88,7 +90,7 @@ async def test_transfer_whose_frames_take_longer_than_the_stall_timeout_succeeds
     blobs = dict([create_blob(CHUNK_BYTES + 1)])
     client = create_client(network, stall_timeout_s=2)
     async with run_slow_link([start_server(network, tmp_path)[1]], megabits_per_s=3) as addresses:
-        await client.upload_blobs(addresses[0], GROUP, blobs)
+        await client.upload_blobs(addresses[0], BUCKET, blobs)
         assert await client.read_blobs(blobs, addresses) == blobs
 
 
@@ -96,7 +98,7 @@ async def test_partial_upload_is_deleted_when_its_client_disconnects(network, tm
     directory, address = start_server(network, tmp_path)
     async with run_slow_link([address], megabits_per_s=40) as addresses:
         upload = asyncio.create_task(
-            create_client(network).upload_blobs(addresses[0], GROUP, dict([create_blob(10 * LARGE_BYTES)]))
+            create_client(network).upload_blobs(addresses[0], BUCKET, dict([create_blob(10 * LARGE_BYTES)]))
         )
         await wait_until(lambda: list_files(directory.root))
     with pytest.raises(PeerUnreachableError):
@@ -187,7 +189,7 @@ async def test_cancelled_fetch_leaves_no_file(network, tmp_path):
 async def test_upload_under_another_digest_is_refused(network, tmp_path, size):
     directory, address = start_server(network, tmp_path)
     with pytest.raises(DigestMismatchError):
-        await create_client(network).upload_blobs(address, GROUP, {bytes(32): create_blob(size)[1]})
+        await create_client(network).upload_blobs(address, BUCKET, {bytes(32): create_blob(size)[1]})
     assert list_files(directory.root) == []
 
 
@@ -196,7 +198,7 @@ async def test_roles_limit_reads_and_writes(network, tmp_path, size):
     digest, data = create_blob(size)
     directory, address = start_server(network, tmp_path)
     with pytest.raises(AccessDeniedError):
-        await create_client(network, Role.WORKER).upload_blobs(address, GROUP, {digest: data})
+        await create_client(network, Role.WORKER).upload_blobs(address, BUCKET, {digest: data})
     assert list_files(directory.root) == []
     await write_blob(directory, data)
     with pytest.raises(AccessDeniedError):
@@ -217,7 +219,7 @@ async def test_full_disk_is_distinct_from_a_missing_blob(network, tmp_path, monk
         await create_client(network).copy_blobs([digest], [address], target)
     assert list_files(target.root) == []
     with pytest.raises(DiskFullError):
-        await create_client(network).upload_blobs(address, GROUP, dict([create_blob(50)]))
+        await create_client(network).upload_blobs(address, BUCKET, dict([create_blob(50)]))
 
 
 async def test_fetch_replaces_a_corrupt_local_copy(network, tmp_path):

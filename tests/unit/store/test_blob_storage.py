@@ -18,7 +18,7 @@ from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, list_blobs, make_reads_fail, make_reads_hang
 from tests.harness.coroutines import run_async, wait_until
 
-GROUP, OTHER_GROUP = "a" * 32, "b" * 32
+BUCKET, OTHER_BUCKET = "a" * 32, "b" * 32
 
 
 def create_blobs(*sizes):
@@ -59,11 +59,11 @@ async def test_small_writes_share_a_pack_and_a_repeated_write_adds_nothing(tmp_p
     blobs = create_blobs(*range(50))
     async with open_storage(tmp_path) as storage:
         for digest, data in [*blobs.items()] * 2:
-            await storage.write_blobs(GROUP, {digest: data})
+            await storage.write_blobs(BUCKET, {digest: data})
         with pytest.raises(DigestMismatchError):
-            await storage.write_blobs(GROUP, {bytes(32): b"other"})
+            await storage.write_blobs(BUCKET, {bytes(32): b"other"})
         assert await read_blobs(storage, blobs) == blobs
-    (pack,) = (tmp_path / "blobs/groups" / GROUP).iterdir()
+    (pack,) = (tmp_path / "blobs/groups" / BUCKET).iterdir()
     assert [digest for digest, _, _ in parse_records(pack.read_bytes())] == list(blobs)
 
 
@@ -72,10 +72,10 @@ async def test_small_writes_share_a_pack_and_a_repeated_write_adds_nothing(tmp_p
 async def test_blobs_survive_the_loss_of_the_index(tmp_path, fault):
     """An old index is what a power loss leaves."""
     async with open_storage(tmp_path) as storage:
-        await storage.write_blobs(GROUP, create_blobs(1))
+        await storage.write_blobs(BUCKET, create_blobs(1))
         old_contents = {path: path.read_bytes() for path in tmp_path.glob("blobs/index*")}
-        await storage.write_blobs(GROUP, BLOBS)
-        await storage.write_fingerprint(GROUP, b"complete")
+        await storage.write_blobs(BUCKET, BLOBS)
+        await storage.write_fingerprint(BUCKET, b"complete")
     (index,) = tmp_path.glob("blobs/index*")
     contents = {
         "old": old_contents,
@@ -96,7 +96,7 @@ async def test_blobs_survive_the_loss_of_the_index(tmp_path, fault):
 async def test_flipped_bits_in_the_index_serve_nothing_wrong_and_lose_nothing(tmp_path):
     blobs = create_blobs(*range(150))
     async with open_storage(tmp_path / "original") as storage:
-        await storage.write_blobs(GROUP, blobs)
+        await storage.write_blobs(BUCKET, blobs)
     for seed in range(300, 360):
         data_dir = shutil.copytree(tmp_path / "original", tmp_path / "copy")
         (index,) = data_dir.glob("blobs/index*")
@@ -107,7 +107,7 @@ async def test_flipped_bits_in_the_index_serve_nothing_wrong_and_lose_nothing(tm
         async with open_storage(data_dir) as storage:
             with suppress(*DISK_ERRORS):
                 assert (await read_blobs(storage, blobs)).items() <= blobs.items()
-                await storage.rescan_group(GROUP)
+                await storage.rescan_bucket(BUCKET)
             await storage.check_disk()
             assert await read_blobs(storage, blobs) == blobs, f"seed={seed}"
         shutil.rmtree(data_dir)
@@ -118,7 +118,7 @@ async def test_flipped_bits_in_the_index_serve_nothing_wrong_and_lose_nothing(tm
 @run_async
 async def test_damage_is_reported_and_a_new_copy_replaces_it(tmp_path, fault, digest):
     async with open_storage(tmp_path) as storage:
-        await storage.write_blobs(GROUP, BLOBS)
+        await storage.write_blobs(BUCKET, BLOBS)
         path = find_blob_path(tmp_path, digest)
         {
             "flip": lambda: corrupt_blobs(tmp_path, {digest}),
@@ -131,9 +131,9 @@ async def test_damage_is_reported_and_a_new_copy_replaces_it(tmp_path, fault, di
             assert digest not in await read_blobs(storage)
         else:
             await storage.check_disk()
-        assert storage.damage.take_groups() == {GROUP}
-        assert digest in await storage.find_missing_digests(GROUP, BLOBS)
-        await storage.write_blobs(GROUP, BLOBS)
+        assert storage.damage.take_buckets() == {BUCKET}
+        assert digest in await storage.find_missing_digests(BUCKET, BLOBS)
+        await storage.write_blobs(BUCKET, BLOBS)
     async with open_storage(tmp_path) as storage:
         assert await read_blobs(storage) == BLOBS
         assert storage.damage.report_count == 0
@@ -144,13 +144,13 @@ async def test_file_whose_read_hangs_counts_as_damaged(tmp_path, monkeypatch):
     for module in ("reader", "storage", "indexer"):
         monkeypatch.setattr(f"forerun.store.disk.{module}.HANG_TIMEOUT_S", 1.5 * SLOW_READ_S)
     async with open_storage(tmp_path) as storage:
-        await storage.write_blobs(GROUP, BLOBS)
+        await storage.write_blobs(BUCKET, BLOBS)
         checks = asyncio.create_task(storage.run_checks())
         with make_reads_hang(find_blob_path(tmp_path, UNPACKED)):
             with pytest.raises(SlowReadError):
                 await read_blobs(storage)
-            assert await wait_until(storage.damage.take_groups) == {GROUP}
-            await storage.write_blobs(GROUP, BLOBS)
+            assert await wait_until(storage.damage.take_buckets) == {BUCKET}
+            await storage.write_blobs(BUCKET, BLOBS)
             assert await read_blobs(storage) == BLOBS
         checks.cancel()
 
@@ -158,15 +158,15 @@ async def test_file_whose_read_hangs_counts_as_damaged(tmp_path, monkeypatch):
 @run_async
 async def test_rescan_recovers_a_file_that_was_unreadable_for_a_while(tmp_path):
     async with open_storage(tmp_path) as storage:
-        await storage.write_blobs(GROUP, BLOBS)
-        contents = {path: path.read_bytes() for path in (tmp_path / "blobs/groups" / GROUP).iterdir()}
+        await storage.write_blobs(BUCKET, BLOBS)
+        contents = {path: path.read_bytes() for path in (tmp_path / "blobs/groups" / BUCKET).iterdir()}
         for path in contents:
             make_reads_fail(path)
         assert await read_blobs(storage) == {}
         for path, content in contents.items():
             path.unlink()
             path.write_bytes(content)
-        await storage.rescan_group(GROUP)
+        await storage.rescan_bucket(BUCKET)
         assert await read_blobs(storage) == BLOBS
 
 
@@ -176,10 +176,10 @@ async def test_failed_flush_is_not_acknowledged_and_spares_earlier_records(tmp_p
         raise OSError(errno.EIO, "Input/output error")
 
     async with open_storage(tmp_path) as storage:
-        await storage.write_blobs(GROUP, create_blobs(1))
+        await storage.write_blobs(BUCKET, create_blobs(1))
         with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
             patch.setattr(os, "fdatasync", fail_flush)
-            await storage.write_blobs(GROUP, create_blobs(5000))
+            await storage.write_blobs(BUCKET, create_blobs(5000))
         assert "cannot write blobs" in storage.describe_problem()
         await storage.check_disk()
         assert storage.describe_problem() == ""
@@ -187,25 +187,25 @@ async def test_failed_flush_is_not_acknowledged_and_spares_earlier_records(tmp_p
 
 
 @run_async
-async def test_group_adopts_only_intact_blobs_and_keeps_them_when_their_origin_is_deleted(tmp_path):
+async def test_bucket_adopts_only_intact_blobs_and_keeps_them_when_their_origin_is_deleted(tmp_path):
     async with open_storage(tmp_path) as storage:
-        await storage.write_blobs(GROUP, BLOBS | create_blobs(77))
+        await storage.write_blobs(BUCKET, BLOBS | create_blobs(77))
         corrupt_blobs(tmp_path, {LAST_PACKED})
-        assert await storage.adopt_blobs(OTHER_GROUP, BLOBS) == [LAST_PACKED]
+        assert await storage.adopt_blobs(OTHER_BUCKET, BLOBS) == [LAST_PACKED]
         assert find_blob_path(tmp_path, UNPACKED).stat().st_nlink == 2
-        await storage.delete_group(GROUP)
+        await storage.delete_bucket(BUCKET)
         assert list_blobs(tmp_path) == (await read_blobs(storage)).keys() == BLOBS.keys() - {LAST_PACKED}
 
 
 @run_async
-async def test_ungrouped_files_are_served_and_deleted_only_once_a_group_has_them(tmp_path):
+async def test_root_files_are_served_and_deleted_only_once_a_bucket_has_them(tmp_path):
     (tmp_path / "blobs").mkdir()
     unreferenced = create_blobs(77)
     for digest, data in (BLOBS | unreferenced).items():
         (tmp_path / "blobs" / digest.hex()).write_bytes(data)
     async with open_storage(tmp_path) as storage:
         assert await read_blobs(storage) == BLOBS
-        assert await storage.adopt_blobs(GROUP, BLOBS) == []
+        assert await storage.adopt_blobs(BUCKET, BLOBS) == []
         await storage.delete_migrated_files()
     assert [path.name for path in tmp_path.glob("blobs/" + "?" * 64)] == [digest.hex() for digest in unreferenced]
     async with open_storage(tmp_path) as storage:

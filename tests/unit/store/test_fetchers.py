@@ -21,7 +21,7 @@ from forerun.store.fetchers import pool
 from forerun.store.replica import BURST_BLOB_COUNT, Replica
 from tests.harness.blob_files import list_blobs
 from tests.harness.coroutines import run_async, wait_until
-from tests.unit.store.test_blob_storage import GROUP, OTHER_GROUP, create_blobs, open_storage, read_blobs
+from tests.unit.store.test_blob_storage import BUCKET, OTHER_BUCKET, create_blobs, open_storage, read_blobs
 
 AUTHORITY = create_authority("test")
 BURST = create_blobs(*range(5000, 5000 + BURST_BLOB_COUNT))
@@ -56,9 +56,9 @@ async def open_store(data_dir, *workers):
     def list_fetchers():
         return set(psutil.Process().children()) - other_children
 
-    def pull_blobs(digests, group=GROUP):
+    def pull_blobs(digests, bucket=BUCKET):
         sources = dict.fromkeys(digests, tuple(worker.address for worker in workers))
-        return asyncio.create_task(replica.pull_blobs(group, sources))
+        return asyncio.create_task(replica.pull_blobs(bucket, sources))
 
     async with open_storage(data_dir) as storage:
         replica = Replica("a", storage, issue_credentials(AUTHORITY, Role.STORE), SimpleNamespace(rank_links=list))
@@ -86,9 +86,9 @@ async def test_padded_and_unpadded_records_share_packs_that_survive_the_index(tm
     before, after = create_blobs(1), create_blobs(2)
     burst = BURST | create_blobs(0, *range(CHUNK_BYTES - 12, CHUNK_BYTES + 1))
     async with open_store(tmp_path, worker := Worker(burst)) as store:
-        await store.storage.write_blobs(GROUP, before)
+        await store.storage.write_blobs(BUCKET, before)
         assert await store.pull_blobs(burst) == []
-        await store.storage.write_blobs(GROUP, after)
+        await store.storage.write_blobs(BUCKET, after)
         assert worker.requests == [list(burst)] and store.list_fetchers()
         expected = before | burst | after
         await store.storage.check_disk()
@@ -113,13 +113,13 @@ async def test_publications_of_different_jobs_share_a_request(tmp_path):
         worker.may_reply.clear()
         burst = store.pull_blobs(BURST)
         await wait_until(lambda: worker.requests)
-        pulls = store.pull_blobs([first]), store.pull_blobs([second], OTHER_GROUP)
+        pulls = store.pull_blobs([first]), store.pull_blobs([second], OTHER_BUCKET)
         await asyncio.sleep(1)
         worker.may_reply.set()
         assert await asyncio.gather(burst, *pulls) == [[], [], []]
         assert list(map(set, worker.requests)) == [set(BURST), set(later)]
-        assert await store.storage.verify_blobs(GROUP, later) == {second}
-        assert await store.storage.verify_blobs(OTHER_GROUP, later) == {first}
+        assert await store.storage.verify_blobs(BUCKET, later) == {second}
+        assert await store.storage.verify_blobs(OTHER_BUCKET, later) == {first}
 
 
 @run_async
@@ -129,7 +129,7 @@ async def test_large_missing_and_corrupt_blobs_come_from_another_source_or_are_r
     workers = Worker(blobs | {missing: None, corrupt: b"wrong", lost: b"wrong"}), Worker(blobs | {lost: None})
     async with open_store(tmp_path, *workers) as store:
         assert await store.pull_blobs(blobs) == [lost]
-        assert await store.storage.verify_blobs(GROUP, blobs) == {lost}
+        assert await store.storage.verify_blobs(BUCKET, blobs) == {lost}
         assert store.storage.damage.report_count == 0
 
 
@@ -159,7 +159,7 @@ async def test_pull_outlasts_its_fetcher_which_is_replaced(tmp_path, monkeypatch
 
 
 @run_async
-async def test_reply_after_a_cancellation_does_not_create_the_group(tmp_path):
+async def test_reply_after_a_cancellation_does_not_create_the_bucket(tmp_path):
     async with open_store(tmp_path, worker := Worker(BURST)) as store:
         worker.may_reply.clear()
         pull = store.pull_blobs(BURST)
@@ -167,8 +167,8 @@ async def test_reply_after_a_cancellation_does_not_create_the_group(tmp_path):
         pull.cancel()
         await asyncio.wait([pull])
         worker.may_reply.set()
-        assert await store.pull_blobs(BURST, OTHER_GROUP) == []
-        assert GROUP not in await store.storage.list_groups()
+        assert await store.pull_blobs(BURST, OTHER_BUCKET) == []
+        assert BUCKET not in await store.storage.list_buckets()
 
 
 @run_async
@@ -180,4 +180,4 @@ async def test_failed_flush_is_not_acknowledged(tmp_path, monkeypatch):
         monkeypatch.setattr(os, "fdatasync", fail_flush)
         with pytest.raises(DiskError, match="Input/output error"):
             await store.pull_blobs(BURST)
-        assert await store.storage.find_missing_digests(GROUP, BURST) == list(BURST)
+        assert await store.storage.find_missing_digests(BUCKET, BURST) == list(BURST)

@@ -10,7 +10,7 @@ from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import cancel_tasks
 from forerun.config import Member
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
-from forerun.sink.blob_protocol import BlobSet, StoreFullError, get_result_group, get_submission_group
+from forerun.sink.blob_protocol import BlobSet, StoreFullError, get_result_bucket, get_submission_bucket
 from forerun.sink.blobs import SinkBlobs
 from forerun.sink.pool import MAX_LAGGING_OPERATIONS, StoreLink, StorePool
 from forerun.sink.records import JobRecord
@@ -19,7 +19,7 @@ from forerun.store.disk.storage import BlobStorage
 from forerun.store.replica import Replica
 from tests.harness.coroutines import run_async, wait_until
 
-SUBMISSION_GROUP = get_submission_group("job", bytes(32))
+SUBMISSION_BUCKET = get_submission_bucket("job", bytes(32))
 OUTAGE = ClusterUnavailableError("outage")
 MISSING = BlobUnavailableError("missing")
 
@@ -135,48 +135,48 @@ class Store:
         return self.tombstones
 
     async def renew_incarnation(self):
-        self.groups_at_fence = set(await self.storage.list_groups())
+        self.buckets_at_fence = set(await self.storage.list_buckets())
         self.replica.incarnation += 1
         await self.after_fence()
 
     async def write_job(self, key):
-        """Return the job's two groups."""
+        """Return the job's two buckets."""
         await self.storage.check_disk()
-        groups = {SUBMISSION_GROUP, get_result_group(create_job(key))}
-        for group in groups:
-            await self.replica.store_blobs(group, create_blob_set(group.encode()))
-        return groups
+        buckets = {SUBMISSION_BUCKET, get_result_bucket(create_job(key))}
+        for bucket in buckets:
+            await self.replica.store_blobs(bucket, create_blob_set(bucket.encode()))
+        return buckets
 
-    async def collect_groups(self):
-        """Return the groups that remain."""
-        await self.collector.collect_groups()
-        return set(await self.storage.list_groups())
+    async def collect_buckets(self):
+        """Return the buckets that remain."""
+        await self.collector.collect_buckets()
+        return set(await self.storage.list_buckets())
 
 
 @run_async
 async def test_only_a_tombstone_deletes_a_job_and_only_behind_the_fence(tmp_path, monkeypatch):
     monkeypatch.setattr("forerun.store.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
     store = Store(tmp_path)
-    groups = await store.write_job(1)
+    buckets = await store.write_job(1)
     await store.replica.store_blobs("0" * 32, create_blob_set(b"abandoned upload"))
-    assert await store.collect_groups() == groups  # Although the catalog does not list the job.
+    assert await store.collect_buckets() == buckets  # Although the catalog does not list the job.
     store.tombstones.append(create_job(1))
-    assert await store.collect_groups() == set()
-    assert store.groups_at_fence == groups
+    assert await store.collect_buckets() == set()
+    assert store.buckets_at_fence == buckets
     store.tombstones.clear()  # The store has joined a history in which the job was never deleted.
-    assert await store.write_job(1) == await store.collect_groups()
+    assert await store.write_job(1) == await store.collect_buckets()
 
 
 @run_async
-async def test_submission_group_outlives_every_job_that_shares_it(tmp_path):
+async def test_submission_bucket_outlives_every_job_that_shares_it(tmp_path):
     store = Store(tmp_path)
     await store.write_job(1)
-    groups = await store.write_job(2)
+    buckets = await store.write_job(2)
     store.tombstones.append(create_job(1))
-    assert await store.collect_groups() == groups
+    assert await store.collect_buckets() == buckets
     store.tombstones.append(create_job(2))
     store.jobs.append(create_job(3))
-    assert await store.collect_groups() == {SUBMISSION_GROUP}
+    assert await store.collect_buckets() == {SUBMISSION_BUCKET}
 
 
 @run_async
@@ -184,17 +184,17 @@ async def test_collection_spares_a_submission_that_is_acknowledged_after_the_fen
     store = Store(tmp_path)
     await store.write_job(1)
     store.tombstones.append(create_job(1))
-    store.after_fence = lambda: store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"again"))
-    assert await store.collect_groups() == {SUBMISSION_GROUP}
+    store.after_fence = lambda: store.replica.store_blobs(SUBMISSION_BUCKET, create_blob_set(b"again"))
+    assert await store.collect_buckets() == {SUBMISSION_BUCKET}
 
 
 @pytest.mark.parametrize("cause", ["tombstone", "shortage", "timeout"])
 @run_async
 async def test_upload_is_collected_only_once_its_client_stops_holding_it(tmp_path, monkeypatch, cause):
     store = Store(tmp_path)
-    hold = asyncio.create_task(store.collector.hold_group(SUBMISSION_GROUP))
+    hold = asyncio.create_task(store.collector.hold_bucket(SUBMISSION_BUCKET))
     await store.storage.check_disk()
-    await store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"upload"))
+    await store.replica.store_blobs(SUBMISSION_BUCKET, create_blob_set(b"upload"))
     if cause == "tombstone":
         store.tombstones.append(create_job(1))
     elif cause == "shortage":
@@ -202,11 +202,11 @@ async def test_upload_is_collected_only_once_its_client_stops_holding_it(tmp_pat
             await store.storage.space.check_submission(1 << 60)
     else:
         monkeypatch.setattr("forerun.store.collection.ABANDONED_UPLOAD_TIMEOUT_S", 0)
-    assert await store.collect_groups() == {SUBMISSION_GROUP}
+    assert await store.collect_buckets() == {SUBMISSION_BUCKET}
     assert not store.collector.is_collection_due()
     await cancel_tasks([hold])
     assert store.collector.is_collection_due()
-    assert await store.collect_groups() == set()
+    assert await store.collect_buckets() == set()
 
 
 @run_async
@@ -214,11 +214,11 @@ async def test_interrupted_restore_of_a_deleted_job_keeps_its_uploads(tmp_path):
     store = Store(tmp_path)
     await store.write_job(1)
     store.tombstones.append(create_job(1))
-    assert await store.collect_groups() == set()
-    hold = asyncio.create_task(store.collector.hold_group(SUBMISSION_GROUP))
-    await store.replica.store_blobs(SUBMISSION_GROUP, create_blob_set(b"upload"))
+    assert await store.collect_buckets() == set()
+    hold = asyncio.create_task(store.collector.hold_bucket(SUBMISSION_BUCKET))
+    await store.replica.store_blobs(SUBMISSION_BUCKET, create_blob_set(b"upload"))
     await cancel_tasks([hold])
-    assert await store.collect_groups() == {SUBMISSION_GROUP}
+    assert await store.collect_buckets() == {SUBMISSION_BUCKET}
 
 
 @run_async
@@ -235,7 +235,7 @@ async def test_concurrent_requests_transfer_a_blob_once_and_take_over_from_a_can
 
     monkeypatch.setattr(BlobClient, "copy_blobs", copy_blobs)
     sources = {digest: ["worker"] for digest in blobs}
-    first, *others = (asyncio.create_task(store.replica.pull_blobs(SUBMISSION_GROUP, sources)) for _ in range(10))
+    first, *others = (asyncio.create_task(store.replica.pull_blobs(SUBMISSION_BUCKET, sources)) for _ in range(10))
     await wait_until(lambda: transfers)
     first.cancel()
     assert await asyncio.gather(*others) == [[]] * 9

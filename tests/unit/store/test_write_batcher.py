@@ -15,19 +15,19 @@ from tests.harness.coroutines import run_async
 async def test_next_caller_repeats_a_batch_that_did_not_become_durable(fault):
     flushes = asyncio.Queue()
 
-    async def flush_blobs(group, blobs):
+    async def flush_blobs(bucket, blobs):
         flushes.put_nowait((set(blobs.values()), outcome := asyncio.Future()))
         await outcome
 
     def start_write(data):
-        return asyncio.create_task(batcher.write_blobs("group", {sha256(data).digest(): data}))
+        return asyncio.create_task(batcher.write_blobs("bucket", {sha256(data).digest(): data}))
 
     batcher = WriteBatcher(flush_blobs)
     first, second, third = map(start_write, [b"a", b"b", b"c"])
     contents, outcome = await flushes.get()
     assert contents == {b"a"}
     with pytest.raises(DigestMismatchError):
-        await batcher.write_blobs("group", {bytes(32): b"corrupt"})
+        await batcher.write_blobs("bucket", {bytes(32): b"corrupt"})
     outcome.set_result(None)
     await first
 

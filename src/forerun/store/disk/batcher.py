@@ -1,4 +1,4 @@
-"""Group commit: concurrent small writes to one group share a thread, a flush and an index transaction."""
+"""Group commit: concurrent small writes to one bucket share a thread, a flush and an index transaction."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
@@ -28,19 +28,19 @@ class WriteBatcher:
 
     def __init__(self, write_blobs: Callable[[str, Mapping[bytes, bytes]], Awaitable[None]]) -> None:
         self._write_blobs = write_blobs
-        self._queues = WeakValueDictionary[str, _Queue]()  # By group, while it has callers.
+        self._queues = WeakValueDictionary[str, _Queue]()  # By bucket, while it has callers.
 
-    async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+    async def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
         if sum(map(len, blobs.values())) > MAX_BATCHED_WRITE_BYTES:
-            return await self._write_blobs(group, blobs)
+            return await self._write_blobs(bucket, blobs)
         for digest, data in blobs.items():  # One caller's corrupt blob must not fail the others.
             check_digest(digest, sha256(data).digest())
-        queue = self._queues.setdefault(group, _Queue())
+        queue = self._queues.setdefault(bucket, _Queue())
         batch = queue.open_batch
         batch.blobs.update(blobs)
         async with queue.lock:
             if batch is queue.open_batch:
                 queue.open_batch = _Batch()
             if not batch.is_durable:
-                await self._write_blobs(group, batch.blobs)
+                await self._write_blobs(bucket, batch.blobs)
                 batch.is_durable = True

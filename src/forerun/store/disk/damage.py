@@ -15,25 +15,25 @@ class BlobDamageLog:
     def __init__(self) -> None:
         self.report_count = 0
         self.last_report = ""
-        self._groups: set[str] = set()
+        self._buckets: set[str] = set()
         self._lock = threading.Lock()
 
-    def report_damage(self, group: str, description: str) -> None:
+    def report_damage(self, bucket: str, description: str) -> None:
         logger.error("found damage: %s", description)
         with self._lock:
             self.report_count += 1
             self.last_report = description
-            self._groups.add(group)
+            self._buckets.add(bucket)
 
-    def request_repair(self, group: str) -> None:
+    def request_repair(self, bucket: str) -> None:
         with self._lock:
-            self._groups.add(group)
+            self._buckets.add(bucket)
 
-    def take_groups(self) -> set[str]:
-        """Return the groups with damage that was reported since the last call."""
+    def take_buckets(self) -> set[str]:
+        """Return the buckets with damage that was reported since the last call."""
         with self._lock:
-            groups, self._groups = self._groups, set()
-        return groups
+            buckets, self._buckets = self._buckets, set()
+        return buckets
 
 
 def raise_unless_damage(error: OSError) -> None:

@@ -13,7 +13,7 @@ from msgspec import Meta, ValidationError, convert
 from forerun.atomic import open_atomically
 from forerun.concurrency import split_batches
 from forerun.store.disk.damage import BlobDamageLog
-from forerun.store.disk.layout import NO_PACK, UNGROUPED, Location
+from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Location
 from forerun.store.disk.packs import Extent
 
 T = TypeVar("T")
@@ -21,6 +21,7 @@ P = ParamSpec("P")
 
 _ROWS_PER_STATEMENT = 1024
 # With a write-ahead log, a power loss drops only the latest transactions. The exclusive mode needs no shared memory.
+# The table named groups has the buckets.
 _SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -38,7 +39,7 @@ CREATE TABLE IF NOT EXISTS blobs (
 ) WITHOUT ROWID;
 CREATE INDEX IF NOT EXISTS blobs_by_pack ON blobs (group_id, pack);
 """
-_IN_GROUP = "group_id = (SELECT id FROM groups WHERE name = ?)"
+_IN_BUCKET = "group_id = (SELECT id FROM groups WHERE name = ?)"
 _UNWRITABLE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_CANTOPEN)
 
 
@@ -84,63 +85,63 @@ class BlobIndex:
                     Path(f"{self._path}-wal").unlink(missing_ok=True)
                 self.close()
 
-    def find_locations(self, digests: Collection[bytes], groups: Sequence[str] = ()) -> dict[bytes, Location]:
-        """Return one location of each digest that has any, or any in groups if those are given."""
-        condition = _build_group_condition(groups)
+    def find_locations(self, digests: Collection[bytes], buckets: Sequence[str] = ()) -> dict[bytes, Location]:
+        """Return one location of each digest that has any, or any in buckets if those are given."""
+        condition = _build_bucket_condition(buckets)
         locations = {}
         for batch in split_batches(digests, _ROWS_PER_STATEMENT):
             query = (
                 "SELECT digest, name, pack, start, size FROM blobs CROSS JOIN groups ON id = group_id "
                 f"WHERE digest IN ({_repeat_text('?', batch)}) {condition} GROUP BY digest"
             )
-            locations.update({each.digest: each for each in self._select_rows(list[Location], query, *batch, *groups)})
+            locations.update({each.digest: each for each in self._select_rows(list[Location], query, *batch, *buckets)})
         return locations
 
-    def find_digests(self, digests: Collection[bytes], groups: Sequence[str]) -> set[bytes]:
+    def find_digests(self, digests: Collection[bytes], buckets: Sequence[str]) -> set[bytes]:
         """Return the keys of find_locations. They are selected as one row, because each row releases the GIL."""
         found: set[bytes] = set()
         for batch in split_batches(digests, _ROWS_PER_STATEMENT):
             query = (
                 "SELECT coalesce(group_concat(hex(digest), ' '), '') FROM blobs CROSS JOIN groups ON id = group_id "
-                f"WHERE digest IN ({_repeat_text('?', batch)}) {_build_group_condition(groups)}"
+                f"WHERE digest IN ({_repeat_text('?', batch)}) {_build_bucket_condition(buckets)}"
             )
-            found.update(map(bytes.fromhex, self._select_rows(list[tuple[str]], query, *batch, *groups)[0][0].split()))
+            found.update(map(bytes.fromhex, self._select_rows(list[tuple[str]], query, *batch, *buckets)[0][0].split()))
         return found
 
-    def list_groups(self) -> dict[str, int]:
-        """Return each group with the modification time at which its directory's entries matched the index."""
+    def list_buckets(self) -> dict[str, int]:
+        """Return each bucket with the modification time at which its directory's entries matched the index."""
         return dict(self._select_rows(list[tuple[str, int]], "SELECT name, mtime_ns FROM groups"))
 
     def list_fingerprints(self) -> dict[str, bytes]:
         return dict(self._select_rows(list[tuple[str, bytes]], "SELECT name, fingerprint FROM groups"))
 
-    def list_packs(self, group: str) -> dict[int, int]:
+    def list_packs(self, bucket: str) -> dict[int, int]:
         """Return each pack's number and the end of its last indexed record."""
-        query = f"SELECT pack, size FROM packs WHERE {_IN_GROUP}"
-        return dict(self._select_rows(list[tuple[int, Annotated[int, Meta(ge=0)]]], query, group))
+        query = f"SELECT pack, size FROM packs WHERE {_IN_BUCKET}"
+        return dict(self._select_rows(list[tuple[int, Annotated[int, Meta(ge=0)]]], query, bucket))
 
-    def list_unpacked_digests(self, group: str) -> set[bytes]:
-        query = f"SELECT digest FROM blobs WHERE {_IN_GROUP} AND pack = {NO_PACK}"
-        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, group)}
+    def list_unpacked_digests(self, bucket: str) -> set[bytes]:
+        query = f"SELECT digest FROM blobs WHERE {_IN_BUCKET} AND pack = {NO_PACK}"
+        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
 
-    def count_blobs(self, group: str) -> int:
-        return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_GROUP}", group)[0][0]
+    def count_blobs(self, bucket: str) -> int:
+        return self._select_rows(list[tuple[int]], f"SELECT count(*) FROM blobs WHERE {_IN_BUCKET}", bucket)[0][0]
 
-    def list_duplicated_digests(self, group: str) -> set[bytes]:
-        """Return the digests of group that another group has too."""
+    def list_duplicated_digests(self, bucket: str) -> set[bytes]:
+        """Return the digests of bucket that another bucket has too."""
         query = (
-            f"SELECT digest FROM blobs AS own WHERE {_IN_GROUP} "
+            f"SELECT digest FROM blobs AS own WHERE {_IN_BUCKET} "
             "AND EXISTS (SELECT 1 FROM blobs WHERE digest = own.digest AND group_id != own.group_id)"
         )
-        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, group)}
+        return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
 
     @_repeat_in_memory
-    def add_blobs(self, group: str, pack: int, extents: Sequence[Extent]) -> None:
+    def add_blobs(self, bucket: str, pack: int, extents: Sequence[Extent]) -> None:
         """Record durable blobs. The extents of a pack are in ascending order."""
         if not extents:
             return
         with self._open_transaction() as connection:
-            group_id = _add_group(connection, group)
+            group_id = _add_bucket(connection, bucket)
             # executemany would release and take the GIL for each row.
             for batch in split_batches(extents, _ROWS_PER_STATEMENT):
                 rows = _repeat_text(f"(?, ?, ?, {group_id}, {pack})", batch)
@@ -154,52 +155,54 @@ class BlobIndex:
                 )
 
     @_repeat_in_memory
-    def set_mtime(self, group: str, mtime_ns: int) -> None:
+    def set_mtime(self, bucket: str, mtime_ns: int) -> None:
         with self._open_transaction() as connection:
-            connection.execute("UPDATE groups SET mtime_ns = ? WHERE id = ?", (mtime_ns, _add_group(connection, group)))
+            connection.execute(
+                "UPDATE groups SET mtime_ns = ? WHERE id = ?", (mtime_ns, _add_bucket(connection, bucket))
+            )
 
     @_repeat_in_memory
-    def set_fingerprint(self, group: str, fingerprint: bytes) -> None:
+    def set_fingerprint(self, bucket: str, fingerprint: bytes) -> None:
         with self._open_transaction() as connection:
-            group_id = _add_group(connection, group)
+            group_id = _add_bucket(connection, bucket)
             connection.execute("UPDATE groups SET fingerprint = ? WHERE id = ?", (fingerprint, group_id))
 
     def discard_copy(self, location: Location, is_file_damaged: bool) -> bool:
         """Remove a copy, or every blob in its file. Return False if the index did not list it."""
 
         def is_listed() -> bool:
-            scopes = (), [location.group]
-            return any(location in self.find_locations([location.digest], groups).values() for groups in scopes)
+            scopes = (), [location.bucket]
+            return any(location in self.find_locations([location.digest], buckets).values() for buckets in scopes)
 
         with self._lock:
             if not is_listed():
                 return False
             if is_file_damaged and location.pack != NO_PACK:
-                self.remove_pack(location.group, location.pack)
+                self.remove_pack(location.bucket, location.pack)
             else:
-                self.remove_blobs(location.group, location.pack, [location.digest])
+                self.remove_blobs(location.bucket, location.pack, [location.digest])
             if is_listed():
                 self._reset_database("a row that was just deleted is still found")
         return True
 
     @_repeat_in_memory
-    def remove_blobs(self, group: str, pack: int, digests: Collection[bytes]) -> None:
+    def remove_blobs(self, bucket: str, pack: int, digests: Collection[bytes]) -> None:
         with self._open_transaction() as connection:
-            rows = [(digest, group, pack) for digest in digests]
-            connection.executemany(f"DELETE FROM blobs WHERE digest = ? AND {_IN_GROUP} AND pack = ?", rows)
+            rows = [(digest, bucket, pack) for digest in digests]
+            connection.executemany(f"DELETE FROM blobs WHERE digest = ? AND {_IN_BUCKET} AND pack = ?", rows)
 
     @_repeat_in_memory
-    def remove_pack(self, group: str, pack: int) -> None:
+    def remove_pack(self, bucket: str, pack: int) -> None:
         with self._open_transaction() as connection:
             for table in ("blobs", "packs"):
-                connection.execute(f"DELETE FROM {table} WHERE {_IN_GROUP} AND pack = ?", (group, pack))
+                connection.execute(f"DELETE FROM {table} WHERE {_IN_BUCKET} AND pack = ?", (bucket, pack))
 
     @_repeat_in_memory
-    def remove_group(self, group: str) -> None:
-        for pack in (*self.list_packs(group), NO_PACK):  # Separate transactions let other jobs' writes proceed.
-            self.remove_pack(group, pack)
+    def remove_bucket(self, bucket: str) -> None:
+        for pack in (*self.list_packs(bucket), NO_PACK):  # Separate transactions let other jobs' writes proceed.
+            self.remove_pack(bucket, pack)
         with self._open_transaction() as connection:
-            connection.execute("DELETE FROM groups WHERE name = ?", (group,))
+            connection.execute("DELETE FROM groups WHERE name = ?", (bucket,))
 
     def _reset_database(self, reason: str) -> None:
         with self._lock:
@@ -207,7 +210,7 @@ class BlobIndex:
             self.reset_count += 1
             for suffix in ("-wal", ""):
                 Path(f"{self._path}{suffix}").unlink(missing_ok=True)
-            self._damage.report_damage(UNGROUPED, f"{self._path} is corrupt: {reason}")
+            self._damage.report_damage(ROOT_BUCKET, f"{self._path} is corrupt: {reason}")
 
     @_repeat_in_memory
     def _select_rows(self, result_type: type[T], query: str, *parameters: object) -> T:
@@ -263,10 +266,10 @@ def _open_database(path: Path) -> sqlite3.Connection:
     return connection
 
 
-def _add_group(connection: sqlite3.Connection, group: str) -> int:
-    rows = connection.execute("SELECT id FROM groups WHERE name = ?", (group,)).fetchall()
+def _add_bucket(connection: sqlite3.Connection, bucket: str) -> int:
+    rows = connection.execute("SELECT id FROM groups WHERE name = ?", (bucket,)).fetchall()
     return convert(
-        rows[0][0] if rows else connection.execute("INSERT INTO groups (name) VALUES (?)", (group,)).lastrowid, int
+        rows[0][0] if rows else connection.execute("INSERT INTO groups (name) VALUES (?)", (bucket,)).lastrowid, int
     )
 
 
@@ -277,8 +280,8 @@ def _check_rows(connection: sqlite3.Connection, group_id: int, digests: set[byte
         raise sqlite3.DatabaseError("a row that was just written cannot be found")
 
 
-def _build_group_condition(groups: Sequence[str]) -> str:
-    return f"AND group_id IN (SELECT id FROM groups WHERE name IN ({_repeat_text('?', groups)}))" if groups else ""
+def _build_bucket_condition(buckets: Sequence[str]) -> str:
+    return f"AND group_id IN (SELECT id FROM groups WHERE name IN ({_repeat_text('?', buckets)}))" if buckets else ""
 
 
 def _repeat_text(placeholder: str, values: Collection[Any]) -> str:

@@ -7,7 +7,7 @@ from forerun.blobs.protocol import SlowReadError
 from forerun.blobs.reads import list_hanging_paths
 from forerun.store.disk.damage import BlobDamageLog, raise_unless_damage
 from forerun.store.disk.index import BlobIndex
-from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
+from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
 from forerun.store.disk.packs import scan_pack
 from forerun.store.disk.reader import HANG_TIMEOUT_S
 
@@ -18,60 +18,60 @@ class Indexer:
     """Indexes the files and records that a crash left out, and finds deleted and truncated files."""
 
     def __init__(self, layout: Layout, index: BlobIndex, damage: BlobDamageLog) -> None:
-        self.group_count = 0
+        self.bucket_count = 0
         self._layout = layout
         self._index = index
         self._damage = damage
 
     def update_index(self, is_rescan: bool) -> None:
-        """Without is_rescan, an unchanged group costs one stat for its directory and one for each pack."""
-        mtimes = self._index.list_groups()
-        self.group_count = len(mtimes)
-        for group in {UNGROUPED, *mtimes, *self._layout.list_groups()}:
-            self.update_group(group, None if is_rescan else mtimes.get(group, 0))
+        """Without is_rescan, an unchanged bucket costs one stat for its directory and one for each pack."""
+        mtimes = self._index.list_buckets()
+        self.bucket_count = len(mtimes)
+        for bucket in {ROOT_BUCKET, *mtimes, *self._layout.list_buckets()}:
+            self.update_bucket(bucket, None if is_rescan else mtimes.get(bucket, 0))
 
-    def update_group(self, group: str, known_mtime_ns: int | None) -> None:
-        """If known_mtime_ns is None, read all of the group's packs again."""
-        directory = self._layout.get_directory(group)
+    def update_bucket(self, bucket: str, known_mtime_ns: int | None) -> None:
+        """If known_mtime_ns is None, read all of the bucket's packs again."""
+        directory = self._layout.get_directory(bucket)
         # The index is read before the files, and written after them, so a concurrent write never looks like damage.
-        pack_sizes = self._index.list_packs(group)
+        pack_sizes = self._index.list_packs(bucket)
         if not directory.is_dir():
-            has_blobs = self._index.count_blobs(group) > 0
+            has_blobs = self._index.count_blobs(bucket) > 0
             if not directory.is_dir():
-                self._index.remove_group(group)
-                self._damage.request_repair(group)
+                self._index.remove_bucket(bucket)
+                self._damage.request_repair(bucket)
                 if has_blobs:
-                    self._damage.report_damage(group, f"{directory} is missing")
+                    self._damage.report_damage(bucket, f"{directory} is missing")
             return
         mtime_ns = directory.stat().st_mtime_ns
         is_settled = time.time_ns() - mtime_ns > _MTIME_RESOLUTION_NS
         if mtime_ns != known_mtime_ns:
-            indexed_digests = self._index.list_unpacked_digests(group)
-            packs, digests = self._layout.list_files(group)
+            indexed_digests = self._index.list_unpacked_digests(bucket)
+            packs, digests = self._layout.list_files(bucket)
             if packs - pack_sizes.keys() or digests - indexed_digests:
                 sync_path(directory)
                 sync_path(directory.parent)
-            self._update_unpacked_blobs(group, indexed_digests, digests)
+            self._update_unpacked_blobs(bucket, indexed_digests, digests)
             pack_sizes = dict.fromkeys(packs, 0) | pack_sizes
         for pack, size in pack_sizes.items():
-            self._update_pack(group, pack, size, known_mtime_ns is None)
+            self._update_pack(bucket, pack, size, known_mtime_ns is None)
         if is_settled and mtime_ns != known_mtime_ns:
-            self._index.set_mtime(group, mtime_ns)
+            self._index.set_mtime(bucket, mtime_ns)
 
-    def _update_unpacked_blobs(self, group: str, indexed_digests: set[bytes], digests: set[bytes]) -> None:
+    def _update_unpacked_blobs(self, bucket: str, indexed_digests: set[bytes], digests: set[bytes]) -> None:
         for digest in indexed_digests - digests:
-            self._index.remove_blobs(group, NO_PACK, [digest])
-            self._damage.report_damage(group, f"{self._layout.get_path(group, NO_PACK, digest)} is missing")
+            self._index.remove_blobs(bucket, NO_PACK, [digest])
+            self._damage.report_damage(bucket, f"{self._layout.get_path(bucket, NO_PACK, digest)} is missing")
         extents = []
         for digest in digests - indexed_digests:
             try:
-                extents.append((digest, 0, self._layout.get_path(group, NO_PACK, digest).stat().st_size))
+                extents.append((digest, 0, self._layout.get_path(bucket, NO_PACK, digest).stat().st_size))
             except OSError as error:
-                self._damage.report_damage(group, f"blob {digest.hex()} is unreadable: {error}")
-        self._index.add_blobs(group, NO_PACK, extents)
+                self._damage.report_damage(bucket, f"blob {digest.hex()} is unreadable: {error}")
+        self._index.add_blobs(bucket, NO_PACK, extents)
 
-    def _update_pack(self, group: str, pack: int, indexed_size: int, is_rescan: bool) -> None:
-        path = self._layout.get_path(group, pack)
+    def _update_pack(self, bucket: str, pack: int, indexed_size: int, is_rescan: bool) -> None:
+        path = self._layout.get_path(bucket, pack)
         extents = []
         problem = ""
         try:
@@ -88,7 +88,7 @@ class Indexer:
             raise_unless_damage(error)
             problem = f"{path} is unreadable: {error.strerror}"
         if problem and indexed_size:
-            self._index.remove_pack(group, pack)
-        self._index.add_blobs(group, pack, extents)
+            self._index.remove_pack(bucket, pack)
+        self._index.add_blobs(bucket, pack, extents)
         if problem and indexed_size:
-            self._damage.report_damage(group, problem)
+            self._damage.report_damage(bucket, problem)

@@ -25,7 +25,7 @@ class BlobReader:
         self._open_locations: dict[object, Location] = {}  # One for each file that is being read.
 
     def get_path(self, location: Location) -> Path:
-        return self._layout.get_path(location.group, location.pack, location.digest)
+        return self._layout.get_path(location.bucket, location.pack, location.digest)
 
     def read_entries(self, digests: list[bytes]) -> list[BlobEntry]:
         locations = self._index.find_locations(digests)
@@ -51,13 +51,13 @@ class BlobReader:
         return None
 
     def iterate_intact_copies(
-        self, digests: Collection[bytes], groups: Sequence[str] = ()
+        self, digests: Collection[bytes], buckets: Sequence[str] = ()
     ) -> Iterator[tuple[Location, bytes | None]]:
         """Yield one checked copy of each digest that has any, with its content if that is at most CHUNK_BYTES."""
         remaining = dict.fromkeys(digests)
         tried: set[Location] = set()
         while locations := [
-            each for each in self._index.find_locations(remaining, groups).values() if each not in tried
+            each for each in self._index.find_locations(remaining, buckets).values() if each not in tried
         ]:
             tried.update(locations)
             for location, data, actual_digest in self._hash_copies(locations):
@@ -66,7 +66,7 @@ class BlobReader:
                     yield location, data
                 elif self._index.discard_copy(location, is_file_damaged=False):
                     description = f"blob {location.digest.hex()} in {self.get_path(location)} is corrupt"
-                    self._damage.report_damage(location.group, description)
+                    self._damage.report_damage(location.bucket, description)
 
     def read_blobs(self, digests: Collection[bytes]) -> dict[bytes, bytes]:
         """Return the checked content of the blobs that have an intact copy."""
@@ -120,7 +120,7 @@ class BlobReader:
     def _read_contents(self, locations: Iterable[Location]) -> list[tuple[Location, bytes]]:
         by_file = defaultdict(list)
         for location in locations:
-            by_file[location.group, location.pack or location.digest].append(location)
+            by_file[location.bucket, location.pack or location.digest].append(location)
         contents: list[tuple[Location, bytes]] = []
         for batch in by_file.values():
             with self._watch_file(batch[0]) as path:
@@ -140,5 +140,5 @@ class BlobReader:
             self._open_locations.pop(token, None)
 
     def _discard_file(self, location: Location, reason: str) -> None:
-        if self._index.discard_copy(location, is_file_damaged=True):  # Its group may have been deleted meanwhile.
-            self._damage.report_damage(location.group, f"{self.get_path(location)} is unreadable: {reason}")
+        if self._index.discard_copy(location, is_file_damaged=True):  # Its bucket may have been deleted meanwhile.
+            self._damage.report_damage(location.bucket, f"{self.get_path(location)} is unreadable: {reason}")

@@ -13,17 +13,17 @@ from forerun.blobs.files import DiskFullError
 from forerun.blobs.protocol import CHUNK_BYTES, MIN_DISK_BYTES_PER_S, SLOW_READ_S, BlobEntry, SlowReadError
 from forerun.blobs.reads import list_hanging_paths, run_reads
 from forerun.errors import ClusterUnavailableError
-from forerun.sink.blob_protocol import get_parent_group
+from forerun.sink.blob_protocol import get_parent_bucket
 from forerun.store.disk.batcher import WriteBatcher
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.indexer import Indexer
-from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
+from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
 from forerun.store.disk.packs import Extent
 from forerun.store.disk.reader import HANG_TIMEOUT_S, BlobReader
 from forerun.store.disk.write_queue import WRITE_TIMEOUT_S, DiskError, WriteQueue
 from forerun.store.disk.writer import BlobWriter
-from forerun.store.set_aside import list_set_aside_groups
+from forerun.store.set_aside import list_set_aside_buckets
 from forerun.store.space import DiskSpace
 
 T = TypeVar("T")
@@ -32,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 DISK_ERRORS = (OSError, DiskFullError, ClusterUnavailableError)
 _PROBE_INTERVAL_S = 10.0
-_CHECKED_GROUPS_PER_S = 20  # On average.
+_CHECKED_BUCKETS_PER_S = 20  # On average.
 _POLL_INTERVAL_S = 1.0
 _MAX_COPY_BYTES = 8 << 20
 
@@ -55,14 +55,14 @@ class BlobStorage:
         with suppress(OSError):  # The first check reports it.
             self._writer.create_directories()
             self._writer.delete_temporary_files()
-            if not self._layout.index_path.exists() and self._layout.list_groups():
-                self.damage.report_damage(UNGROUPED, f"{self._layout.index_path} is missing")
+            if not self._layout.index_path.exists() and self._layout.list_buckets():
+                self.damage.report_damage(ROOT_BUCKET, f"{self._layout.index_path} is missing")
         self.space = DiskSpace(root.parent)
         self._writes = WriteQueue(self.space)
 
     @property
-    def created_group_count(self) -> int:
-        return self._writer.created_group_count
+    def created_bucket_count(self) -> int:
+        return self._writer.created_bucket_count
 
     @property
     def deleted_count(self) -> int:
@@ -82,7 +82,7 @@ class BlobStorage:
             if (now := time.monotonic()) >= next_check_at or self.describe_problem():
                 await self.check_disk()
                 next_probe_at = now + _PROBE_INTERVAL_S
-                next_check_at = max(next_probe_at, now + self._indexer.group_count / _CHECKED_GROUPS_PER_S)
+                next_check_at = max(next_probe_at, now + self._indexer.bucket_count / _CHECKED_BUCKETS_PER_S)
             elif now >= next_probe_at:
                 await self._probe_disk()
                 next_probe_at = now + _PROBE_INTERVAL_S
@@ -109,86 +109,86 @@ class BlobStorage:
     async def verify_blob(self, digest: bytes) -> bool:
         return not await self.verify_blobs(None, [digest])
 
-    async def verify_blobs(self, group: str | None, digests: Collection[bytes]) -> set[bytes]:
-        """Hash blobs, and return the digests that have no intact copy in group, or in any group if that is None."""
-        copies = partial(self._reader.iterate_intact_copies, digests, _list_searched_groups(group))
+    async def verify_blobs(self, bucket: str | None, digests: Collection[bytes]) -> set[bytes]:
+        """Hash blobs, and return the digests that have no intact copy in bucket, or in any bucket if that is None."""
+        copies = partial(self._reader.iterate_intact_copies, digests, _list_searched_buckets(bucket))
         return set(digests) - await self._run_reads(lambda: {location.digest for location, _ in copies()})
 
-    async def find_missing_digests(self, group: str | None, digests: Collection[bytes]) -> list[bytes]:
+    async def find_missing_digests(self, bucket: str | None, digests: Collection[bytes]) -> list[bytes]:
         """Like verify_blobs, but consults only the index."""
         if not digests:
             return []
-        present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_groups(group)))
+        present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_buckets(bucket)))
         return [digest for digest in digests if digest not in present]
 
-    async def adopt_blobs(self, group: str, digests: Collection[bytes]) -> list[bytes]:
-        """Add to group the blobs of which another group has an intact copy. Return the digests that it still lacks."""
-        missing = await self.find_missing_digests(group, digests)
+    async def adopt_blobs(self, bucket: str, digests: Collection[bytes]) -> list[bytes]:
+        """Add to bucket the blobs of which another bucket has an intact copy. Return the digests that it lacks."""
+        missing = await self.find_missing_digests(bucket, digests)
         candidates = set(missing)
         with suppress(SlowReadError):  # Another node can supply the blob.
             while candidates and (copies := await self._run_reads(lambda: self._read_copies(candidates), SLOW_READ_S)):
                 candidates.difference_update(copies)
-                await self.write_blobs(group, {key: copy for key, copy in copies.items() if isinstance(copy, bytes)})
+                await self.write_blobs(bucket, {key: copy for key, copy in copies.items() if isinstance(copy, bytes)})
                 if paths := {key: copy for key, copy in copies.items() if isinstance(copy, Path)}:
-                    await self._run_write(group, partial(self._writer.link_files, group, paths))
-        return missing if len(candidates) == len(missing) else await self.find_missing_digests(group, missing)
+                    await self._run_write(bucket, partial(self._writer.link_files, bucket, paths))
+        return missing if len(candidates) == len(missing) else await self.find_missing_digests(bucket, missing)
 
-    async def write_blobs(self, group: str, blobs: Mapping[bytes, bytes]) -> None:
+    async def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes]) -> None:
         if blobs:
-            await self._batcher.write_blobs(group, blobs)
+            await self._batcher.write_blobs(bucket, blobs)
 
-    async def write_file(self, group: str, digest: bytes, data: bytes) -> None:
+    async def write_file(self, bucket: str, digest: bytes, data: bytes) -> None:
         """Write a blob of any size outside the packs, so that adopt_blobs links it."""
-        await self._write_batch(group, {digest: data}, max_packed_bytes=0)
+        await self._write_batch(bucket, {digest: data}, max_packed_bytes=0)
 
-    async def write_records(self, group: str, records: memoryview, extents: list[Extent]) -> None:
+    async def write_records(self, bucket: str, records: memoryview, extents: list[Extent]) -> None:
         """Write padded records whose digests were checked, from memory that starts at a page boundary."""
         async with self.space.admit_write(len(records)):
-            await self._run_write(group, lambda: self._writer.write_records(group, records, extents, is_aligned=True))
+            await self._run_write(bucket, lambda: self._writer.write_records(bucket, records, extents, is_aligned=True))
 
-    async def install_file(self, group: str, digest: bytes, path: Path) -> None:
+    async def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
         await self.space.check_reserve()
         timeout_s = WRITE_TIMEOUT_S + (await self._run_reads(path.stat)).st_size / MIN_DISK_BYTES_PER_S
-        await self._run_write(group, lambda: self._writer.install_file(group, digest, path), timeout_s)
+        await self._run_write(bucket, lambda: self._writer.install_file(bucket, digest, path), timeout_s)
 
-    async def create_group(self, group: str) -> None:
-        await self._run_write(group, lambda: self._writer.create_group(group))
+    async def create_bucket(self, bucket: str) -> None:
+        await self._run_write(bucket, lambda: self._writer.create_bucket(bucket))
 
-    async def list_groups(self) -> list[str]:
-        return await self._run_reads(self._layout.list_groups)
+    async def list_buckets(self) -> list[str]:
+        return await self._run_reads(self._layout.list_buckets)
 
-    async def list_set_aside_groups(self) -> set[str]:
-        return await self._run_reads(partial(list_set_aside_groups, self._layout.root.parent))
+    async def list_set_aside_buckets(self) -> set[str]:
+        return await self._run_reads(partial(list_set_aside_buckets, self._layout.root.parent))
 
-    async def delete_group(self, group: str) -> None:
-        """The caller starts no write to group meanwhile."""
+    async def delete_bucket(self, bucket: str) -> None:
+        """The caller starts no write to bucket meanwhile."""
         async with self._indexing_lock:
-            await self._writes.wait_for_writes(group)
+            await self._writes.wait_for_writes(bucket)
             try:
-                await self._writes.run_write(group, lambda: self._writer.delete_group(group), timeout_s=None)
+                await self._writes.run_write(bucket, lambda: self._writer.delete_bucket(bucket), timeout_s=None)
             except BaseException:
                 self._indexed_reset_count = None  # The index may list deleted files.
                 raise
             finally:
-                self._writes.clear_error(group)
-        await self._save_index()  # After a restart, the old file would report the group as missing.
+                self._writes.clear_error(bucket)
+        await self._save_index()  # After a restart, the old file would report the bucket as missing.
 
     async def delete_migrated_files(self) -> None:
         async with self._indexing_lock:
-            await self._writes.run_write(UNGROUPED, self._writer.delete_migrated_files, timeout_s=None)
+            await self._writes.run_write(ROOT_BUCKET, self._writer.delete_migrated_files, timeout_s=None)
 
-    async def rescan_group(self, group: str) -> None:
-        """Index every intact blob of group and of its parent again, including those that were unreadable earlier."""
+    async def rescan_bucket(self, bucket: str) -> None:
+        """Index every intact blob of bucket and of its parent again, including those that were unreadable earlier."""
         async with self._indexing_lock:
-            for name in set(_list_searched_groups(group)).intersection(await self.list_groups()):
-                await self._run_reads(partial(self._indexer.update_group, name, None))
+            for name in set(_list_searched_buckets(bucket)).intersection(await self.list_buckets()):
+                await self._run_reads(partial(self._indexer.update_bucket, name, None))
 
     async def read_fingerprints(self) -> dict[str, bytes]:
         return await self._run_reads(self._index.list_fingerprints)
 
-    async def write_fingerprint(self, group: str, fingerprint: bytes) -> None:
-        """Attach a value to group. If it survives a crash, so does the index of every blob that was written before."""
-        await self._run_write(group, lambda: self._index.set_fingerprint(group, fingerprint))
+    async def write_fingerprint(self, bucket: str, fingerprint: bytes) -> None:
+        """Attach a value to bucket. If it survives a crash, so does the index of every blob that was written before."""
+        await self._run_write(bucket, lambda: self._index.set_fingerprint(bucket, fingerprint))
 
     async def _update_index(self) -> None:
         try:
@@ -203,10 +203,10 @@ class BlobStorage:
             self._index_error = str(error)
 
     async def _probe_disk(self) -> None:
-        for group in {UNGROUPED, *self._writes.list_failed_groups()}:
+        for bucket in {ROOT_BUCKET, *self._writes.list_failed_buckets()}:
             with suppress(*DISK_ERRORS):
-                await self._writes.run_write(group, partial(self._writer.probe_disk, group))
-                self._writes.clear_error(group)
+                await self._writes.run_write(bucket, partial(self._writer.probe_disk, bucket))
+                self._writes.clear_error(bucket)
         await self._save_index()
 
     async def _save_index(self) -> None:
@@ -218,7 +218,7 @@ class BlobStorage:
         copies: dict[bytes, bytes | Path] = {}
         byte_count = 0
         for location, data in self._reader.iterate_intact_copies(digests):
-            has_own_file = location.pack == NO_PACK and location.group != UNGROUPED
+            has_own_file = location.pack == NO_PACK and location.bucket != ROOT_BUCKET
             copies[location.digest] = self._reader.get_path(location) if data is None or has_own_file else data
             if (byte_count := byte_count + location.size) >= _MAX_COPY_BYTES:
                 break
@@ -244,15 +244,17 @@ class BlobStorage:
         except OSError as error:
             raise DiskError(f"cannot read blobs: {error}") from error
 
-    async def _write_batch(self, group: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
+    async def _write_batch(
+        self, bucket: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES
+    ) -> None:
         async with self.space.admit_write(sum(map(len, blobs.values()))):
-            await self._run_write(group, lambda: self._writer.write_blobs(group, blobs, max_packed_bytes))
+            await self._run_write(bucket, lambda: self._writer.write_blobs(bucket, blobs, max_packed_bytes))
 
-    async def _run_write(self, group: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:
+    async def _run_write(self, bucket: str, function: Callable[[], object], timeout_s: float = WRITE_TIMEOUT_S) -> None:
         if not self._is_indexed():
             raise ClusterUnavailableError(self._describe_indexing())
-        await self._writes.run_write(group, function, timeout_s)
+        await self._writes.run_write(bucket, function, timeout_s)
 
 
-def _list_searched_groups(group: str | None) -> list[str]:
-    return [] if group is None else list({group, get_parent_group(group)})
+def _list_searched_buckets(bucket: str | None) -> list[str]:
+    return [] if bucket is None else list({bucket, get_parent_bucket(bucket)})

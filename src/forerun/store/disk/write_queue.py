@@ -27,26 +27,26 @@ class WriteQueue:
     def __init__(self, space: DiskSpace) -> None:
         self._space = space
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "blob-writer")
-        self._writes: dict[Future[object], tuple[str, float | None]] = {}  # The group and deadline of each.
-        self._errors: dict[str, str] = {}  # By group.
+        self._writes: dict[Future[object], tuple[str, float | None]] = {}  # The bucket and deadline of each.
+        self._errors: dict[str, str] = {}  # By bucket.
 
     def describe_problem(self) -> str:
         if any(deadline and deadline < time.monotonic() for _, deadline in list(self._writes.values())):
             return f"cannot write blobs: a write has taken more than {WRITE_TIMEOUT_S:g} s"
         return next(iter(self._errors.values()), "")
 
-    def list_failed_groups(self) -> list[str]:
+    def list_failed_buckets(self) -> list[str]:
         return list(self._errors)
 
-    def clear_error(self, group: str) -> None:
-        self._errors.pop(group, None)
+    def clear_error(self, bucket: str) -> None:
+        self._errors.pop(bucket, None)
 
     async def run_write(
-        self, group: str, function: Callable[[], object], timeout_s: float | None = WRITE_TIMEOUT_S
+        self, bucket: str, function: Callable[[], object], timeout_s: float | None = WRITE_TIMEOUT_S
     ) -> None:
         """Raises DiskError or StoreFullError. A function that has begun outlasts a cancellation."""
         future = self._executor.submit(function)
-        self._writes[future] = group, timeout_s and time.monotonic() + timeout_s
+        self._writes[future] = bucket, timeout_s and time.monotonic() + timeout_s
         future.add_done_callback(self._writes.pop)
         try:
             async with asyncio.timeout(timeout_s):
@@ -57,10 +57,10 @@ class WriteQueue:
             description = f"cannot write blobs: {describe_error(error)}"
             if not self._errors:
                 logger.error("%s", description)
-            self._errors[group] = description
+            self._errors[bucket] = description
             raise DiskError(description) from error
 
-    async def wait_for_writes(self, group: str) -> None:
-        """Wait for the writes to group whose callers have stopped waiting."""
-        futures = [asyncio.wrap_future(future) for future, (name, _) in list(self._writes.items()) if name == group]
+    async def wait_for_writes(self, bucket: str) -> None:
+        """Wait for the writes to bucket whose callers have stopped waiting."""
+        futures = [asyncio.wrap_future(future) for future, (name, _) in list(self._writes.items()) if name == bucket]
         await asyncio.gather(*futures, return_exceptions=True)

@@ -14,7 +14,7 @@ from forerun.blobs.files import PartialFile, check_digest
 from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.reads import forget_reads
 from forerun.store.disk.index import BlobIndex
-from forerun.store.disk.layout import NO_PACK, UNGROUPED, Layout
+from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
 from forerun.store.disk.packs import Extent, append_records, encode_records
 
 MAX_PACK_BYTES = 64 << 20
@@ -26,17 +26,17 @@ class BlobWriter:
 
     def __init__(self, layout: Layout, index: BlobIndex) -> None:
         self.deleted_count = 0
-        self.created_group_count = 0
+        self.created_bucket_count = 0
         self._layout = layout
         self._index = index
-        # By group, the number and size of each pack that this process began and that no thread is appending to. The
+        # By bucket, the number and size of each pack that this process began and that no thread is appending to. The
         # pack of an earlier process may end in a torn record, so it is never continued.
         self._idle_packs: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
 
-    def write_blobs(self, group: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
+    def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
         for digest, data in blobs.items():
             check_digest(digest, sha256(data).digest())
-        present = self._index.find_locations(blobs, [group])
+        present = self._index.find_locations(blobs, [bucket])
         small_blobs = {}
         for digest, data in blobs.items():
             if digest in present:
@@ -46,30 +46,30 @@ class BlobWriter:
                 continue
             with PartialFile(self._layout.temporary_directory) as file:
                 file.path.write_bytes(data)
-                self.install_file(group, digest, file.path)
+                self.install_file(bucket, digest, file.path)
         if small_blobs:
             records, extents = encode_records(small_blobs)
-            self.write_records(group, memoryview(records), extents, is_aligned=False)
+            self.write_records(bucket, memoryview(records), extents, is_aligned=False)
 
-    def write_records(self, group: str, records: memoryview, extents: list[Extent], is_aligned: bool) -> None:
+    def write_records(self, bucket: str, records: memoryview, extents: list[Extent], is_aligned: bool) -> None:
         """Append the result of encode_records to a pack. The caller has checked the digests."""
-        pack, size = self._take_pack(group)
-        start = append_records(self._layout.get_path(group, pack), size, records, is_aligned)
-        self._index.add_blobs(group, pack, [(digest, start + offset, size) for digest, offset, size in extents])
+        pack, size = self._take_pack(bucket)
+        start = append_records(self._layout.get_path(bucket, pack), size, records, is_aligned)
+        self._index.add_blobs(bucket, pack, [(digest, start + offset, size) for digest, offset, size in extents])
         if (size := start + len(records)) < MAX_PACK_BYTES:
-            self._idle_packs[group].append((pack, size))
+            self._idle_packs[bucket].append((pack, size))
 
-    def install_file(self, group: str, digest: bytes, path: Path) -> None:
+    def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
         size = path.stat().st_size
         sync_path(path)
-        directory = self.create_group(group)
-        forget_reads(path.replace(self._layout.get_path(group, NO_PACK, digest)))
+        directory = self.create_bucket(bucket)
+        forget_reads(path.replace(self._layout.get_path(bucket, NO_PACK, digest)))
         sync_path(directory)
-        self._index.add_blobs(group, NO_PACK, [(digest, 0, size)])
+        self._index.add_blobs(bucket, NO_PACK, [(digest, 0, size)])
 
-    def link_files(self, group: str, sources: Mapping[bytes, Path]) -> None:
-        """Share the durable files of other groups. The file system frees one when the last of its groups is deleted."""
-        directory, extents = self.create_group(group), []
+    def link_files(self, bucket: str, sources: Mapping[bytes, Path]) -> None:
+        """Share the durable files of other buckets. The file system frees one with the last of its buckets."""
+        directory, extents = self.create_bucket(bucket), []
         for digest, source in sources.items():
             with PartialFile(self._layout.temporary_directory) as file:
                 try:
@@ -77,21 +77,21 @@ class BlobWriter:
                 except OSError:  # The source was deleted, or it has too many links. The blob is then fetched again.
                     continue
                 extents.append((digest, 0, file.path.stat().st_size))
-                forget_reads(file.path.replace(self._layout.get_path(group, NO_PACK, digest)))
+                forget_reads(file.path.replace(self._layout.get_path(bucket, NO_PACK, digest)))
         sync_path(directory)
-        self._index.add_blobs(group, NO_PACK, extents)
+        self._index.add_blobs(bucket, NO_PACK, extents)
 
-    def create_group(self, group: str) -> Path:
-        directory = self._layout.get_directory(group)
+    def create_bucket(self, bucket: str) -> Path:
+        directory = self._layout.get_directory(bucket)
         if not directory.is_dir():
             directory.mkdir(exist_ok=True)
-            self.created_group_count += 1
+            self.created_bucket_count += 1
         sync_path(directory.parent)  # Also if it existed: its creator may not have flushed it yet.
         return directory
 
     def create_directories(self) -> None:
         layout = self._layout
-        for directory in (layout.root, layout.groups_directory, layout.temporary_directory):
+        for directory in (layout.root, layout.buckets_directory, layout.temporary_directory):
             if not directory.is_dir():
                 directory.mkdir(mode=0o700, parents=True)
                 sync_path(directory.parent)
@@ -101,34 +101,34 @@ class BlobWriter:
         for path in self._layout.temporary_directory.iterdir():
             (shutil.rmtree if path.is_dir() else os.unlink)(path)
 
-    def probe_disk(self, group: str) -> None:
-        """Raise OSError unless a file can be written to group."""
+    def probe_disk(self, bucket: str) -> None:
+        """Raise OSError unless a file can be written to bucket."""
         self.create_directories()
-        directory = self._layout.groups_directory if group == UNGROUPED else self.create_group(group)
+        directory = self._layout.buckets_directory if bucket == ROOT_BUCKET else self.create_bucket(bucket)
         with PartialFile(self._layout.temporary_directory) as file:
             file.path.write_bytes(bytes(_PROBE_BYTES))
             sync_path(file.path)
             file.path.replace(directory / "probe").unlink()
 
-    def delete_group(self, group: str) -> None:
-        """No write to group may be in progress."""
-        self._idle_packs.pop(group, None)
-        self.deleted_count += self._index.count_blobs(group)
-        self._index.remove_group(group)
-        shutil.rmtree(self._layout.get_directory(group))
+    def delete_bucket(self, bucket: str) -> None:
+        """No write to bucket may be in progress."""
+        self._idle_packs.pop(bucket, None)
+        self.deleted_count += self._index.count_blobs(bucket)
+        self._index.remove_bucket(bucket)
+        shutil.rmtree(self._layout.get_directory(bucket))
 
     def delete_migrated_files(self) -> None:
-        """Delete the ungrouped files whose blobs are in a group by now."""
-        if migrated := self._index.list_duplicated_digests(UNGROUPED):
-            self._index.remove_blobs(UNGROUPED, NO_PACK, migrated)
+        """Delete the files of ROOT_BUCKET whose blobs are in another bucket by now."""
+        if migrated := self._index.list_duplicated_digests(ROOT_BUCKET):
+            self._index.remove_blobs(ROOT_BUCKET, NO_PACK, migrated)
             for digest in migrated:
-                self._layout.get_path(UNGROUPED, NO_PACK, digest).unlink(missing_ok=True)
+                self._layout.get_path(ROOT_BUCKET, NO_PACK, digest).unlink(missing_ok=True)
 
-    def _take_pack(self, group: str) -> tuple[int, int]:
+    def _take_pack(self, bucket: str) -> tuple[int, int]:
         """Return the number and size of a pack for this thread alone, so that no flush waits for another."""
         with suppress(IndexError, OSError):
-            pack, size = self._idle_packs[group].pop()
-            if self._layout.get_path(group, pack).stat().st_size == size:
+            pack, size = self._idle_packs[bucket].pop()
+            if self._layout.get_path(bucket, pack).stat().st_size == size:
                 return pack, size
-        self.create_group(group)
+        self.create_bucket(bucket)
         return secrets.randbits(47) + 1, 0

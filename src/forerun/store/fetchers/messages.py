@@ -21,14 +21,14 @@ class FetcherConfig(Struct, tag=True):
 class FetchBlobs(Struct, tag=True):
     """Each digest appears in one later FetchResult."""
 
-    group: str
+    bucket: str
     digests: dict[str, list[bytes]]  # By worker address.
 
 
 class FetchResult(Struct):
     """Followed by byte_count bytes of padded pack records, whose digests the fetcher has checked."""
 
-    group: str = ""
+    bucket: str = ""
     byte_count: int = 0
     extents: list[Extent] = []
     skipped_digests: list[bytes] = []  # Of blobs that are large, missing or corrupt, or whose worker failed.

@@ -54,15 +54,15 @@ class FetcherPool:
     def close(self) -> None:
         self._tasks.close()
 
-    async def fetch_blobs(self, group: str, addresses: Mapping[bytes, str]) -> set[bytes]:
-        """Fetch each digest from its address, and return those that are now durable in group.
+    async def fetch_blobs(self, bucket: str, addresses: Mapping[bytes, str]) -> set[bytes]:
+        """Fetch each digest from its address, and return those that are now durable in bucket.
 
-        Concurrent calls must not share a digest of a group. A write to a group begins only during a call for it.
+        Concurrent calls must not share a digest of a bucket. A write to a bucket begins only during a call for it.
         """
         if not self._fetchers:
             fetcher_count = min(max(get_core_count() // _CORES_PER_FETCHER, 1), _MAX_FETCHERS)
             self._fetchers = [self._create_fetcher() for _ in range(fetcher_count)]
-        requests: defaultdict[_Fetcher, FetchBlobs] = defaultdict(lambda: FetchBlobs(group, {}))
+        requests: defaultdict[_Fetcher, FetchBlobs] = defaultdict(lambda: FetchBlobs(bucket, {}))
         for digest, address in addresses.items():
             requests[self._fetchers[hash(address) % len(self._fetchers)]].digests.setdefault(address, []).append(digest)
         outcomes = {fetcher: fetcher.send_request(request) for fetcher, request in requests.items()}
@@ -70,7 +70,7 @@ class FetcherPool:
             return {digest for each in outcomes.values() for digest, is_stored in each.items() if await is_stored}
         finally:
             for fetcher, each in outcomes.items():
-                fetcher.end_fetches(group, list(each), is_stored=False)
+                fetcher.end_fetches(bucket, list(each), is_stored=False)
 
 
 class _Fetcher:
@@ -87,7 +87,7 @@ class _Fetcher:
         self._storage = storage
         self._on_worker_failure = on_worker_failure
         self._tasks = tasks
-        self._outcomes: dict[tuple[str, bytes], asyncio.Future[bool]] = {}  # By group and digest.
+        self._outcomes: dict[tuple[str, bytes], asyncio.Future[bool]] = {}  # By bucket and digest.
         self._requests: asyncio.Queue[FetchBlobs] | None = asyncio.Queue()  # None between two processes.
         tasks.start_task(self._restart_continuously())
 
@@ -98,12 +98,12 @@ class _Fetcher:
         self._requests.put_nowait(request)
         loop = asyncio.get_running_loop()
         outcomes = {digest: loop.create_future() for digests in request.digests.values() for digest in digests}
-        self._outcomes.update({(request.group, digest): outcome for digest, outcome in outcomes.items()})
+        self._outcomes.update({(request.bucket, digest): outcome for digest, outcome in outcomes.items()})
         return outcomes
 
-    def end_fetches(self, group: str, digests: list[bytes], is_stored: bool) -> None:
+    def end_fetches(self, bucket: str, digests: list[bytes], is_stored: bool) -> None:
         for digest in digests:
-            if (outcome := self._outcomes.pop((group, digest), None)) and not outcome.done():
+            if (outcome := self._outcomes.pop((bucket, digest), None)) and not outcome.done():
                 outcome.set_result(is_stored)
 
     async def _restart_continuously(self) -> NoReturn:
@@ -115,8 +115,8 @@ class _Fetcher:
                 logger.warning("a fetcher failed, and restarts in %g s: %s", RESTART_DELAY_S, describe_error(error))
             finally:
                 self._requests = None
-                for group, digest in list(self._outcomes):
-                    self.end_fetches(group, [digest], is_stored=False)
+                for bucket, digest in list(self._outcomes):
+                    self.end_fetches(bucket, [digest], is_stored=False)
             await asyncio.sleep(RESTART_DELAY_S)
 
     async def _run_process(self, requests: asyncio.Queue[FetchBlobs]) -> NoReturn:
@@ -158,13 +158,13 @@ class _Fetcher:
         async def write_result(result: FetchResult, buffer: memoryview) -> None:
             digests = [digest for digest, _, _ in result.extents]
             try:
-                # Without a waiting caller, nothing keeps the group from being deleted.
-                if any((result.group, digest) in self._outcomes for digest in digests):
+                # Without a waiting caller, nothing keeps the bucket from being deleted.
+                if any((result.bucket, digest) in self._outcomes for digest in digests):
                     with suppress(*DISK_ERRORS):
-                        await self._storage.write_records(result.group, buffer[: result.byte_count], result.extents)
-                        self.end_fetches(result.group, digests, is_stored=True)
+                        await self._storage.write_records(result.bucket, buffer[: result.byte_count], result.extents)
+                        self.end_fetches(result.bucket, digests, is_stored=True)
             finally:
-                self.end_fetches(result.group, digests, is_stored=False)
+                self.end_fetches(result.bucket, digests, is_stored=False)
                 free_buffers.put_nowait(buffer)
 
         while True:
@@ -173,7 +173,7 @@ class _Fetcher:
                 result = await loop.run_in_executor(thread, _receive_result, connection, buffer)
             for address in result.failed_addresses:
                 self._on_worker_failure(address)
-            self.end_fetches(result.group, result.skipped_digests, is_stored=False)
+            self.end_fetches(result.bucket, result.skipped_digests, is_stored=False)
             self._tasks.start_task(write_result(result, buffer))
 
 

@@ -48,7 +48,7 @@ class _ResultSender:
 
     def __init__(self, output: socket.socket) -> None:
         self._output = output
-        self._batches: defaultdict[str, _Batch] = defaultdict(_Batch)  # By group.
+        self._batches: defaultdict[str, _Batch] = defaultdict(_Batch)  # By bucket.
         self._byte_count = 0
         self._has_entries, self._is_full, self._was_emptied = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
@@ -57,19 +57,19 @@ class _ResultSender:
             self._was_emptied.clear()
             await self._was_emptied.wait()
 
-    def add_entry(self, group: str, digest: bytes, entry: BlobEntry) -> None:
+    def add_entry(self, bucket: str, digest: bytes, entry: BlobEntry) -> None:
         if isinstance(entry, bytes) and sha256(entry).digest() == digest:
-            self._batches[group].blobs[digest] = entry
+            self._batches[bucket].blobs[digest] = entry
             self._byte_count += RECORD_HEADER_BYTES + len(entry)
         else:
-            self._batches[group].skipped_digests.append(digest)
+            self._batches[bucket].skipped_digests.append(digest)
         self._has_entries.set()
         if self._byte_count >= FULL_RESULT_BYTES:
             self._is_full.set()
 
-    def add_failure(self, group: str, digest: bytes, address: str) -> None:
-        self.add_entry(group, digest, None)
-        self._batches[group].failed_addresses.add(address)
+    def add_failure(self, bucket: str, digest: bytes, address: str) -> None:
+        self.add_entry(bucket, digest, None)
+        self._batches[bucket].failed_addresses.add(address)
 
     async def send_results(self) -> NoReturn:
         while True:
@@ -81,9 +81,9 @@ class _ResultSender:
             self._has_entries.clear()
             self._is_full.clear()
             self._was_emptied.set()
-            for group, batch in (batches or {"": _Batch()}).items():
+            for bucket, batch in (batches or {"": _Batch()}).items():
                 data, extents = encode_records(batch.blobs, is_padded=True)
-                result = FetchResult(group, len(data), extents, batch.skipped_digests, list(batch.failed_addresses))
+                result = FetchResult(bucket, len(data), extents, batch.skipped_digests, list(batch.failed_addresses))
                 await asyncio.to_thread(self._send_result, result, data)
 
     def _send_result(self, result: FetchResult, data: bytes) -> None:
@@ -98,7 +98,7 @@ class _WorkerQueues:
         self._client = BlobClient(config.credentials, Role.WORKER, config.stall_timeout_s, _MAX_IDLE_CONNECTIONS)
         self._sender = sender
         self._tasks = tasks
-        self._queues: dict[str, deque[tuple[str, bytes]]] = {}  # Address -> groups and digests. Each has a task.
+        self._queues: dict[str, deque[tuple[str, bytes]]] = {}  # Address -> buckets and digests. Each has a task.
         self._request_limit = asyncio.Semaphore(_CONCURRENT_REQUESTS)
 
     def add_request(self, request: FetchBlobs) -> None:
@@ -106,7 +106,7 @@ class _WorkerQueues:
             if address not in self._queues:
                 self._queues[address] = deque()
                 self._tasks.create_task(self._drain_queue(address))
-            self._queues[address].extend([(request.group, digest) for digest in digests])
+            self._queues[address].extend([(request.bucket, digest) for digest in digests])
 
     async def _drain_queue(self, address: str) -> None:
         queue = self._queues[address]

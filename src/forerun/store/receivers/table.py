@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec import json
 
-from forerun.blobs.uploads import GroupOpener
+from forerun.blobs.uploads import BucketOpener
 from forerun.concurrency import BackgroundTasks
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError
@@ -27,10 +27,10 @@ MAX_RECEIVERS = 16
 class ReceiverTable:
     """Only a fast path: after any error, the client uploads the file over RPC, and thereby finds the cause."""
 
-    def __init__(self, config: ClusterConfig, temporary_directory: Path, open_group: GroupOpener) -> None:
+    def __init__(self, config: ClusterConfig, temporary_directory: Path, open_bucket: BucketOpener) -> None:
         self._config = config
         self._temporary_directory = temporary_directory
-        self._open_group = open_group
+        self._open_bucket = open_bucket
         self._receivers: dict[bytes, _Receiver] = {}  # By token.
         self._tasks = BackgroundTasks()
 
@@ -70,7 +70,7 @@ class ReceiverTable:
         async with receiver.directory_lock:
             if report.digest != request.digest or receiver.has_exited:
                 raise ClusterUnavailableError(f"the upload stream lacks blob {request.digest.hex()}: {report.error}")
-            async with self._open_group(request.group) as target:
+            async with self._open_bucket(request.bucket) as target:
                 await target.install_file(request.digest, receiver.directory / request.digest.hex())
 
 

@@ -7,10 +7,10 @@ from hashlib import file_digest, sha256
 from pathlib import Path
 
 from forerun.errors import InvalidInputError
-from forerun.sink.blob_protocol import get_parent_group, get_result_group
+from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket
 from forerun.sink.protocol import JobImage, LogEntry
 from forerun.sink.records import JobRecord
-from forerun.store.disk.layout import UNGROUPED, Layout
+from forerun.store.disk.layout import ROOT_BUCKET, Layout
 from forerun.store.disk.packs import parse_records
 from forerun.store.metadata import JobReader
 from forerun.store.ordering.files import RecordFile
@@ -24,11 +24,11 @@ class _BlobFiles:
 
     def __init__(self, directories: Sequence[Path]) -> None:
         self._layouts = [Layout(directory / "blobs") for directory in directories]
-        self._groups: list[str] = []
+        self._buckets: list[str] = []
         self._extents: dict[bytes, tuple[Path, int, int]] = {}  # Of packed blobs: the pack, offset and size.
 
     def select_job(self, job: JobRecord) -> None:
-        self._groups = [group := get_result_group(job), get_parent_group(group), UNGROUPED]
+        self._buckets = [bucket := get_result_bucket(job), get_parent_bucket(bucket), ROOT_BUCKET]
         self._extents.clear()
         for path in (path for directory in self._list_directories() for path in directory.glob("*.pack")):
             with suppress(OSError):
@@ -46,7 +46,7 @@ class _BlobFiles:
                 shutil.copyfile(blob, path)
 
     def _list_directories(self) -> Iterator[Path]:
-        return (layout.get_directory(group) for layout in self._layouts for group in self._groups)
+        return (layout.get_directory(bucket) for layout in self._layouts for bucket in self._buckets)
 
     def _find_blob(self, digest: bytes) -> bytes | Path:
         """Return the content of a packed blob, or the path of another, after checking it."""
