@@ -148,11 +148,13 @@ MUTATIONS = {
         "for each in batch.omissions",
     ),
     # Reuse
-    "reuse-on-any-inputs": edit_source("partition/reuse/candidates", "startswith(input_digest,", 'startswith(b"",'),
+    "reuse-on-any-inputs": edit_source("partition/reuse/candidates", "] == input_digest:", "]:"),
     "reuse-in-bulk-on-any-inputs": edit_source(
         "partition/reuse/candidates", "return is_equal", "return is_equal | True"
     ),
-    "reuse-ignores-spec": edit_source("client/reuse/identity", "tasks[~is_equal | (", "tasks[("),
+    "reuse-ignores-spec": edit_source(
+        "client/reuse/identity", "~job.specs.compare_rows(tasks, specs, counterparts[tasks] - start) | ", ""
+    ),
     "reuse-ignores-environment": edit_source("client/reuse/identity", "(job.settings != earlier.settings)", "False"),
     "reuse-ignores-resources": edit_source(
         "client/reuse/identity", "add_reason(has_other_resources, Reason.RESOURCES)", "pass"
@@ -162,17 +164,21 @@ MUTATIONS = {
         "partition/reuse/handler", "not expected.items() <= pinned.items()", "False"
     ),
     "reuse-names-the-latest-job": edit_source("client/reuse/sources", "= len(self.job_ids)", "= 0"),
-    "commit-reused-result-at-once": edit_source("partition/commit/frontier", "if vertex in held or", "if"),
-    "hold-ignores-other-inputs": edit_source(
-        "partition/reuse/holds", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
+    "commit-reused-result-at-once": edit_source("partition/commit/frontier", "if vertex in deferred or", "if"),
+    "deferral-ignores-other-inputs": edit_source(
+        "partition/reuse/deferrals", "found = reused.intersection(tasks.get_consumers(vertex)) | (", "found = ("
     ),
     "plan-ignores-other-inputs": edit_source(
         "client/reuse/planner", "concatenate([job.list_consumers(tasks), ", "concatenate(["
     ),
-    "recompute-small-reused-result": edit_source("partition/reuse/candidates", "if is_inline and", "if False and"),
-    "hold-for-ever": edit_source("partition/reuse/handler", "if not may_wait or self", "if self"),
+    "recompute-small-reused-result": edit_source(
+        "partition/failures/recovery", "elif self._reuse and", "elif False and"
+    ),
+    "defer-for-ever": edit_source("partition/reuse/handler", "if not may_wait or self", "if self"),
     "rollback-keeps-stored-mark": edit_source(
         "partition/failures/rollbacks", "self._outputs.unmark_published(superseded)", "pass"
     ),
-    "replay-forgets-stored-results": edit_source("partition/state/outputs", "set(log.stored_vertices)", "set()"),
+    "commit-reused-result-that-is-gone": edit_source(
+        "partition/reuse/hold_requests", "if not is_complete:", "if False:"
+    ),
 }

@@ -35,7 +35,7 @@ CASES = {
     "skip-catch-up": (
         Edit(
             "src/forerun/store/maintenance.py",
-            "if has_ended and self._fingerprints.get(group) == fingerprint:",
+            "if has_ended and self._fingerprints.get(bucket) == fingerprint:",
             "if True:",
         ),
         "test_store_returns_with_a_damaged_disk and empty",
