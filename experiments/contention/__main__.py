@@ -45,7 +45,7 @@ def iterate_wasted_workers(cluster):
         for key in tables.executions.waiting.list_keys():
             if key.stage == NEW:
                 continue  # It waits on purpose while a domain has a backlog of audits.
-            if any(attempt.awaits_result(key.role) for attempt in tables.executions.waiting.get_group(key)):
+            if any(attempt.awaits_result(key.role) for attempt in tables.executions.waiting.get_subqueue(key)):
                 candidates = tables.selector.find_candidates(
                     key.partition_key, key.size, key.excluded_domain, key.avoided
                 )

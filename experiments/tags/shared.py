@@ -53,7 +53,7 @@ class HandleAndHubs(Scheme):
         return queue
 
     def find_ancestors(self, task: int) -> Iterable[int]:
-        return [task, *(attempt.node for attempt in self.lineage.walk_record(task))]
+        return [task, *(attempt.node for attempt in self.lineage.walk_tag(task))]
 
     def plan_revocation(self, superseded: Sequence[int]) -> Revocation:
         hub = encode_hub(self.attempts[superseded[0]].id)

@@ -1,1 +1,1 @@
-"""Tags, lineage records, rollback and the commit frontier. Performs no I/O."""
+"""Tags, rollback and the commit frontier. Performs no I/O."""

@@ -1,8 +1,8 @@
 """The tag that travels with every output: an attempt id and the unverified hubs in its ancestry.
 
-The attempt id is the handle of the exact record (see tasks.py). The hubs let any node recognise a descendant
-of a revoked reference from the tag alone. Hubs that do not fit are replaced by one *alias*, a hash of them. The
-schedulers tell each other what an alias stands for, and the revocation of a hub also names the aliases that contain it.
+The attempt id is the handle of the exact set of unverified ancestors (see tasks.py). The hubs let any node recognise
+a descendant of a revoked reference without the graph. Hubs that do not fit are replaced by one *alias*, a hash of them.
+The schedulers tell each other what an alias stands for, and a hub's revocation also names the aliases that contain it.
 """
 
 from collections.abc import Callable, Iterator

@@ -1,11 +1,11 @@
-"""The task states and exact records of one partition, and the two decisions made from them: release and rollback.
+"""The task states and exact tags of one partition, and the two decisions made from them: release and rollback.
 
 A *vertex* is an index within the partition. Those below task_count are its own tasks, and the rest are its inputs
 from other partitions.
 
 A task has at most one live attempt, and an attempt is superseded as soon as one of its inputs is. The unverified
 direct inputs of a live attempt are therefore exactly the live attempts of its task's inputs, so the graph's edges
-serve as the lineage edges. An attempt's record is the closure over them. It is empty, apart from the attempt
+serve as the lineage edges. An attempt's tag is the closure over them. It is empty, apart from the attempt
 itself, when unverified_counts is 0.
 
 | From                       | To         | Method            | When                                         |
@@ -13,11 +13,11 @@ itself, when unverified_counts is 0.
 | WAITING                    | RUNNING    | adopt_attempt     | An earlier epoch or another partition has one|
 | RUNNING                    | PRODUCED   | mark_produced     | Its primary output exists                    |
 | PRODUCED                   | AUDITED    | mark_audited      | Its audit agrees                             |
-| AUDITED                    | VERIFIED   | advance_frontier  | Its record is empty                          |
-| WAITING                    | VERIFIED   | verify_reused     | It reuses a result, and its record is empty  |
+| AUDITED                    | VERIFIED   | advance_frontier  | Its tag is empty                          |
+| WAITING                    | VERIFIED   | verify_reused     | It reuses a result, and its tag is empty  |
 | VERIFIED                   | COMMITTED  | mark_committed    | The log has it                               |
 | PRODUCED (remote)          | COMMITTED  | advance_frontier  | Its own partition's log has it               |
-| RUNNING, PRODUCED, AUDITED | SUPERSEDED | roll_back         | Its record names a failed attempt            |
+| RUNNING, PRODUCED, AUDITED | SUPERSEDED | roll_back         | Its tag names a failed attempt            |
 | The same (remote)          | WAITING    | roll_back         | Its own partition has superseded it          |
 | SUPERSEDED                 | WAITING    | reopen_tasks      | The log has the supersession                 |
 | WAITING, SUPERSEDED        | FAILED     | mark_failed       | Its retries are exhausted                    |
@@ -197,7 +197,7 @@ class TaskTable:
             self.states[vertex] = AUDITED
 
     def advance_frontier(self, candidates: list[int], select_released: Callable[[list[int]], list[int]]) -> list[int]:
-        """Verify the candidates whose record is empty, and every attempt whose record that empties.
+        """Verify the candidates whose tag is empty, and every attempt whose tag that empties.
 
         The candidates are all AUDITED tasks, or all remote inputs that are committed. select_released filters the
         own tasks. Returns the verified ones, inputs before consumers.
@@ -214,7 +214,7 @@ class TaskTable:
         return verified
 
     def _release_vertices(self, vertices: list[int], new_state: int) -> list[int]:
-        """Returns the AUDITED consumers whose record becomes empty."""
+        """Returns the AUDITED consumers whose tag becomes empty."""
         states, unverified_counts, missing_counts = self.states, self.unverified_counts, self.missing_counts
         for hubs in set(map(self.hubs.pop, vertices, repeat(b""))) if self.hubs else ():
             self.hub_table.mark_verified(hubs)
@@ -251,7 +251,7 @@ class TaskTable:
         np.frombuffer(self.states, np.uint8)[vertices] = COMMITTED
 
     def roll_back(self, roots: list[int]) -> list[int]:
-        """Supersede the live attempts of roots and every attempt whose record names one. Returns them, roots first.
+        """Supersede the live attempts of roots and every attempt whose tag names one. Returns them, roots first.
 
         The roots are all own or all remote.
         """
@@ -325,8 +325,8 @@ class TaskTable:
             if not self.missing_counts[vertex]:
                 self._runnable.append(vertex)
 
-    def walk_record(self, vertex: int) -> Iterator[int]:
-        """Yield the unverified ancestors of a task, nearest first. The record continues behind remote inputs."""
+    def walk_tag(self, vertex: int) -> Iterator[int]:
+        """Yield the unverified ancestors of a task, nearest first. The tag continues behind remote inputs."""
         visited = {vertex}
         queue = [vertex]
         for current in queue:

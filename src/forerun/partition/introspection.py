@@ -102,7 +102,7 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
     if not 0 <= vertex < tasks.task_count:
         return None
     attempt, history = parts.attempts.live.get(vertex), parts.attempts.histories.get(vertex)
-    record = [*([vertex] if attempt else []), *islice(tasks.walk_record(vertex), attempt_budget)]
+    record = [*([vertex] if attempt else []), *islice(tasks.walk_tag(vertex), attempt_budget)]
     attempt_number = tasks.attempt_numbers[vertex]
     return TaskExplanation(
         task=task,

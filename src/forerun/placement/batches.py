@@ -1,4 +1,4 @@
-"""Turns a group's waiting executions into Dispatch messages that the workers' grants admit."""
+"""Turns a subqueue's waiting executions into Dispatch messages that the workers' grants admit."""
 
 from bisect import bisect_left
 from dataclasses import dataclass
@@ -14,7 +14,7 @@ from forerun.partition.state.attempts import Attempt
 from forerun.placement.loads import MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
 from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request, SpreadLimit
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.placement.waiting import NEW, GroupKey
+from forerun.placement.waiting import NEW, SubqueueKey
 
 MIN_BULK_COUNT = 12  # From this many attempts on, numpy estimates their durations sooner.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
@@ -28,10 +28,10 @@ Batch = dict[Attempt, float]  # Attempts with equal requirements, all short or a
 
 
 @dataclass(slots=True)
-class Group:
+class Subqueue:
     """Waiting executions or ready tasks, and where they may run."""
 
-    key: GroupKey
+    key: SubqueueKey
     partition: Partition
     demand: DemandKey
     candidates: Candidates
@@ -45,65 +45,65 @@ class Batcher:
         self._loads = tables.loads
         self._waiting = tables.executions.waiting
 
-    def get_batch_size(self, group: Group, load: WorkerLoad) -> int:
+    def get_batch_size(self, subqueue: Subqueue, load: WorkerLoad) -> int:
         """Idle slots are filled before any queue, unless there is enough work for all of both."""
-        grant, count, (*_, cpus, memory_mb) = load.grant, self._loads.even_batch_size, group.demand
-        weight = self._get_weight(group, load, group.duration_s)
+        grant, count, (*_, cpus, memory_mb) = load.grant, self._loads.even_batch_size, subqueue.demand
+        weight = self._get_weight(subqueue, load, subqueue.duration_s)
         capacity = ceil(grant.compute_credit(cpus, memory_mb) / weight)
         if weight == 1:
             capacity = min(capacity, grant.count_space(cpus, memory_mb))
         if count < capacity and grant.idle_slots > 0:
             count = grant.idle_slots // cpus
-        return max(min(capacity, max(count, int(MIN_FRAME_WORK_S / (group.duration_s or 1e-6)))), 1)
+        return max(min(capacity, max(count, int(MIN_FRAME_WORK_S / (subqueue.duration_s or 1e-6)))), 1)
 
-    def needs_grant(self, group: Group) -> bool:
-        is_limited = group.key.stage == NEW and self._tables.executions.count_primaries() >= MAX_UNGRANTED_COUNT
-        return is_limited or group.duration_s >= MAX_INSTANT_S
+    def needs_grant(self, subqueue: Subqueue) -> bool:
+        is_limited = subqueue.key.stage == NEW and self._tables.executions.count_primaries() >= MAX_UNGRANTED_COUNT
+        return is_limited or subqueue.duration_s >= MAX_INSTANT_S
 
-    def take_batches(self, group: Group, candidates: Candidates, now: float) -> dict[WorkerLoad, Batch]:
+    def take_batches(self, subqueue: Subqueue, candidates: Candidates, now: float) -> dict[WorkerLoad, Batch]:
         """Remove the leading attempts for which a worker is chosen. Short ones with inputs are placed one by one."""
         batches: dict[WorkerLoad, Batch] = {}
         grants: dict[WorkerLoad, Grant] = {}
-        attempts = self._waiting.get_group(group.key)
+        attempts = self._waiting.get_subqueue(subqueue.key)
         requirements = next(iter(attempts)).requirements
         for attempt in takewhile(lambda each: each.requirements is requirements, attempts):
-            request = self._build_request(group, attempt, now)
+            request = self._build_request(subqueue, attempt, now)
             is_local = request.inputs and request.is_short
-            load = self._tables.selector.choose_worker(group.demand, candidates, request)
+            load = self._tables.selector.choose_worker(subqueue.demand, candidates, request)
             if load is None or (batches and not is_local):
                 break
             if not is_local:
-                batches[load] = self._fill_grant(group, load, request)
+                batches[load] = self._fill_grant(subqueue, load, request)
                 break
             batches.setdefault(load, {})[attempt] = request.duration_s
             if load not in grants:
                 grants[load] = replace(load.grant)
-            weight = self._get_weight(group, load, request.duration_s)
+            weight = self._get_weight(subqueue, load, request.duration_s)
             self._loads.deduct_executions(load, request.cpus, request.memory_mb, weight)
         for load, grant in grants.items():  # Each Dispatch is deducted when it is sent.
             self._loads.restore_grant(load, grant)
         if batches:
-            self._waiting.take_attempts(group.key, sum(map(len, batches.values())))
+            self._waiting.take_attempts(subqueue.key, sum(map(len, batches.values())))
         return batches
 
-    def send_batch(self, group: Group, load: WorkerLoad, batch: Batch, now: float) -> list[Attempt]:
+    def send_batch(self, subqueue: Subqueue, load: WorkerLoad, batch: Batch, now: float) -> list[Attempt]:
         """Returns the attempts that were sent. The others are obsolete, or wait for an input."""
-        tables, key, reactor, name = self._tables, group.key, group.partition.reactor, load.worker.name
+        tables, key, reactor, name = self._tables, subqueue.key, subqueue.partition.reactor, load.worker.name
         attempts = tables.executions.select_current(key, list(batch))
         built = reactor.build_entries(attempts, key.role, name)
         entries = list(filter(None, built))
         if len(entries) < len(built):
             attempts = [attempt for attempt, entry in zip(attempts, built, strict=True) if entry]
         if attempts:
-            requirements, horizon_s = attempts[0].requirements, self._get_horizon_s(group)
-            group.duration_s = sum(batch.values()) / len(batch)
-            duration_s = group.duration_s * tables.speeds.get_slowdown(name)
+            requirements, horizon_s = attempts[0].requirements, self._get_horizon_s(subqueue)
+            subqueue.duration_s = sum(batch.values()) / len(batch)
+            duration_s = subqueue.duration_s * tables.speeds.get_slowdown(name)
             dispatch = Dispatch(
                 reactor.key,
                 key.role,
                 tables.executions.next_id,
                 [tables.revise_sources(reactor, each) for each in entries] if reactor.has_blobs else entries,
-                group.demand.urgent,
+                subqueue.demand.urgent,
                 requirements.cpus,
                 self._waiting.size_classes.grant_memory(requirements),
                 priority=reactor.claim.job.priority,
@@ -111,62 +111,62 @@ class Batcher:
                 horizon_s=horizon_s,
             )
             tables.send_dispatch(reactor, load, attempts, dispatch, now)
-            tables.demands.record_service(group.demand, load)
+            tables.demands.record_service(subqueue.demand, load)
         return attempts
 
-    def _get_horizon_s(self, group: Group) -> float:
-        return URGENT_HORIZON_S if group.demand.urgent else self._loads.horizon_s
+    def _get_horizon_s(self, subqueue: Subqueue) -> float:
+        return URGENT_HORIZON_S if subqueue.demand.urgent else self._loads.horizon_s
 
-    def _get_weight(self, group: Group, load: WorkerLoad, duration_s: float) -> float:
-        horizon_s = self._get_horizon_s(group)
+    def _get_weight(self, subqueue: Subqueue, load: WorkerLoad, duration_s: float) -> float:
+        horizon_s = self._get_horizon_s(subqueue)
         return min(max(duration_s, self._loads.get_min_duration_s(load, horizon_s)) / horizon_s, 1)
 
-    def _estimate_durations_s(self, group: Group, attempts: list[Attempt]) -> list[float]:
+    def _estimate_durations_s(self, subqueue: Subqueue, attempts: list[Attempt]) -> list[float]:
         """At most one execution is queued behind one of an unknown step."""
         unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
-        costs, vertices = group.partition.reactor.parts.costs, [each.vertex for each in attempts]
+        costs, vertices = subqueue.partition.reactor.parts.costs, [each.vertex for each in attempts]
         if len(vertices) >= MIN_BULK_COUNT:
             estimates_s = costs.estimate_durations_s(np.array(vertices))
             return list(np.where(np.isnan(estimates_s), unknown_s, estimates_s).tolist())
         return [unknown_s if each is None else each for each in map(costs.estimate_duration_s, vertices)]
 
-    def _build_request(self, group: Group, attempt: Attempt, now: float) -> Request:
-        tables, costs, requirements = self._tables, group.partition.reactor.parts.costs, attempt.requirements
-        (group.duration_s,) = self._estimate_durations_s(group, [attempt])
-        group.max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
-        inputs, pool, limit = tables.locate_inputs(group.partition, attempt), group.candidates.pool, None
+    def _build_request(self, subqueue: Subqueue, attempt: Attempt, now: float) -> Request:
+        tables, costs, requirements = self._tables, subqueue.partition.reactor.parts.costs, attempt.requirements
+        (subqueue.duration_s,) = self._estimate_durations_s(subqueue, [attempt])
+        subqueue.max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
+        inputs, pool, limit = tables.locate_inputs(subqueue.partition, attempt), subqueue.candidates.pool, None
         if inputs and not requirements.urgent:
             size, holders = max(inputs, key=itemgetter(0))
             transfer_s = size / TRANSFER_BYTES_PER_S
             delay_s = SPREAD_DELAY_FACTOR * transfer_s - MAX_HORIZON_S
             if now - attempt.launched_at < delay_s:
                 own_slots = pool.slot_count * tables.progress.shares[attempt.partition_key]
-                has_waited = tables.demands.get_waited_s(group.demand, pool, now) > delay_s
+                has_waited = tables.demands.get_waited_s(subqueue.demand, pool, now) > delay_s
                 limit = SpreadLimit(own_slots, holders, has_waited and self._loads.backlog_s > transfer_s)
         output_bytes, max_delay_s = None, inf
         if tables.speeds.slow and (waited_s := now - attempt.launched_at) < MAX_DECLINE_S:
             output_bytes = costs.estimate_output_bytes(attempt.vertex)
-            max_delay_s = waited_s if group.demand.urgent else waited_s + self._loads.backlog_s
+            max_delay_s = waited_s if subqueue.demand.urgent else waited_s + self._loads.backlog_s
         return Request(
             requirements.cpus,
             self._waiting.size_classes.grant_memory(requirements),
-            group.max_duration_s,
-            group.duration_s < self._get_horizon_s(group),
+            subqueue.max_duration_s,
+            subqueue.duration_s < self._get_horizon_s(subqueue),
             inputs,
             limit,
-            group.duration_s,
+            subqueue.duration_s,
             inf if output_bytes is None else output_bytes,
             max_delay_s,
-            self.needs_grant(group),
+            self.needs_grant(subqueue),
         )
 
-    def _fill_grant(self, group: Group, load: WorkerLoad, request: Request) -> Batch:
+    def _fill_grant(self, subqueue: Subqueue, load: WorkerLoad, request: Request) -> Batch:
         """Return the leading attempts that the worker's grant admits, given the request of the first."""
-        grant, horizon_s = load.grant, self._get_horizon_s(group)
+        grant, horizon_s = load.grant, self._get_horizon_s(subqueue)
         is_single = request.inputs or grant.max_duration_s < inf or load.worker.name in self._tables.speeds.slow
-        attempts = self._waiting.list_leading(group.key, 1 if is_single else self.get_batch_size(group, load))
+        attempts = self._waiting.list_leading(subqueue.key, 1 if is_single else self.get_batch_size(subqueue, load))
         min_duration_s = self._loads.get_min_duration_s(load, horizon_s)
-        estimates_s = [request.duration_s, *self._estimate_durations_s(group, attempts[1:])]
+        estimates_s = [request.duration_s, *self._estimate_durations_s(subqueue, attempts[1:])]
         durations_s = [each if each > min_duration_s else min_duration_s for each in estimates_s]
         if not request.is_short or max(durations_s) >= horizon_s:
             durations_s = list(takewhile(lambda each: (each < horizon_s) == request.is_short, durations_s))

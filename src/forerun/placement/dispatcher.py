@@ -5,13 +5,13 @@ from collections.abc import Callable, Iterable, Mapping
 from math import ceil, inf, log2
 
 from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, DemandKey, PartitionKey, Rank
-from forerun.placement.batches import Batcher, Group
+from forerun.placement.batches import Batcher, Subqueue
 from forerun.placement.demands import Backlog, Backlogs
 from forerun.placement.disk import DiskPressure
 from forerun.placement.selection import Candidates, Request
 from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.placement.waiting import NEW, URGENT, GroupKey
+from forerun.placement.waiting import NEW, URGENT, SubqueueKey
 
 MAX_UNFIT_COUNT = 1024  # Of a class that no two domains can run. Its open attempts show why the job waits.
 MAX_AUDIT_BACKLOG_HORIZONS = 2
@@ -20,7 +20,7 @@ REPORT_INTERVAL_FRACTION = 0.08  # Of the horizon.
 
 
 class Dispatcher:
-    """Serves the groups in the order in which workers rank their demands. A task is launched only for a grant."""
+    """Serves the subqueues in the order in which workers rank their demands. A task is launched only for a grant."""
 
     def __init__(
         self, tables: PlacementTables, disks: DiskPressure, partitions: Mapping[PartitionKey, Partition]
@@ -35,9 +35,9 @@ class Dispatcher:
         self._partitions = partitions
         self._shortlist = Shortlist()
         self._wide_input_counts: Counter[str] = Counter()  # By worker, of the wide joins that are still being sent.
-        self._groups: dict[GroupKey, Group | None] = {}
-        self._outdated_groups: dict[GroupKey, Group | None] = {}  # Their estimates carry over.
-        self._group_dependencies: object = None  # The groups are valid while this stays equal.
+        self._subqueues: dict[SubqueueKey, Subqueue | None] = {}
+        self._outdated_subqueues: dict[SubqueueKey, Subqueue | None] = {}  # Their estimates carry over.
+        self._subqueue_dependencies: object = None  # The subqueues are valid while this stays equal.
         self._congested_domains: frozenset[str] = frozenset()  # Their primaries have outrun every possible auditor.
 
     def dispatch_executions(
@@ -49,31 +49,35 @@ class Dispatcher:
         """
         loads, waiting, progress = self._loads, self._waiting, self._tables.progress
         self._refresh_state(is_sending)
-        ready: dict[GroupKey, int] = {}
+        ready: dict[SubqueueKey, int] = {}
         for reactor, _ in filter(None, map(self._partitions.get, dict.fromkeys(changed) | self._shortlist.listed)):
             ready |= waiting.count_ready(reactor)
-        groups = self._find_groups(dict.fromkeys([*waiting.list_keys(), *ready]))
-        groups.sort(key=self._rank_group)
+        subqueues = self._find_subqueues(dict.fromkeys([*waiting.list_keys(), *ready]))
+        subqueues.sort(key=self._rank_subqueue)
         for key in ready:
-            if self._groups[key] is None and (count := MAX_UNFIT_COUNT - len(waiting.get_group(key))) > 0:
+            if self._subqueues[key] is None and (count := MAX_UNFIT_COUNT - len(waiting.get_subqueue(key))) > 0:
                 self._launch_attempts(key, count, now)
-        count = sum([len(waiting.get_group(group.key)) + 2 * ready.get(group.key, 0) for group in groups])
+        count = sum(
+            [len(waiting.get_subqueue(subqueue.key)) + 2 * ready.get(subqueue.key, 0) for subqueue in subqueues]
+        )
         count += 2 * self._shortlist.count_deferred()
         slot_count = self._selector.slot_count * progress.total_share
         loads.record_backlog(count, slot_count)
         self._selector.set_backlog(
-            backlogged := Counter([each.key.partition_key for each in groups]), count > slot_count
+            backlogged := Counter([each.key.partition_key for each in subqueues]), count > slot_count
         )
-        for group in groups:
+        for subqueue in subqueues:
             if not loads.spare:
                 break
-            self._serve_group(group, now)
-            if group.key in ready:
-                ready[group.key] = self._launch_group(group, ready[group.key], now)
-            backlogged[group.key.partition_key] -= not (ready.get(group.key) or waiting.get_group(group.key))
-        listed = self._shortlist.select_groups([group for group in groups if ready.get(group.key)])
-        ready = {group.key: ready[group.key] for group in listed}
-        self._tables.demands.send_demands(self._list_backlogs(groups, ready, now), is_tick, now)
+            self._serve_subqueue(subqueue, now)
+            if subqueue.key in ready:
+                ready[subqueue.key] = self._launch_subqueue(subqueue, ready[subqueue.key], now)
+            backlogged[subqueue.key.partition_key] -= not (
+                ready.get(subqueue.key) or waiting.get_subqueue(subqueue.key)
+            )
+        listed = self._shortlist.select_subqueues([subqueue for subqueue in subqueues if ready.get(subqueue.key)])
+        ready = {subqueue.key: ready[subqueue.key] for subqueue in listed}
+        self._tables.demands.send_demands(self._list_backlogs(subqueues, ready, now), is_tick, now)
         # A partition without a backlog waits for each result.
         may_wait = len({key.partition_key for key in ready}) == len(self._partitions)
         may_wait &= loads.horizon_s > MIN_HORIZON_S and not (progress.urgent_jobs or loads.idle or loads.has_transfers)
@@ -84,27 +88,27 @@ class Dispatcher:
         self._selector.refresh_pools()
         versions = registry.version, self._tables.progress.version, self._waiting.version
         dependencies = versions, registry.last_error_domains.copy()
-        if dependencies != self._group_dependencies:
-            self._outdated_groups, self._groups, self._group_dependencies = self._groups, {}, dependencies
+        if dependencies != self._subqueue_dependencies:
+            self._outdated_subqueues, self._subqueues, self._subqueue_dependencies = self._subqueues, {}, dependencies
         if not self._partitions:
-            self._outdated_groups = {}  # They would keep the last partition in memory.
+            self._outdated_subqueues = {}  # They would keep the last partition in memory.
         for name in list(self._wide_input_counts):
             if not (is_sending(name) and registry.workers[name].is_responsive):
                 del self._wide_input_counts[name]
 
-    # Groups
+    # Subqueues
 
-    def _find_groups(self, keys: Iterable[GroupKey]) -> list[Group]:
-        """Omits the groups whose executions no worker could run."""
-        groups = []
+    def _find_subqueues(self, keys: Iterable[SubqueueKey]) -> list[Subqueue]:
+        """Omits the subqueues whose executions no worker could run."""
+        subqueues = []
         for key in keys:
-            if key not in self._groups:
-                self._groups[key] = self._build_group(key)
-            if group := self._groups[key]:
-                groups.append(group)
-        return groups
+            if key not in self._subqueues:
+                self._subqueues[key] = self._build_subqueue(key)
+            if subqueue := self._subqueues[key]:
+                subqueues.append(subqueue)
+        return subqueues
 
-    def _build_group(self, key: GroupKey) -> Group | None:
+    def _build_subqueue(self, key: SubqueueKey) -> Subqueue | None:
         selector, partition_key, size = self._selector, key.partition_key, self._waiting.get_largest(key)
         is_pair_needed = key.role <= AUDIT and not key.excluded_domain
         candidates = selector.find_candidates(partition_key, key.size, key.excluded_domain, key.avoided)
@@ -115,96 +119,103 @@ class Dispatcher:
         rank = Rank(-partition.reactor.claim.job.priority, key.stage, abundance)
         is_urgent = key.stage == URGENT or partition_key.job_key in self._tables.progress.urgent_jobs
         demand = DemandKey(rank, partition_key, is_urgent, *size)
-        if outdated := self._outdated_groups.get(key):
-            return Group(key, partition, demand, candidates, outdated.duration_s, outdated.max_duration_s)
-        return Group(key, partition, demand, candidates, self._loads.mean_duration_s or inf)
+        if outdated := self._outdated_subqueues.get(key):
+            return Subqueue(key, partition, demand, candidates, outdated.duration_s, outdated.max_duration_s)
+        return Subqueue(key, partition, demand, candidates, self._loads.mean_duration_s or inf)
 
-    def _rank_group(self, group: Group) -> tuple[Rank, float, int, float]:
+    def _rank_subqueue(self, subqueue: Subqueue) -> tuple[Rank, float, int, float]:
         """The job that uses the fewest slots goes first. The sort is stable, so audits keep their order."""
-        reactor = group.partition.reactor
+        reactor = subqueue.partition.reactor
         usage = reactor.running_count / self._tables.progress.shares[reactor.key]
-        launch_rank = -inf if self._waiting.get_group(group.key) else reactor.get_best_rank(group.key)
-        return group.demand.rank, usage, reactor.key.job_key, launch_rank
+        launch_rank = -inf if self._waiting.get_subqueue(subqueue.key) else reactor.get_best_rank(subqueue.key)
+        return subqueue.demand.rank, usage, reactor.key.job_key, launch_rank
 
-    def _list_backlogs(self, ranked: list[Group], ready: dict[GroupKey, int], now: float) -> Backlogs:
+    def _list_backlogs(self, ranked: list[Subqueue], ready: dict[SubqueueKey, int], now: float) -> Backlogs:
         """A recent audit needs no demand of its own while its class has ready tasks, because it takes their grants."""
         waiting, backlogs = self._waiting, Backlogs()
         launching = {(key.partition_key, key.size) for key in ready}
-        for group in self._find_groups(dict.fromkeys([*(group.key for group in ranked), *waiting.list_keys()])):
-            key, (pool, blocked, _) = group.key, group.candidates
+        for subqueue in self._find_subqueues(
+            dict.fromkeys([*(subqueue.key for subqueue in ranked), *waiting.list_keys()])
+        ):
+            key, (pool, blocked, _) = subqueue.key, subqueue.candidates
             first = waiting.find_first(key)
             is_recent = first and now - first.launched_at < self._loads.horizon_s
             if is_recent and key.stage != NEW and key not in ready and (key.partition_key, key.size) in launching:
                 continue
-            if count := len(waiting.get_group(key)) + ready.get(key, 0):
-                backlog = backlogs.setdefault((group.demand, pool), Backlog(0, blocked, group.max_duration_s))
+            if count := len(waiting.get_subqueue(key)) + ready.get(key, 0):
+                backlog = backlogs.setdefault((subqueue.demand, pool), Backlog(0, blocked, subqueue.max_duration_s))
                 backlog.add_executions(2 * count if key.role == PRIMARY and not key.excluded_domain else count, blocked)
         return dict(sorted(backlogs.items(), key=lambda item: item[0][0].rank))
 
     # Launches
 
-    def _launch_group(self, group: Group, ready_count: int, now: float) -> int:
+    def _launch_subqueue(self, subqueue: Subqueue, ready_count: int, now: float) -> int:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
-        cpus, memory_mb = group.demand.cpus, group.demand.memory_mb
-        while ready_count and not (self._waiting.get_group(group.key) or self._has_restricted_backlog(group.key)):
-            request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(group))
-            load = self._selector.choose_worker(group.demand, self._exclude_congested(group), request)
+        cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
+        while ready_count and not (
+            self._waiting.get_subqueue(subqueue.key) or self._has_restricted_backlog(subqueue.key)
+        ):
+            request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
+            load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load or (load.is_disk_full and (self._has_runnable_waiting() or not self._disks.is_quiescent())):
                 break
-            keys = self._launch_attempts(group.key, self._batcher.get_batch_size(group, load), now)
-            for launched in self._find_groups(keys):
-                self._serve_group(launched, now)
-            ready_count = self._waiting.count_ready(group.partition.reactor).get(group.key, 0)
+            keys = self._launch_attempts(subqueue.key, self._batcher.get_batch_size(subqueue, load), now)
+            for launched in self._find_subqueues(keys):
+                self._serve_subqueue(launched, now)
+            ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
         return ready_count
 
     def _has_runnable_waiting(self) -> bool:
         """An execution that no worker can run will free no disk space, so no launch waits for it."""
-        return any(self._groups.get(key, True) for key in self._waiting.list_keys())
+        return any(self._subqueues.get(key, True) for key in self._waiting.list_keys())
 
-    def _has_restricted_backlog(self, key: GroupKey) -> bool:
+    def _has_restricted_backlog(self, key: SubqueueKey) -> bool:
         """A task's programs are known only at its launch, so a worker that differs in them could launch every task."""
         table = self._tables.registry.tools.get_table(key.partition_key.job_key)
         if not (table and table.disputed_tools):
             return False
-        keys = [each for each, group in self._groups.items() if group and each._replace(size=key.size) == key]
+        keys = [each for each, subqueue in self._subqueues.items() if subqueue and each._replace(size=key.size) == key]
         return (
-            sum(len(self._waiting.get_group(each)) for each in keys if each.size[:2] == key.size[:2]) >= MAX_UNFIT_COUNT
+            sum(len(self._waiting.get_subqueue(each)) for each in keys if each.size[:2] == key.size[:2])
+            >= MAX_UNFIT_COUNT
         )
 
-    def _launch_attempts(self, key: GroupKey, count: int, now: float) -> dict[GroupKey, None]:
+    def _launch_attempts(self, key: SubqueueKey, count: int, now: float) -> dict[SubqueueKey, None]:
         attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key)
         return self._waiting.add_executions(attempts, PRIMARY, "")
 
-    def _exclude_congested(self, group: Group) -> Candidates:
-        if self._congested_domains and group.key.stage == NEW:
-            return group.candidates._replace(blocked_domains=self._congested_domains)
-        return group.candidates
+    def _exclude_congested(self, subqueue: Subqueue) -> Candidates:
+        if self._congested_domains and subqueue.key.stage == NEW:
+            return subqueue.candidates._replace(blocked_domains=self._congested_domains)
+        return subqueue.candidates
 
-    def _check_congestion(self, audits: Group) -> None:
+    def _check_congestion(self, audits: Subqueue) -> None:
         domain, loads = audits.key.excluded_domain, self._loads
         depth = 1 + loads.estimate_queued_s() / (loads.mean_duration_s or inf)
         limit = MAX_AUDIT_BACKLOG_HORIZONS * depth * max(audits.candidates.pool.domain_slots[domain], 1)
-        if len(self._waiting.get_group(audits.key)) > limit:
+        if len(self._waiting.get_subqueue(audits.key)) > limit:
             self._congested_domains |= {domain}
 
-    def _serve_group(self, group: Group, now: float) -> None:
-        """Assign the group's waiting executions until no grant admits the first, and the audits of its primaries."""
-        key = group.key
+    def _serve_subqueue(self, subqueue: Subqueue, now: float) -> None:
+        """Assign the subqueue's waiting executions until no grant admits the first, and the audits of its primaries."""
+        key = subqueue.key
         while self._waiting.find_first(key):
             if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
                 return
             batches = (
-                self._batcher.take_batches(group, self._exclude_congested(group), now) if self._loads.spare else {}
+                self._batcher.take_batches(subqueue, self._exclude_congested(subqueue), now)
+                if self._loads.spare
+                else {}
             )
             if not batches:
-                return self._check_congestion(group) if key.role == AUDIT else None
-            audit_keys: dict[GroupKey, None] = {}
+                return self._check_congestion(subqueue) if key.role == AUDIT else None
+            audit_keys: dict[SubqueueKey, None] = {}
             for load, batch in batches.items():
-                attempts = self._batcher.send_batch(group, load, batch, now)
+                attempts = self._batcher.send_batch(subqueue, load, batch, now)
                 for attempt in attempts if key.is_wide else ():
-                    inputs = group.partition.reactor.parts.tasks.get_inputs(attempt.vertex)
+                    inputs = subqueue.partition.reactor.parts.tasks.get_inputs(attempt.vertex)
                     self._wide_input_counts[load.worker.name] += len(inputs)
                 if key.role == PRIMARY:
                     audit_keys |= self._waiting.add_executions(attempts, AUDIT, load.worker.site.domain)
-            for audits in self._find_groups(audit_keys):
-                self._serve_group(audits, now)
+            for audits in self._find_subqueues(audit_keys):
+                self._serve_subqueue(audits, now)

@@ -29,7 +29,7 @@ from forerun.partition.failures.retries import Site
 from forerun.partition.state.attempts import PHASE_BITS, Attempt
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.outbox import WorkerOutbox
-from forerun.placement.waiting import GroupKey, WaitingQueue
+from forerun.placement.waiting import SubqueueKey, WaitingQueue
 
 # Each scheduler process counts up from a random id below this, so that ranges do not overlap.
 FIRST_EXECUTION_LIMIT = 1 << 59
@@ -91,8 +91,8 @@ class ExecutionTable:
             if attempt.awaits_result(role) and (latest is None or latest.is_suspect):
                 self.waiting.add_executions([attempt], role, self.get_excluded_domain(attempt, role))
 
-    def select_current(self, key: GroupKey, attempts: list[Attempt]) -> list[Attempt]:
-        """Of attempts from a waiting group, drop the obsolete ones, and queue anew those whose partner has moved."""
+    def select_current(self, key: SubqueueKey, attempts: list[Attempt]) -> list[Attempt]:
+        """Of attempts from a waiting subqueue, drop the obsolete ones, and queue anew those whose partner has moved."""
         is_audit, phase_bit, excluded_domain = key.role == AUDIT, PHASE_BITS[key.role], key.excluded_domain
         own, partners = self._latest[is_audit], self._latest[not is_audit]
         current = []

@@ -63,7 +63,7 @@ class _HistoryEntry(NamedTuple):
 
 
 @dataclass(slots=True)
-class _WorkerRecord:
+class _WorkerEvidence:
     verdict_count: int = 0
     blame_count: int = 0
     probation_verdict_count: int = 0
@@ -144,7 +144,7 @@ class WorkerHealth:
 
     def __init__(self) -> None:
         self.quarantined: set[str] = set()
-        self._records: defaultdict[str, _WorkerRecord] = defaultdict(_WorkerRecord)
+        self._evidence: defaultdict[str, _WorkerEvidence] = defaultdict(_WorkerEvidence)
         self._quarantines: dict[str, _Quarantine] = {}
         self._suspects: set[str] = set()  # Workers with evidence that update has not evaluated yet.
         self._total_verdict_count = 0  # Counts each attempt twice, once for each worker.
@@ -159,8 +159,8 @@ class WorkerHealth:
 
     def record_verdicts(self, worker: str, count: int) -> None:
         """Record that worker took part in count more compared attempts, matching or not."""
-        self._records[worker].verdict_count += count
-        self._records[worker].probation_verdict_count += count
+        self._evidence[worker].verdict_count += count
+        self._evidence[worker].probation_verdict_count += count
         self._total_verdict_count += count
 
     def record_mismatch(self, worker: str, auditor: str, step: StepVerdicts) -> None:
@@ -171,21 +171,21 @@ class WorkerHealth:
         mismatch = _Mismatch(step)
         totals = (self._total_verdict_count, self._total_mismatch_count)
         for name, partner in ((worker, auditor), (auditor, worker)):
-            record = self._records[name]
-            record.history.append(_HistoryEntry(mismatch, partner, record.verdict_count, *totals))
+            evidence = self._evidence[name]
+            evidence.history.append(_HistoryEntry(mismatch, partner, evidence.verdict_count, *totals))
             self._suspects.add(name)
 
     def record_blame(self, blamed: str, partner: str, step: StepVerdicts | None) -> None:
         """Record that blamed had the wrong digest in a mismatch with partner in step or, without one, an error."""
-        self._records[blamed].blame_count += 1
+        self._evidence[blamed].blame_count += 1
         if blamed not in self.quarantined and partner not in self.quarantined:
             self._suspects.add(blamed)
             if not (step and _mismatches_everywhere(step, blamed)):
-                self._records[blamed].blames.append(True)
-            self._records[partner].blames.append(False)
+                self._evidence[blamed].blames.append(True)
+            self._evidence[partner].blames.append(False)
         # The busier worker's history may have dropped the mismatch already.
         for name, other in (blamed, partner), (partner, blamed):
-            for entry in self._records[name].history:
+            for entry in self._evidence[name].history:
                 if entry.partner == other and entry.mismatch.blamed is None:
                     entry.mismatch.blamed = blamed
                     return
@@ -199,9 +199,9 @@ class WorkerHealth:
         changes: dict[str, bytes | None] = dict.fromkeys(self._expire_quarantines(now))
         if now >= self._next_sweep_at:
             self._next_sweep_at = now + SWEEP_INTERVAL_S
-            absent = self._records.keys() - live_workers - self._quarantines.keys()
+            absent = self._evidence.keys() - live_workers - self._quarantines.keys()
             for worker in absent & self._absent_at_sweep:
-                del self._records[worker]
+                del self._evidence[worker]
             self._absent_at_sweep = absent
         live_count = len(live_workers)
         limit = min(math.ceil(live_count * MAX_QUARANTINED_SHARE), live_count - MIN_USABLE_WORKERS)
@@ -223,20 +223,20 @@ class WorkerHealth:
         return "probation" if worker in self._quarantines else "healthy"
 
     def get_blame_count(self, worker: str) -> int:
-        record = self._records.get(worker)
-        return record.blame_count if record else 0
+        evidence = self._evidence.get(worker)
+        return evidence.blame_count if evidence else 0
 
     def _score_worker(self, worker: str) -> float:
         """Return the strongest evidence against worker, or 0 if it does not justify a quarantine."""
         threshold = PROBATION_THRESHOLD if worker in self._quarantines else QUARANTINE_THRESHOLD
         score = max(self._score_mismatches(worker), self._score_blame(worker))
-        return score if score >= threshold + math.log(len(self._records)) else 0.0
+        return score if score >= threshold + math.log(len(self._evidence)) else 0.0
 
     def _score_blame(self, worker: str) -> float:
         """Compare worker with its partners. This decides if there are too few other workers to compare with."""
         own_count = 0
         best_score = 0.0
-        for resolved_count, is_blamed in enumerate(reversed(self._records[worker].blames), start=1):
+        for resolved_count, is_blamed in enumerate(reversed(self._evidence[worker].blames), start=1):
             own_count += is_blamed
             if 2 * own_count > resolved_count:
                 score = _compute_log_likelihood(own_count, resolved_count) - resolved_count * math.log(0.5)
@@ -245,7 +245,7 @@ class WorkerHealth:
 
     def _score_mismatches(self, worker: str) -> float:
         """Compare worker's attempts with both baselines, and return the highest score of any window."""
-        record = self._records[worker]
+        evidence = self._evidence[worker]
         unresolved_by_partner: Counter[str] = Counter()
         failures_by_step: Counter[StepVerdicts] = Counter()
         baselines = _StepBaselines(worker)
@@ -253,8 +253,8 @@ class WorkerHealth:
         best_score = 0.0
         # A window excludes the mismatch that starts it, which was selected for being a mismatch. Verdicts are counted
         # a report at a time, so only a report's last mismatch starts one: the others' trials would be left out.
-        for mismatch_count, start in enumerate(reversed(record.history)):
-            trials = max(record.verdict_count - start.verdict_count, mismatch_count)
+        for mismatch_count, start in enumerate(reversed(evidence.history)):
+            trials = max(evidence.verdict_count - start.verdict_count, mismatch_count)
             # Mismatches blamed on a partner count as the other workers' failures.
             other_failures = self._total_mismatch_count - start.total_mismatch_count - failures
             other_trials = max((self._total_verdict_count - start.total_verdict_count) // 2 - trials, other_failures)
@@ -284,10 +284,10 @@ class WorkerHealth:
     def _start_quarantine(self, worker: str, quarantine: _Quarantine) -> None:
         self._quarantines[worker] = quarantine
         self.quarantined.add(worker)
-        self._records[worker].history.clear()
-        self._records[worker].blames.clear()
-        for record in self._records.values():
-            for entry in record.history:
+        self._evidence[worker].history.clear()
+        self._evidence[worker].blames.clear()
+        for evidence in self._evidence.values():
+            for entry in evidence.history:
                 if entry.partner == worker and entry.mismatch.blamed is None:
                     entry.mismatch.blamed = worker
 
@@ -295,12 +295,12 @@ class WorkerHealth:
         """Returns the workers whose probation has ended."""
         ended = []
         for worker, (started_at, duration_s) in self._quarantines.items():
-            record = self._records[worker]
+            evidence = self._evidence[worker]
             if worker in self.quarantined:
                 if now >= started_at + duration_s:
                     self.quarantined.remove(worker)
-                    record.probation_verdict_count = 0
-            elif now >= started_at + 2 * duration_s and record.probation_verdict_count >= PROBATION_VERDICT_COUNT:
+                    evidence.probation_verdict_count = 0
+            elif now >= started_at + 2 * duration_s and evidence.probation_verdict_count >= PROBATION_VERDICT_COUNT:
                 ended.append(worker)
         for worker in ended:
             del self._quarantines[worker]

@@ -13,7 +13,7 @@ from forerun.partition.state.attempts import AWAITS_BOTH, Attempt
 from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.stragglers import BRIEF_SILENCE_S, STRAGGLER_FACTOR
 from forerun.placement.tables import Partition, PlacementTables
-from forerun.placement.waiting import GroupKey
+from forerun.placement.waiting import SubqueueKey
 
 MIN_WAIT_S = 5.0  # Longer than it takes to notice a silent node, whose slots may only seem to be occupied.
 PREEMPTION_INTERVAL_S = 1.0  # Longer than it takes to use the freed slots.
@@ -23,7 +23,7 @@ class Preemptor:
     def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
         self._tables = tables
         self._partitions = partitions
-        self._starved: dict[GroupKey, tuple[Attempt, float]] = {}  # Each group's first one, and since when it is.
+        self._starved: dict[SubqueueKey, tuple[Attempt, float]] = {}  # Each subqueue's first one, and since when it is.
         self._repetition_counts: Counter[PartitionKey] = Counter()
         self._next_check_at = 0.0
 
@@ -37,7 +37,7 @@ class Preemptor:
         waiting, previous, self._starved = self._tables.executions.waiting, self._starved, {}
         for key in waiting.list_keys():
             if attempt := next(
-                (each for each in waiting.get_group(key) if self._is_decisive(each, key.role, now)), None
+                (each for each in waiting.get_subqueue(key) if self._is_decisive(each, key.role, now)), None
             ):
                 # The workers of an adopted attempt may be only briefly silent too.
                 since = now + BRIEF_SILENCE_S * self._partitions[key.partition_key].reactor.is_adopted(attempt)
@@ -63,7 +63,7 @@ class Preemptor:
         has_consumers = (role == AUDIT and attempt.worker) or (role == PRIMARY and reactor.is_adopted(attempt))
         return role == RECOMPUTE or (bool(has_consumers) and not reactor.is_speculative(attempt))
 
-    def _list_workers(self, key: GroupKey) -> list[str]:
+    def _list_workers(self, key: SubqueueKey) -> list[str]:
         """A wide execution gains only from the workers that reserve for it."""
         tables = self._tables
         tables.selector.refresh_pools()

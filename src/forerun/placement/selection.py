@@ -123,7 +123,7 @@ class WorkerSelector:
         self._pools: dict[tuple[PartitionKey, Size | None], list[Pool]] = {}
         self._orders: dict[tuple[tuple[WorkerLoad, ...], float], Pool] = {}
         self._version = -1
-        self._backlogged: Counter[PartitionKey] = Counter()  # The groups that still have work in this step.
+        self._backlogged: Counter[PartitionKey] = Counter()  # The subqueues that still have work in this step.
         self._is_saturated = False
 
     def set_positions(self, positions: dict[PartitionKey, float]) -> None:

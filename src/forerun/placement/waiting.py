@@ -19,7 +19,7 @@ URGENT, CONTINUING, NEW = STAGES = range(3)
 _get_requirements = attrgetter("requirements")
 
 
-class GroupKey(NamedTuple):
+class SubqueueKey(NamedTuple):
     """Everything that decides which workers may run an execution."""
 
     stage: int
@@ -38,81 +38,81 @@ class WaitingQueue:
         self.execution_count = 0
         self.version = 0  # Grows when get_largest changes.
         self.size_classes = SizeClasses.from_workers([])
-        self._groups: list[dict[GroupKey, deque[Attempt]]] = [{} for _ in STAGES]
+        self._subqueues: list[dict[SubqueueKey, deque[Attempt]]] = [{} for _ in STAGES]
         self._largest: dict[PartitionKey, dict[Size, tuple[int, int]]] = {}
-        self._classified: set[PartitionKey] = set()  # Their ready tasks are grouped by the present size_classes.
+        self._classified: set[PartitionKey] = set()  # Their ready tasks are divided by the present size_classes.
 
-    def list_keys(self) -> list[GroupKey]:
-        """Return the groups in order of stage, and then least recently served first."""
-        return list(chain(*self._groups))
+    def list_keys(self) -> list[SubqueueKey]:
+        """Return the subqueues in order of stage, and then least recently served first."""
+        return list(chain(*self._subqueues))
 
-    def get_group(self, key: GroupKey) -> Collection[Attempt]:
-        return self._groups[key.stage].get(key, ())
+    def get_subqueue(self, key: SubqueueKey) -> Collection[Attempt]:
+        return self._subqueues[key.stage].get(key, ())
 
-    def get_largest(self, key: GroupKey) -> tuple[int, int]:
-        """Return the most cpus and memory_mb that a task of the partition in the group's size class needs."""
+    def get_largest(self, key: SubqueueKey) -> tuple[int, int]:
+        """Return the most cpus and memory_mb that a task of the partition in the subqueue's size class needs."""
         return self._largest[key.partition_key][key.size]
 
-    def count_ready(self, reactor: PartitionReactor) -> dict[GroupKey, int]:
-        """Count the partition's launchable tasks by the group that their first attempt joins."""
+    def count_ready(self, reactor: PartitionReactor) -> dict[SubqueueKey, int]:
+        """Count the partition's launchable tasks by the subqueue that their first attempt joins."""
         if reactor.key not in self._classified:
             self._classified.add(reactor.key)
             reactor.set_size_classifier(partial(self._find_key, reactor.key, PRIMARY, ""))
         return reactor.count_launchable_by_size()
 
-    def _find_key(self, partition_key: PartitionKey, role: int, domain: str, requirements: Requirements) -> GroupKey:
+    def _find_key(self, partition_key: PartitionKey, role: int, domain: str, requirements: Requirements) -> SubqueueKey:
         size, largest = self.size_classes.find_class(requirements), self._largest.setdefault(partition_key, {})
         cpus, memory_mb = largest.get(size, (0, 0))
         largest[size] = max(cpus, requirements.cpus), max(memory_mb, self.size_classes.grant_memory(requirements))
         self.version += largest[size] != (cpus, memory_mb)
         stage = URGENT if requirements.urgent else CONTINUING if domain or role != PRIMARY else NEW
-        return GroupKey(stage, partition_key, role, domain, size, requirements.avoided, requirements.is_wide)
+        return SubqueueKey(stage, partition_key, role, domain, size, requirements.avoided, requirements.is_wide)
 
-    def add_executions(self, attempts: list[Attempt], role: int, excluded_domain: str) -> dict[GroupKey, None]:
-        """Queue one execution for each of attempts, which are of one partition. Returns their groups."""
-        keys: dict[GroupKey, None] = {}
+    def add_executions(self, attempts: list[Attempt], role: int, excluded_domain: str) -> dict[SubqueueKey, None]:
+        """Queue one execution for each of attempts, which are of one partition. Returns their subqueues."""
+        keys: dict[SubqueueKey, None] = {}
         for requirements, run in groupby(attempts, _get_requirements):
             key = self._find_key(attempts[0].partition_key, role, excluded_domain, requirements)
-            self._groups[key.stage].setdefault(key, deque()).extend(run)
+            self._subqueues[key.stage].setdefault(key, deque()).extend(run)
             keys[key] = None
         self.execution_count += len(attempts)
         return keys
 
-    def find_first(self, key: GroupKey) -> Attempt | None:
-        """Return the group's first attempt that still awaits the execution."""
-        group = self._groups[key.stage].get(key)
-        while group:
-            if group[0].awaits_result(key.role):
-                return group[0]
-            group.popleft()
+    def find_first(self, key: SubqueueKey) -> Attempt | None:
+        """Return the subqueue's first attempt that still awaits the execution."""
+        subqueue = self._subqueues[key.stage].get(key)
+        while subqueue:
+            if subqueue[0].awaits_result(key.role):
+                return subqueue[0]
+            subqueue.popleft()
             self.execution_count -= 1
-        self._groups[key.stage].pop(key, None)
+        self._subqueues[key.stage].pop(key, None)
         return None
 
-    def list_leading(self, key: GroupKey, count: int) -> list[Attempt]:
-        """Return up to count attempts with the same requirements from the start of a group."""
-        return list(next(groupby(islice(self.get_group(key), count), _get_requirements))[1])
+    def list_leading(self, key: SubqueueKey, count: int) -> list[Attempt]:
+        """Return up to count attempts with the same requirements from the start of a subqueue."""
+        return list(next(groupby(islice(self.get_subqueue(key), count), _get_requirements))[1])
 
-    def take_attempts(self, key: GroupKey, count: int) -> list[Attempt]:
+    def take_attempts(self, key: SubqueueKey, count: int) -> list[Attempt]:
         """Remove and return list_leading."""
-        groups, taken = self._groups[key.stage], self.list_leading(key, count)
-        group = groups.pop(key)
-        if len(taken) < len(group):
+        subqueues, taken = self._subqueues[key.stage], self.list_leading(key, count)
+        subqueue = subqueues.pop(key)
+        if len(taken) < len(subqueue):
             for _ in taken:
-                group.popleft()
-            groups[key] = group  # Last, because a group that keeps growing would otherwise starve the later ones.
+                subqueue.popleft()
+            subqueues[key] = subqueue  # Last, because one that keeps growing would otherwise starve the later ones.
         self.execution_count -= len(taken)
         return taken
 
-    def take_group(self, key: GroupKey) -> list[Attempt]:
-        attempts = list(self._groups[key.stage].pop(key, ()))
+    def take_subqueue(self, key: SubqueueKey) -> list[Attempt]:
+        attempts = list(self._subqueues[key.stage].pop(key, ()))
         self.execution_count -= len(attempts)
         return attempts
 
     def drop_partition(self, partition_key: PartitionKey) -> None:
         for key in self.list_keys():
             if key.partition_key == partition_key:
-                self.take_group(key)
+                self.take_subqueue(key)
         self._largest.pop(partition_key, None)
         self._classified.discard(partition_key)
 
@@ -120,5 +120,5 @@ class WaitingQueue:
         if size_classes != self.size_classes:
             self.size_classes = size_classes
             self._classified.clear()
-            for key, attempts in [(key, self.take_group(key)) for key in self.list_keys()]:
+            for key, attempts in [(key, self.take_subqueue(key)) for key in self.list_keys()]:
                 self.add_executions(attempts, key.role, key.excluded_domain)

@@ -106,10 +106,10 @@ def _list_wait_reasons(tables: PlacementTables, partition: Partition) -> Iterato
     if (domain_count := selector.count_domains(key, None)) < 2:
         yield f"An attempt needs usable workers in two failure domains, not {domain_count}."
         return
-    for group_key in waiting.list_keys():
-        if group_key.partition_key == key and (attempt := waiting.find_first(group_key)):
-            domain_count = selector.count_domains(key, group_key.size)
-            if domain_count < (2 if group_key.role <= AUDIT else 1):
+    for subqueue_key in waiting.list_keys():
+        if subqueue_key.partition_key == key and (attempt := waiting.find_first(subqueue_key)):
+            domain_count = selector.count_domains(key, subqueue_key.size)
+            if domain_count < (2 if subqueue_key.role <= AUDIT else 1):
                 requirements = attempt.requirements
                 mounted = "".join(f" and the {describe_tool(tool)}" for tool in requirements.mounts)
                 task_id = partition.reactor.parts.specs.read_task_id(attempt.vertex)

@@ -57,8 +57,10 @@ class ToolShortages:
                 self._fail_attempts(reactor, [shortage], map(get_requirement, parts.tools.held_attempts[shortage]))
                 continue
             may_recompute = self._count_domains(reactor.key.job_key, shortage) > 0
-            groups = [key for key in keys if key.size == shortage and not (key.role > AUDIT and may_recompute)]
-            attempts = [each for key in groups for each in waiting.get_group(key) if each.awaits_result(key.role)]
+            subqueue_keys = [key for key in keys if key.size == shortage and not (key.role > AUDIT and may_recompute)]
+            attempts = [
+                each for key in subqueue_keys for each in waiting.get_subqueue(key) if each.awaits_result(key.role)
+            ]
             self._fail_attempts(reactor, attempts, shortage.mounts)
         return start_times
 

@@ -33,10 +33,10 @@ def diamond():
 
 def test_audited_attempt_is_released_only_after_its_whole_ancestry(diamond):
     produce_outputs(diamond, range(4))
-    assert list(diamond.walk_record(BOTTOM)) == [LEFT, RIGHT, TOP]
+    assert list(diamond.walk_tag(BOTTOM)) == [LEFT, RIGHT, TOP]
     assert pass_audits(diamond, [BOTTOM, LEFT]) == []
     assert pass_audits(diamond, [TOP]) == [TOP, LEFT]
-    assert list(diamond.walk_record(BOTTOM)) == [RIGHT]
+    assert list(diamond.walk_tag(BOTTOM)) == [RIGHT]
     assert pass_audits(diamond, [RIGHT]) == [RIGHT, BOTTOM]
     assert diamond.live_count == 0
 

@@ -52,7 +52,7 @@ class ExposureEstimator:
     def __init__(self, tasks: TaskTable) -> None:
         self._tasks = tasks
         self._throttled_input_counts: dict[int, int] = {}  # By vertex: unverified inputs when first above the limit.
-        self._exposures = array("f", [0]) * len(tasks.states)  # Of each live attempt's record, itself included.
+        self._exposures = array("f", [0]) * len(tasks.states)  # Of each live attempt's tag, itself included.
 
     def get_exposure(self, vertex: int) -> float:
         return self._exposures[vertex] if self._tasks.is_live(vertex) else 0.0
@@ -100,7 +100,7 @@ class ExposureEstimator:
         """Count exactly within the partition. A remote input counts as the exposure that came with its output."""
         task_count, states = self._tasks.task_count, self._tasks.states
         exposure = 0.0
-        for length, ancestor in enumerate(self._tasks.walk_record(vertex)):
+        for length, ancestor in enumerate(self._tasks.walk_tag(vertex)):
             exposure += self._exposures[ancestor] if ancestor >= task_count else states[ancestor] != AUDITED
             if exposure > limit or length == MAX_WALK_LENGTH:
                 return inf
