@@ -88,8 +88,8 @@ class ToolRegistry:
                     table.count_votes(domains, now)
                 entry.queried_tool_count, entry.has_news, entry.counted_at = len(table.queried_tools), False, now
                 entry.next_query_at = now + QUERY_INTERVAL_S if is_due else entry.next_query_at
-            if entry.request is None and (groups := table.take_proposals()):
-                entry.request = PinTools(entry.job, groups)
+            if entry.request is None and (proposals := table.take_proposals()):
+                entry.request = PinTools(entry.job, proposals)
                 yield entry.request
 
     def _query_workers(self, entry: _JobTools, workers: Iterable[str], asks_again: bool) -> None:

@@ -33,12 +33,12 @@ class JobPins:
         self._buckets: dict[int, dict[bytes, bytes]] = {}
         self._is_lost = _LOST in _get_set_ids(transaction, self._job_key).values()
 
-    def pin_versions(self, groups: list[dict[str, bytes | None]]) -> dict[str, bytes]:
+    def pin_versions(self, proposals: list[dict[str, bytes | None]]) -> dict[str, bytes]:
         """See protocol.PinTools."""
         added_pins = {}
-        for group in groups:
-            if all(self._get_pin(tool) in (None, version) for tool, version in group.items()):
-                for tool, version in group.items():
+        for proposal in proposals:
+            if all(self._get_pin(tool) in (None, version) for tool, version in proposal.items()):
+                for tool, version in proposal.items():
                     if version is None or self._get_pin(tool) is not None:
                         continue
                     fingerprints = self.assignment.mount_fingerprints
@@ -48,7 +48,7 @@ class JobPins:
                         key = compute_pin_key(tool, fingerprints)
                         self._buckets[key[0]][key] = added_pins[key] = version
         _add_pins(self._transaction, self._job_key, added_pins)
-        return {tool: pin for tool in chain(*groups) if (pin := self._get_pin(tool)) is not None}
+        return {tool: pin for tool in chain(*proposals) if (pin := self._get_pin(tool)) is not None}
 
     def _get_pin(self, tool: str) -> bytes | None:
         if is_mount(tool):

@@ -86,10 +86,10 @@ class ToolChecks:
         if outcome.command is None:
             return False
         attempt, tool_set = execution.attempt, outcome.command.tool_set
-        self.table.record_outcome(site.worker, site.domain, is_error := isinstance(outcome, Failure))
+        self.table.set_outcome(site.worker, site.domain, is_error := isinstance(outcome, Failure))
         if self._pinned_sets.get(tool_set) is not None and not self.table.disputed_tools:
             return False
-        if self._record_conflicts(site, attempt.vertex, versions := decode_tool_set(tool_set).versions):
+        if self._report_conflicts(site, attempt.vertex, versions := decode_tool_set(tool_set).versions):
             self._attempts.update_requirements(attempt)
             self._instructions.request_executions([attempt], execution.role)
             return True
@@ -107,7 +107,7 @@ class ToolChecks:
             return True
         first, second = decode_tool_set(tool_set).versions, decode_tool_set(attempt.audit_tool_set).versions
         executions = (attempt.worker, first), (attempt.auditor, second)
-        if sum(self._record_conflicts(site, attempt.vertex, versions) for site, versions in executions):
+        if sum(self._report_conflicts(site, attempt.vertex, versions) for site, versions in executions):
             if attempt.phase != CLOSED:
                 self._rollbacks.supersede_attempt(attempt)
             return False
@@ -134,7 +134,7 @@ class ToolChecks:
         capable_workers: CapableWorkers = {size: partial(self._instructions.list_capable_workers, attempt.requirements)}
         self.table.open_ballot([tool for tool in tools if not tool.startswith(LARGE_FILE)], programs, capable_workers)
 
-    def _record_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
+    def _report_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
         """Return whether an execution that saw versions is void. It is also if it lacked one of its commands."""
         if conflicts := self.table.find_conflicts(
             dict.fromkeys(self._list_disputed_commands(vertex), ABSENT) | versions

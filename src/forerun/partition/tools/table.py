@@ -89,7 +89,7 @@ class ToolTable:
             self._ballots[key].capable_workers |= capable_workers
 
     def propose_pins(self, versions: Mapping[str, bytes | None]) -> None:
-        """Queue a group of protocol.PinTools, in parts if it exceeds one request."""
+        """Queue a proposal for protocol.PinTools, in parts if it exceeds one request."""
         byte_count: float = inf
         for tool, version in versions.items():
             if byte_count > MAX_REQUEST_BYTES:
@@ -103,8 +103,8 @@ class ToolTable:
         while count < len(self._proposals) and byte_count < MAX_REQUEST_BYTES:
             byte_count += _count_bytes(self._proposals[count])
             count += 1
-        groups, self._proposals = self._proposals[:count], self._proposals[count:]
-        return groups
+        proposals, self._proposals = self._proposals[:count], self._proposals[count:]
+        return proposals
 
     @property
     def has_ballots(self) -> bool:
@@ -177,7 +177,7 @@ class ToolTable:
         worker.versions.update(versions)
         self._compare_workers([worker])
 
-    def record_outcome(self, name: str, domain: str, is_error: bool) -> None:
+    def set_outcome(self, name: str, domain: str, is_error: bool) -> None:
         if is_error or name in self.workers:
             (self.workers.get(name) or self.workers.setdefault(name, WorkerTools(domain))).is_failing = is_error
 

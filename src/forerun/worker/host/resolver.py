@@ -180,9 +180,8 @@ def _inspect_word(context: _Context, word: str, is_command: bool) -> _Entry:
     if is_path and not is_command and is_inside(word, *context.mount_roots):  # Its fingerprint is enough for data.
         return _Entry({}, _read_script(word, is_wrapper=False))
     candidates = [word] if is_path else list_candidates(word, context.directories or ())
-    identities = read_identities(map(os.path.dirname, candidates)) | read_identities(
-        filter(os.path.lexists, candidates)
-    )
+    identities = read_identities(map(os.path.dirname, candidates))  # They show the other candidates' creation.
+    identities |= read_identities(filter(os.path.lexists, candidates))
     paths = list(filter(os.path.isfile if is_path else is_executable, candidates))
     view = build_view(context.mounts, None) if context.is_confined else None
     if view and not (is_command or is_path or any(view.find_host_path(view.resolve_path(each)) for each in paths)):
@@ -219,9 +218,6 @@ def _read_script(path: str, is_wrapper: bool) -> Script:
 
 
 def _remove_mounted(context: _Context, identities: Identities) -> Identities:
-    roots = context.mount_roots
-    return {
-        path: identity
-        for path, identity in identities.items()
-        if not (is_inside(path, *roots) and is_inside(os.path.realpath(path), *roots))
-    }
+    paths = (path for path in identities if is_inside(path, *context.mount_roots))
+    mounted_paths = {path for path in paths if is_inside(os.path.realpath(path), *context.mount_roots)}
+    return {path: identity for path, identity in identities.items() if path not in mounted_paths}

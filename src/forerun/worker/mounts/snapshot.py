@@ -122,12 +122,9 @@ def build_snapshot(
             digests[key.digest()] = digest
         return digest
 
-    update_cached_value(
-        f"mount-{crc32(b'%s%d' % (root, os.stat(root).st_ino)) % _CACHE_FILE_COUNT}", _SCAN_FORMAT, update_scan
-    )
+    update_cached_value(f"mount-{crc32(root, os.stat(root).st_ino) % _CACHE_FILE_COUNT}", _SCAN_FORMAT, update_scan)
     snapshot.fingerprint, snapshot.versions = hasher.digest(), array("q", sorted(versions))
     snapshot.large_files = dict(sorted(snapshot.large_files.items(), key=lambda item: -item[1]))
-    snapshot.stamp = save_listing(STAMP + name, bytes(listing + (image_id if snapshot.large_files else b"")))[
-        :VERSION_BYTES
-    ]
+    listing += image_id if snapshot.large_files else b""
+    snapshot.stamp = save_listing(STAMP + name, bytes(listing))[:VERSION_BYTES]
     return snapshot

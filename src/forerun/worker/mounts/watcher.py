@@ -97,7 +97,7 @@ class Watcher:
                     for watch_set in set().union(*self._watch_sets.values()):
                         watch_set.has_changes, watch_set.gap_position = True, self._position
                 for watch_set in self._watch_sets.get(descriptor, ()):
-                    self._record_event(watch_set, descriptor, mask & (watch_set.mask | _IN_ISDIR), name)
+                    self._apply_event(watch_set, descriptor, mask & (watch_set.mask | _IN_ISDIR), name)
             return self._position
 
     def is_unchanged(self, watch_set: WatchSet) -> bool:
@@ -120,7 +120,7 @@ class Watcher:
             fd, self.fd = self.fd, -1
             os.close(fd)
 
-    def _record_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
+    def _apply_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
         if mask & CHANGES:
             watch_set.has_changes = True
             watch_set.has_writes |= bool(mask & _WRITES) and not is_ignored_name(name)
