@@ -1,4 +1,4 @@
-"""Each piece of scheduler state has one owner: only the module that declares an attribute may write it."""
+"""Each piece of scheduler and worker state has one owner: only the module that declares an attribute may write it."""
 
 import ast
 from pathlib import Path
@@ -8,9 +8,15 @@ import pytest
 import forerun
 
 ROOT = Path(forerun.__file__).parent
-PATHS = sorted(
-    path for package in ("lineage", "partition", "placement", "scheduler") for path in (ROOT / package).rglob("*.py")
-)
+PACKAGES = ("lineage", "partition", "placement", "scheduler", "worker")
+PATHS = sorted(path for package in PACKAGES for path in (ROOT / package).rglob("*.py"))
+# Another module declares these types, but this one holds the only mutable instances.
+OWNED_PREFIXES = {
+    "partition/state/statistics.py": ("self._counters.", "counters.", "stats."),  # The stored form of the counters.
+    "worker/slots/results.py": ("report.", "self._get_report(", "outcome.duration_s"),  # Messages, until they are sent.
+    "worker/slots/grants.py": ("grant.", "account.grant.", "space.", "common."),  # Likewise: each is a Grant.
+    "worker/mounts/calls.py": ("_thread_state.",),  # A threading.local.
+}
 MUTATORS = {
     *("add", "append", "appendleft", "clear", "difference_update", "discard", "extend", "extendleft", "insert"),
     *("intersection_update", "pop", "popitem", "popleft", "remove", "setdefault", "sort", "update"),
@@ -50,7 +56,7 @@ def list_foreign_writes(source):
     declared = {node.attr for node in nodes if is_self_attribute(node) and isinstance(node.ctx, ast.Store)}
     declared |= {field.target.id for each in classes for field in each.body if isinstance(field, ast.AnnAssign)}
     writes = []
-    for function in [node for node in nodes if isinstance(node, ast.FunctionDef)]:
+    for function in [node for node in nodes if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)]:
         aliases = collect_aliases(function)
         for node in ast.walk(function):
             if isinstance(node, ast.Attribute | ast.Subscript) and not isinstance(node.ctx, ast.Load):
@@ -64,8 +70,7 @@ def list_foreign_writes(source):
 
 @pytest.mark.parametrize("path", PATHS, ids=lambda path: str(path.relative_to(ROOT)))
 def test_module_writes_only_its_own_state(path):
-    # The sink declares the stored form of the counters, and Statistics holds the only mutable instance.
-    owned_prefixes = ("self._counters.", "counters.", "stats.") if path.name == "statistics.py" else ()
+    owned_prefixes = OWNED_PREFIXES.get(str(path.relative_to(ROOT)), ())
     assert [each for each in list_foreign_writes(path.read_text()) if not each.startswith(owned_prefixes)] == []
 
 
@@ -80,5 +85,6 @@ def test_module_writes_only_its_own_state(path):
         "states, other = self._tasks.states, 0; states[0] = 1",
     ],
 )
-def test_foreign_write_is_detected(statement):
-    assert list_foreign_writes(f"def change(self):\n    self.count = 0\n    {statement}")
+@pytest.mark.parametrize("keyword", ["def", "async def"])
+def test_foreign_write_is_detected(keyword, statement):
+    assert list_foreign_writes(f"{keyword} change(self):\n    self.count = 0\n    {statement}")
