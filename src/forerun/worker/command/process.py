@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 from collections.abc import Callable, Sequence
-from contextlib import AsyncExitStack, ExitStack, suppress
+from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -90,9 +90,8 @@ class SupervisorConnection:
         return False
 
     def close(self) -> None:
-        if self._connection.fileno() >= 0:
-            self._loop.remove_reader(self._connection.fileno())
-            self._connection.close()
+        self._loop.remove_reader(self._connection.fileno())
+        self._connection.close()
 
     async def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...] | None:
         """Return the fields of the answer to message, or None if the supervisor has exited."""
@@ -268,16 +267,18 @@ class _LauncherProcess:
         self, supervisor: SupervisorConnection, directory: Path, timeout_s: float | None
     ) -> None:
         """Only one process at a time deletes directory. See journal/real-directory.md."""
-        with ExitStack() as stack:
-            stack.callback(supervisor.close)
+        is_reusable = False
+        try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(timeout_s):
-                    if await supervisor.end_execution():
-                        if len(self._idle_supervisors) < MAX_IDLE_SUPERVISOR_COUNT:
-                            self._idle_supervisors.append(supervisor)
-                            stack.pop_all()
-                        return
-        await run_blocking(remove_tree, directory)
+                    is_reusable = await supervisor.end_execution()
+        finally:
+            if is_reusable and len(self._idle_supervisors) < MAX_IDLE_SUPERVISOR_COUNT:
+                self._idle_supervisors.append(supervisor)
+            else:
+                supervisor.close()
+        if not is_reusable:
+            await run_blocking(remove_tree, directory)
 
     def close_idle_supervisors(self) -> None:
         while self._idle_supervisors:

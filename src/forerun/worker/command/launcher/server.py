@@ -10,7 +10,7 @@ import socket
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 from typing import Any
 
 from forerun.worker.command.launcher.collection import OutputCollector
@@ -32,10 +32,6 @@ from forerun.worker.command.launcher.trees import create_tree, remove_directory
 
 _TIOCSCTTY = 0x540E
 _CONFIGURATION_SCAN_INTERVAL_S = 2
-
-
-class _LaunchError(Exception):
-    """Its arguments are the leading fields of a ProcessResult."""
 
 
 def serve_worker(arguments: list[str]) -> None:
@@ -112,6 +108,8 @@ class _Session:
         self, connection: socket.socket, standard_fds: list[int], confinement: Confinement | None, intercepts: bool
     ) -> None:
         self._connection = connection
+        self._reader = connection.makefile("rb")
+        self._error_outcome: Outcome = "lost"  # What an error in the present step means.
         self._standard_fds = standard_fds
         self._confinement = confinement
         self._intercepts = intercepts
@@ -143,39 +141,36 @@ class _Session:
             try:
                 self._run_command(cleanup)
                 return True
-            except _LaunchError as error:
-                self._send_message(ProcessResult(*error.args))
             except Exception as error:  # A supervisor has no stderr.
-                self._send_message(ProcessResult("lost", repr(error)))
+                outcome = self._error_outcome if isinstance(error, OSError | ValueError) else "lost"
+                self._send_message(ProcessResult(outcome, repr(error) if outcome == "lost" else str(error)))
         return False
 
     def _run_command(self, cleanup: ExitStack) -> None:
-        confinement = self._confinement
-        with _report_errors("no-sandbox"):
-            if confinement is not None:
-                confinement.create_sandbox()
+        self._error_outcome = "no-sandbox"
+        if confinement := self._confinement:
+            confinement.create_sandbox()
         if not (fields := self._receive_message()):
             return
-        launch = Launch(*fields)
-        with _report_errors("io-error"):
-            parent, name = os.path.split(launch.directory)
-            os.makedirs(launch.directory)
-            cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
-            staged_versions = create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
-        with _report_errors("no-sandbox"):
-            if confinement is not None:
-                confinement.mount_root(launch)
-        with _report_errors("not-started"):
-            if confinement is not None:
-                confinement.enter_sandbox(launch)
-            interceptor = Interceptor(launch) if self._intercepts else None
-            supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor)
-            if not self._exchange_messages(END):
-                return
+        launch, self._error_outcome = Launch(*fields), "io-error"
+        parent, name = os.path.split(launch.directory)
+        os.makedirs(launch.directory)
+        cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
+        staged_versions = create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
+        if confinement:
+            self._error_outcome = "no-sandbox"
+            confinement.mount_root(launch)
+        self._error_outcome = "not-started"
+        if confinement:
+            confinement.enter_sandbox(launch)
+        interceptor = Interceptor(launch) if self._intercepts else None
+        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor)
+        if self._exchange_messages(END):
             supervisor.start_script(self._standard_fds)
-        if self._exchange_messages(result := supervisor.wait_for_result()):
-            collector = OutputCollector(launch, scratch_fd, staged_versions, self._raise_if_closed)
-            self._exchange_messages(collector.collect_outputs(result))
+            self._error_outcome = "lost"
+            if self._exchange_messages(result := supervisor.wait_for_result()):
+                collector = OutputCollector(launch, scratch_fd, staged_versions, self._raise_if_closed)
+                self._exchange_messages(collector.collect_outputs(result))
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:
         self._send_message(message)
@@ -185,24 +180,9 @@ class _Session:
         self._connection.sendall(encode_message(message))
 
     def _receive_message(self) -> tuple[Any, ...]:
-        return tuple(marshal.loads(self._receive_bytes(int.from_bytes(self._receive_bytes(LENGTH_BYTES)))))
-
-    def _receive_bytes(self, size: int) -> bytearray:
-        data = bytearray()
-        while len(data) < size:
-            if not (part := self._connection.recv(size - len(data), socket.MSG_WAITALL)):
-                raise EOFError
-            data += part
-        return data
+        """Raises EOFError once the worker has closed its socket."""
+        return tuple(marshal.loads(self._reader.read(int.from_bytes(self._reader.read(LENGTH_BYTES)))))
 
     def _raise_if_closed(self) -> None:
         if self._poller.poll(0):
             raise EOFError
-
-
-@contextmanager
-def _report_errors(outcome: Outcome) -> Iterator[None]:
-    try:
-        yield
-    except (OSError, ValueError) as error:
-        raise _LaunchError(outcome, str(error)) from error
