@@ -191,7 +191,7 @@ def find_scheduler_leaks(core, live_workers):
     executions = core.tables.executions
     return _select_nonempty(
         partitions=list(core.partitions.claims),
-        waiting=executions.waiting.execution_count,
+        waiting=executions.waiting.list_keys(),
         executions=[name for name, assigned in executions.by_worker.items() if assigned],
         demands=[load.worker.name for load, asked in core.tables.demands._asked.items() if asked],
         grants=[

@@ -35,7 +35,6 @@ class WaitingQueue:
     """Entries are validated when they are taken, so a rollback need not find them, and a repeated one does no harm."""
 
     def __init__(self) -> None:
-        self.execution_count = 0
         self.version = 0  # Grows when get_largest changes.
         self.size_classes = SizeClasses.from_workers([])
         self._subqueues: list[dict[SubqueueKey, deque[Attempt]]] = [{} for _ in STAGES]
@@ -75,7 +74,6 @@ class WaitingQueue:
             key = self._find_key(attempts[0].partition_key, role, excluded_domain, requirements)
             self._subqueues[key.stage].setdefault(key, deque()).extend(run)
             keys[key] = None
-        self.execution_count += len(attempts)
         return keys
 
     def find_first(self, key: SubqueueKey) -> Attempt | None:
@@ -85,7 +83,6 @@ class WaitingQueue:
             if subqueue[0].awaits_result(key.role):
                 return subqueue[0]
             subqueue.popleft()
-            self.execution_count -= 1
         self._subqueues[key.stage].pop(key, None)
         return None
 
@@ -101,13 +98,10 @@ class WaitingQueue:
             for _ in taken:
                 subqueue.popleft()
             subqueues[key] = subqueue  # Last, because one that keeps growing would otherwise starve the later ones.
-        self.execution_count -= len(taken)
         return taken
 
     def take_subqueue(self, key: SubqueueKey) -> list[Attempt]:
-        attempts = list(self._subqueues[key.stage].pop(key, ()))
-        self.execution_count -= len(attempts)
-        return attempts
+        return list(self._subqueues[key.stage].pop(key, ()))
 
     def drop_partition(self, partition_key: PartitionKey) -> None:
         for key in self.list_keys():

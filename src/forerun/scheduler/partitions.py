@@ -28,7 +28,7 @@ from forerun.sink.records import Assignment, Assignments, Ownership
 
 logger = logging.getLogger(__name__)
 
-MAX_LOADING_COUNT = 16  # A partition waits for this many loads of its own priority or a higher one.
+MAX_LOADING_COUNT = 4  # A partition waits for this many loads of its own priority or a higher one.
 # With more active partitions, a step visits those that had an event, and a tick also visits this many in turn.
 MAX_POLLED_COUNT = 16
 

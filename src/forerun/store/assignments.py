@@ -23,7 +23,7 @@ async def wait_for_assignments(records: ReplicatedRecords, request: WatchAssignm
     reader = records.get_records()
     keys = reader.list_keys(tables.RUNNING_JOBS)
     del keys[: bisect_right(keys, tables.format_job_key(request.after_key))]
-    jobs, is_last = take_page(reader.require_record(tables.JOBS, key) for key in keys)
+    jobs, is_last = take_page(reader.require_encoded(tables.JOBS, key) for key in keys)
     worker_records = {name: value for name, (_, value) in reader.read_table(tables.WORKER_RECORDS).items()}
     resumable_keys = tables.list_job_keys(reader, tables.RESUMABLE_JOBS)[-_MAX_RESUMABLE_KEYS:]
     generation = records.get_start_revision()

@@ -7,9 +7,9 @@ from collections import ChainMap, deque
 from collections.abc import Mapping
 from dataclasses import dataclass
 from hashlib import sha256
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, msgpack
 
 from forerun.errors import ClusterUnavailableError
 from forerun.store.ordering.position import Head, Position
@@ -70,9 +70,11 @@ class RecordReader:
 
     def require_record(self, table: Table[T], key: str) -> T:
         """Return a record that another one refers to."""
-        if (record := self.get_record(table, key)) is None:
-            raise DamagedRecordsError(f"record {key!r} is missing from table {table.name}")
-        return record
+        return table.decode_record(key, self._require_value(table.name, key))
+
+    def require_encoded(self, table: Table[T], key: str) -> T:
+        """Like require_record, for a record that is only sent on. The result is verified, and encodes as a T."""
+        return cast(T, Raw(_verify_value(table.name, key, self._require_value(table.name, key))))
 
     def list_keys(self, table: Table[Any]) -> list[str]:
         return sorted(self.copy_values(table))
@@ -85,6 +87,11 @@ class RecordReader:
 
     def read_table(self, table: Table[T]) -> dict[str, T]:
         return {key: self.require_record(table, key) for key in self.list_keys(table)}
+
+    def _require_value(self, name: str, key: str) -> bytes:
+        if (value := self._get_value(name, key)) is None:
+            raise DamagedRecordsError(f"record {key!r} is missing from table {name}")
+        return value
 
     def _get_value(self, name: str, key: str) -> bytes | None:
         if (name, key) in self._changes:
