@@ -138,6 +138,10 @@ Python calls for 8,033 WDL calls under cProfile, about 2 million of them in the 
 | Strings decoded and commands dedented once; names flattened; facts about a task or type cached; dependency order | 15.0 |
 | No coercion of a value that has its type; exact type tests, as `isinstance` is slow for miniwdl's abstract classes; a known output evaluated once | 11.4 |
 
+Dependency order also changes the order of a job file's lines, from sample by sample to step by step. With both orders running at once on a
+heavily loaded machine, `wdl.py lab --samples 40 --workers 6` took 109.7 and 109.5 s with seed 3, and 115.6 s twice with seed 4. The ratio to the job
+file was 1.19 to 1.23 there, which says nothing about an idle machine.
+
 A `write_` function or a read cost two fsyncs, so a call with `write_lines` took 3.6 ms on a loaded machine. The files are named
 by their digests, so they are now checked instead of flushed: 0.6 ms. Six other shapes (gathers, indexing, conditional and nested scatters)
 took the same time for each call at 1,000 and 4,000 iterations.

@@ -110,9 +110,8 @@ def has_optional_paths(value_type: Type.Base) -> bool:
 
 
 def iterate_paths(value: Value.Base) -> Iterator[PathValue]:
-    if (
-        type(value) is Value.File or type(value) is Value.Directory
-    ):  # isinstance is slow for miniwdl's abstract classes.
+    # isinstance is slow for miniwdl's abstract classes.
+    if type(value) is Value.File or type(value) is Value.Directory:
         yield value
     for child in value.children:
         yield from iterate_paths(child)
