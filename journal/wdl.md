@@ -138,6 +138,10 @@ Python calls for 8,033 WDL calls under cProfile, about 2 million of them in the 
 | Strings decoded and commands dedented once; names flattened; facts about a task or type cached; dependency order | 15.0 |
 | No coercion of a value that has its type; exact type tests, as `isinstance` is slow for miniwdl's abstract classes; a known output evaluated once | 11.4 |
 
+On a dedicated machine, `wdl.py expand --samples 2000` (100,049 calls) went from 61.5, 62.3 and 62.7 s at 690eeed to 30.1, 36.3 and 37.7 s,
+in alternating runs. A tenth of the calls takes 3.1 to 3.2 s. The two changes were not timed apart. The rest is mostly miniwdl's values and coercions.
+A task with a `glob`, a read and a `File?` among its outputs still takes longer than `lab`'s with one `File`.
+
 Dependency order also changes the order of a job file's lines, from sample by sample to step by step. With both orders running at once on a
 heavily loaded machine, `wdl.py lab --samples 40 --workers 6` took 109.7 and 109.5 s with seed 3, and 115.6 s twice with seed 4. The ratio to the job
 file was 1.19 to 1.23 there, which says nothing about an idle machine.
