@@ -54,6 +54,41 @@ chain at once. Durations decide only when a long step has several tasks.
 `sharing.py memory-step long-chain` took 54.4 s and 55.3 s, where a greedy list scheduler takes 54 s and 56 s. Those are single runs of
 86994ff on a busy 32-core machine.
 
+## Other shapes
+
+`forerun.workloads.sharing` defines nights that are unlike `mixed`, and `experiments/slots/model.py` is the model for any fleet.
+The figures are simulated seconds of `python -m experiments.slots.simulate CASE --no-failures`, for seeds 1 and 2 with 4 schedulers.
+Failures are off because the model's audits fail for other tasks: one failed alignment made `few-samples` take 62 s instead of 50 s.
+
+| Case | Model | Before | Widest first |
+| --- | --- | --- | --- |
+| `memory-step`: one step needs 24 GB a slot | 56.4, 56.0 | 54.9, 54.6 | 54.9, 54.6 |
+| `long-chain`: three long tasks beside bulk work | 54.0, 54.0 | 55.4, 55.3 | 55.4, 55.3 |
+| `germline`: 1 to 4 cpus, 1 to 16 GB | 47.6, 46.6 | 47.0, 45.8 | 47.4, 45.7 |
+| `heavy-tail`: the same with a sigma of 1.3 | 51.4, 63.8 | 52.8, 61.5 | 52.4, 59.4 |
+| `mid-joins`: two joins of all samples | 59.7, 48.6 | 53.8, 42.0 | 53.3, 42.0 |
+| `one-large`: half of the slots on one machine | 53.4, 53.1 | 55.4, 54.6 | 54.2, 53.9 |
+| `two-large`: most steps fit two machines | 51.6, 50.5 | 49.6, 47.1 | 49.4, 47.0 |
+| `odd-sizes`: 3 to 7 cpus on 8 and 16 slots | 71.1, 68.9 | | 70.6, 67.7 |
+| `few-samples`: 30 samples with long, wide tasks | 46.4, 40.1 | 49.7, **46.6** | 46.3, 42.0 |
+| `whole-machine`: one step needs all 16 slots | 72.3, 70.8 | **82.8, 79.8** | 76.2, 74.1 |
+
+Six of them were also run with 1 and 16 schedulers, and differed by at most 3%. Jobs of this size get at most four partitions.
+
+Both gaps had one cause, and it was not the order of launches. A worker idled its slots one by one for a wide execution, ran it, and
+then gave the slots to narrow audits, which rank first. So it drained again for the next one.
+
+| Which demand gets idle slots | `whole-machine` | `few-samples` |
+| --- | --- | --- |
+| The first in rank | 82.8, 79.8 | 49.7, 46.6 |
+| Any that needs half of the worker. This starves narrow tasks and other jobs. | 73.2, 70.6 | 46.4, 41.0 |
+| The widest of the first job, 8 times in a row (chosen) | 76.2, 74.1 | 46.3, 42.0 |
+| The same, 32 times | 78.2, 73.2 | 46.3, 42.6 |
+| 8 times, but never ahead of a scarcer size | 76.2, 74.1 | 47.1, 46.7 |
+
+A reservation that can move ([slot-grants.md](slot-grants.md)) then cost `whole-machine` 2%, which leaves it at 1.06 to 1.10 times
+its model over five seeds.
+
 ## Equal tasks
 
 The same VMs, median of seeds 1-5, each seed's two runs on one VM. None of these jobs is staggered.

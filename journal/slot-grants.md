@@ -71,3 +71,48 @@ busy, with 211,000 `Demands` for 188,000 executions. Both are the next things to
 
 An urgent job among 1,500 small ones took up to 31 s with commits in order of priority, because its partition was loaded last.
 With loads in that order too it takes 2 to 6 s. The profile then shows loops over all 375 partitions in every step and tick.
+
+## Instant tasks
+
+A worker grants to one scheduler at a time, so 16 workers are 16 tokens that circulate among 8 schedulers. A scheduler in a long step
+collects several, and others have none. In the simulator, with each process paused for the CPU time of its work, schedulers were busy
+70% of the time with grants and 98% with shares. The runs are of `run.py nightly --samples 20000 --time-scale 0 --workers 16 --slots 64`,
+three each on a dedicated 32-core machine.
+
+| Variant | Tasks/s | Scheduler bytes per task |
+| --- | --- | --- |
+| 49122b2 | 148,000 (cold), 199,000, 202,000 | 366 to 384 |
+| Grants | 129,000 to 138,000 | 372 to 379 |
+| Batches of at least 20 ms of work instead of 0.5 ms | 123,000 to 128,000 | 370 to 374 |
+| No grant for instant executions, up to 8,192 assigned | 159,000 to 170,000 | 427 to 439 |
+
+## CPU time and memory of the main job
+
+No single function explains the CPU time. These were the avoidable parts, in simulated time or by sampling one scheduler.
+
+| Cause | Remedy |
+| --- | --- |
+| Three quarters of the `Demands` only swapped two partitions, whose order merely breaks ties | They are not sent |
+| Every tick checked every worker for every demand, in Python | A set of the workers that have it |
+| Each forecast sorted all edges: 5% of the CPU time, and 50 B per task at its peak | Paths are computed one height at a time, in single precision |
+
+One scheduler with `nightly --samples 5000` then peaked at 326 B per task, against 375 before and 276 at 903259a. What remains is
+that a grant is filled by 2.8 `Dispatch` messages instead of 1.8, because a launch guesses how many tasks the credit admits.
+
+## Many small jobs
+
+We expected the loops over 375 partitions to be the cause. With a step that visits only what has changed, the urgent job ran in 0.6 s
+once it was loaded, but still waited 1 to 3 s for that. A store spent half of its time decoding all 1,500 jobs for each scheduler after
+each change, and each of a load's requests waited behind those of 64 other loads.
+
+The cap of 32 demands per scheduler also let 32 jobs that waited for large workers hide every later demand. It now applies per worker.
+
+## Waiting for wide workers
+
+In `urgent-wide`, the sample takes 4.2 s on an idle cluster and 18.6 to 26.8 s beside the night, in 8 simulated runs. The median worker
+needed 20 to 28 s to drain, so that is one wait. Against the two workers that really drained first, six runs were within 1.3 times
+4.2 s plus that wait, and two exceeded it by 1.5 and 7.3 s: eight executions reserve 8 of 12 workers, and nothing tells which
+tasks of a step are the long ones.
+
+A reservation never moved, so a wide task waited 100 s for one outlier while other workers turned over every second. An execution that
+has outlasted its estimate is expected to run as long again, so the reservation now moves once another worker looks four times sooner.
