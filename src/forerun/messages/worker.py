@@ -431,7 +431,7 @@ class TransferSpeeds(NamedTuple):
     receive_speed: float = 0.0
     send_speed: float = 0.0
     write_speed: float = 0.0
-    loss_rate: float = 0.0  # Of the packets that it sends to its median peer.
+    loss_rate: float = 0.0  # Of the packets that it sends; the lower quartile over its peers.
 
 
 class Pong(Message):

@@ -42,17 +42,18 @@ def test_receive_speed_is_that_of_the_fastest_piece_from_enough_other_hosts_unti
     assert meter.measure_speeds([]) == TransferSpeeds()
 
 
-def test_loss_rate_is_the_latest_towards_the_median_host(clock):
+def test_loss_rate_is_the_latest_that_most_hosts_share(clock):
     meter = SpeedMeter("own:1")
     connections = [FakeConnection(index, SendCounters(2_000_000, 1_000_000, 100, 0)) for index in range(5)]
     connections[0].counters = SendCounters(2_000_000, 100_000, 100, 20)
     connections.append(FakeConnection("small", SendCounters(1000, 1, 1, 0)))
     assert meter.measure_speeds(connections) == TransferSpeeds(send_speed=20e6)
 
-    for connection in connections[1:5]:
-        connection.counters = SendCounters(4_000_000, 2_000_000, 200, 5)
-    clock.now += POLL_INTERVAL_S
-    assert meter.measure_speeds(connections) == TransferSpeeds(send_speed=20e6, loss_rate=0.05)
+    for lossy_count, loss_rate in (3, 0.0), (5, 0.05):
+        for connection in connections[1:lossy_count]:
+            connection.counters = SendCounters(4_000_000, 2_000_000, 200, 5)
+        clock.now += POLL_INTERVAL_S
+        assert meter.measure_speeds(connections) == TransferSpeeds(send_speed=20e6, loss_rate=loss_rate)
 
 
 def test_flush_bounds_the_write_speed_before_it_ends(clock, monkeypatch, tmp_path):

@@ -8,7 +8,6 @@ from contextlib import suppress
 from math import inf
 from operator import sub
 from pathlib import Path
-from statistics import median_low
 from weakref import WeakKeyDictionary
 
 from forerun.blobs.protocol import CHUNK_BYTES
@@ -78,11 +77,12 @@ class SpeedMeter:
             self._next_poll_at = time.monotonic() + POLL_INTERVAL_S
             for connection in connections:
                 self._sample_connection(connection)
+            loss_rates = sorted(self._loss_rates.list_values(MIN_HOST_COUNT))
             self._speeds = TransferSpeeds(
                 max(self._receive_speeds.list_values(MIN_HOST_COUNT)),
                 max(self._send_speeds.list_values(MIN_HOST_COUNT)),
                 self._measure_write_speed(),
-                median_low(self._loss_rates.list_values(MIN_HOST_COUNT)),
+                loss_rates[len(loss_rates) // 4],  # A congested link between racks affects half of the peers.
             )
         return self._speeds
 
