@@ -51,3 +51,16 @@ def test_few_workers_of_a_saturated_cluster_fetch_a_second_reference():
     finish_job(cluster, job)
 
     assert sum(len(set(list_workers(job, f"{name}-"))) for name in "abcd") <= 21
+
+
+def test_reference_is_built_on_the_workers_that_will_read_it():
+    cluster = start_cluster(make_workers(8, slots=4), scheduler_count=4)
+    lines = make_panel("root", 500, 0)
+    for name in "abcd":
+        lines += [make_synthetic(name, ["root"], 500, output_bytes=REFERENCE_BYTES), *make_consumers(name, 100)]
+    job = cluster.submit_job(lines, partition_count=4, hub_reach=50)
+
+    finish_job(cluster, job)
+
+    builders = [each.worker.name for name in "abcd" for each in job[name].committed_attempt.executions.values()]
+    assert len(set(builders)) == 8

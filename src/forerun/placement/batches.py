@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.loads import MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
-from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, Request, SpreadLimit
+from forerun.placement.selection import TRANSFER_BYTES_PER_S, Candidates, InputLocation, Request, SpreadLimit
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import NEW, SubqueueKey
 
@@ -134,15 +134,7 @@ class Batcher:
         tables, costs, requirements = self._tables, subqueue.partition.reactor.parts.costs, attempt.requirements
         (subqueue.duration_s,) = self._estimate_durations_s(subqueue, [attempt])
         subqueue.max_duration_s = costs.estimate_duration_quantile_s(attempt.vertex, 1) or inf
-        inputs, pool, limit = tables.locate_inputs(subqueue.partition, attempt), subqueue.candidates.pool, None
-        if inputs and not requirements.urgent:
-            size, holders = max(inputs, key=itemgetter(0))
-            transfer_s = size / TRANSFER_BYTES_PER_S
-            delay_s = SPREAD_DELAY_FACTOR * transfer_s - MAX_HORIZON_S
-            if now - attempt.launched_at < delay_s:
-                own_slots = pool.slot_count * tables.progress.shares[attempt.partition_key]
-                has_waited = tables.demands.get_waited_s(subqueue.demand, pool, now) > delay_s
-                limit = SpreadLimit(own_slots, holders, has_waited and self._loads.backlog_s > transfer_s)
+        inputs = tables.locate_inputs(subqueue.partition, attempt)
         output_bytes, max_delay_s = None, inf
         if tables.speeds.slow and (waited_s := now - attempt.launched_at) < MAX_DECLINE_S:
             output_bytes = costs.estimate_output_bytes(attempt.vertex)
@@ -153,12 +145,28 @@ class Batcher:
             subqueue.max_duration_s,
             subqueue.duration_s < self._get_horizon_s(subqueue),
             inputs,
-            limit,
+            self._limit_spread(subqueue, attempt, max(inputs, key=itemgetter(0)), now) if inputs else None,
             subqueue.duration_s,
             inf if output_bytes is None else output_bytes,
             max_delay_s,
             self.needs_grant(subqueue),
         )
+
+    def _limit_spread(
+        self, subqueue: Subqueue, attempt: Attempt, largest: InputLocation, now: float
+    ) -> SpreadLimit | None:
+        transfer_s = largest.size / TRANSFER_BYTES_PER_S
+        delay_s = SPREAD_DELAY_FACTOR * transfer_s - MAX_HORIZON_S
+        if now - attempt.launched_at >= delay_s or attempt.requirements.avoided:
+            return None
+        pool = subqueue.candidates.pool
+        own_slots = pool.slot_count * self._tables.progress.shares[attempt.partition_key]
+        if attempt.requirements.urgent:  # A hub is built where its consumers will run, unless its input outweighs it.
+            output_bytes = subqueue.partition.reactor.parts.costs.estimate_output_bytes(attempt.vertex)
+            is_small = output_bytes is not None and 2 * output_bytes < largest.size
+            return None if is_small else SpreadLimit(own_slots, is_preference=True)
+        has_waited = self._tables.demands.get_waited_s(subqueue.demand, pool, now) > delay_s
+        return SpreadLimit(own_slots, largest.workers, has_waited and self._loads.backlog_s > transfer_s)
 
     def _fill_grant(self, subqueue: Subqueue, load: WorkerLoad, request: Request) -> Batch:
         """Return the leading attempts that the worker's grant admits, given the request of the first."""

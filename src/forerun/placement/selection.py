@@ -61,12 +61,13 @@ class Candidates(NamedTuple):
 class SpreadLimit(NamedTuple):
     """The workers that may run an execution with a large input."""
 
-    max_preceding_slots: float  # In the pool.
-    holders: Collection[str]  # Of that input.
-    admits_idle: bool
+    own_slots: float  # The partition's part of the pool.
+    holders: Collection[str] = ()  # Of that input.
+    admits_idle: bool = False
+    is_preference: bool = False  # It applies only while it admits a worker with a grant.
 
     def admits_worker(self, load: WorkerLoad, pool: Pool) -> bool:
-        is_own = pool.loads[load] <= self.max_preceding_slots
+        is_own = not pool.loads[load] or pool.loads[load] + load.worker.size.slots / 2 <= self.own_slots
         return is_own or load.worker.name in self.holders or (self.admits_idle and load.grant.idle_slots > 0)
 
 
@@ -228,6 +229,8 @@ class WorkerSelector:
         available = chain(self._iterate_idle(demand, pool) if idle else (), self._loads.spare)
         usable = filter(is_usable, available)
         if (best := next(usable, None)) is None:
+            if limit and limit.is_preference:
+                return self.choose_worker(demand, candidates, request._replace(spread_limit=None))
             return None
         sample = [best]
         if avoided or best.is_disk_full or 0 < best.grant.idle_slots < cpus:

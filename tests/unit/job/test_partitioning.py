@@ -63,6 +63,13 @@ def test_shuffled_samples_stay_local_and_contiguous_at_each_height(grouping):
     assert len(list(groupby(sample // 20 for sample in samples))) == 8  # 20 samples feed each join.
 
 
+def test_each_reference_is_in_a_partition_that_reads_it():
+    tasks = compile_shuffled(list(Workload("nightly", 160).generate_tasks()))
+    for index in range(8):
+        readers = {tasks[f"s{sample:05}/ingest"].partition for sample in range(20 * index, 20 * index + 20)}
+        assert tasks[f"ref/panel{index}"].partition in readers
+
+
 def test_long_chain_crosses_each_boundary_once():
     assert count_exports(compile_shuffled(create_chain("c", 5000))) == PARTITION_COUNT - 1
 

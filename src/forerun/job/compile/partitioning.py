@@ -7,7 +7,8 @@
 3. Units that span the same levels form a *stratum*. Each stratum is cut, in that order, into one range of equal weight
    per partition, so every partition has work at every level. Strata with too few units to divide are pooled and cut
    together, which splits a long chain into a few ranges instead of alternating its tasks.
-4. Each partition lists its tasks by descending height. That is roughly the order of their launches, so its scheduler
+4. A task with far more consumers than inputs, such as a reference, moves to a partition that reads it.
+5. Each partition lists its tasks by descending height. That is roughly the order of their launches, so its scheduler
    reads its arrays sequentially.
 """
 
@@ -33,6 +34,7 @@ LARGE_JOB_TASK_COUNT = 500_000
 MIN_CLUSTERED_TASK_COUNT = 256
 MIN_UNITS_PER_PARTITION = 16
 MIN_STRATUM_UNIT_COUNT = 32
+MIN_SHARED_CONSUMERS_PER_INPUT = 64
 ACCEPTABLE_CUT_COST = 0.05
 
 
@@ -107,8 +109,19 @@ def partition_tasks(
         if cost <= ACCEPTABLE_CUT_COST:
             break
     _, order, partitions = min(results, key=lambda result: result[0])
+    _move_shared_tasks(inputs, consumer_counts, partitions)
     heights = backward.result().depths
     return create_layout(order.take(sort_indices(heights.max() - heights.take(order))), partitions)
+
+
+def _move_shared_tasks(inputs: RaggedArray, consumer_counts: Array, partitions: Array) -> None:
+    """Clustering joins sibling references through their common input, before it joins any with its consumers."""
+    is_shared = consumer_counts >= MIN_SHARED_CONSUMERS_PER_INPUT * inputs.lengths.clip(1)
+    edges = is_shared.take(inputs.values).nonzero()[0]
+    producers, targets = inputs.values.take(edges), partitions.take(inputs.row_indices.take(edges))
+    is_shared[producers[partitions.take(producers) == targets]] = False
+    is_moved = is_shared.take(producers)
+    partitions[producers[is_moved]] = targets[is_moved]
 
 
 def _generate_initial_labels(groups: Array, forward: Future[Traversal], backward: Future[Traversal]) -> Iterator[Array]:
