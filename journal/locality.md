@@ -148,3 +148,69 @@ ledger was checked. The model takes 79.4 s for `lab`. The forecast from 150 work
 - Containment is the slowest of 600 acknowledgements, each from a machine whose one core also runs the task and the network.
   Only 4 tainted executions started in the 547 ms. The 56 ms that was measured earlier did not wait for every worker. The
   slowest workers were not traced.
+
+## After grants
+
+`lab --samples 400 --seed 32` on 60 one-core workers with 4 schedulers and empty caches. The model takes 78.0 s. Each row is one run.
+Freshly booted machines take about 4 s longer, all of it before the references have arrived.
+
+| Code | Machines | Time | Moved | References per worker |
+| --- | --- | --- | --- | --- |
+| Before | Fresh | 105.2 s | 30.9 GB | 2.7 |
+| Before, with half of the workers at a higher nice value | Used | 99.1 s | 29.6 GB | 2.1 |
+| With 1 | Used | 100.4 s | 30.5 GB | 2.2 |
+| With 1 and 2, and supervisors that are reused | Used | 97.1 s | 28.7 GB | 2.1 |
+| With 1 and two partitions per scheduler | Used | 98.3 s | 24.7 GB | 1.3 |
+| With 1, 2, reused supervisors and two partitions per scheduler | Fresh; used | 102.3 s; 98.0 s | 19.3 GB; 21.5 GB | 1.2 |
+
+| | Problem in the trace | Change |
+| --- | --- | --- |
+| 1 | The delay before a reference may spread was reduced by the horizon, which the references' own durations had raised to 10 s. The first reference went to 48 workers. | The delay ignores the horizon. |
+| 2 | The delay counted from the start of the backlog, which never ends in a saturated cluster. On 8 workers with 8 slots, each fetched 5 references. | A backlog may use only idle workers of other partitions, and only if it outlasts the transfer. |
+| 3 | All eight references followed the genome into one partition. The other partitions knew one source of theirs, and the builders fetched another reference while they served their own. | The compiler moves a reference to its readers, whose workers build it. |
+
+**Two partitions per scheduler** gave each reference its own workers, and saved a quarter of the bytes, but no time that the runs could
+show: the second reference had partly overlapped the wait for the first. In simulated time, `mixed` then sent 26% more frames. It was dropped.
+
+### The roofline on these machines
+
+| 100 MB on one core | Seconds |
+| --- | --- |
+| The first touch of memory, which the host supplies page by page; 0.04 s for pages that were just freed | 0.25 to 0.65 |
+| A raw TCP copy, through the tunnel | 0.6 to 0.7 |
+| SHA-256 | 0.09 |
+| A reference's command in plain bash | 0.9 to 1.6 |
+| A receiver of a broadcast from 2 sources to 13: user time, system time, tunnel and interrupts, steal | 0.5, 0.55, 0.95, 0.3 |
+
+The corrupt genome costs its command and 6 s of audit, and then two commands and two broadcasts follow each other. With the table's costs that
+is 1.2 + 6 + 2 x (1.2 + 1.9) = 13.4 s, and it takes 15 to 16 s, or 20 s on fresh machines. The model needs about 7 s. After that, a slot
+takes 17 to 18 ms longer than each drawn duration, where plain bash takes 7 to 12 ms. The floor is therefore about
+78 + 6.4 + 6.5 = 91 s, or 1.17 times the model.
+
+| Tried | Result |
+| --- | --- |
+| Sources serve 2 or 1 downloaders instead of 8 | The median receiver takes 3.0 and 3.4 s instead of 2.7 s: its core is the limit, and it then forwards more. |
+| With 2: 3 peers instead of 8; TLS segments of 256 KiB | 3.3 s; 3.0 s |
+| The worker's autogroup at nice 7 and 19, on a quarter of the workers each | Scripts end 4.3 and 6.4 ms sooner, but the next one starts 3.6 and 2.7 ms later. A busy command would starve such a worker. |
+
+Three ideas were not built. `O_DIRECT` writes 100 MB in 0.05 s here, but on a real machine a slow disk would then limit every download. Fetching the
+auditor's copy of a failed hub during its retry would hide one command, 1 to 2 s, and only if the primary was the wrong one. A worker's first
+command needs 0.3 s to prepare, which could overlap its download.
+
+## The night of 2 million commands
+
+`run.py lab --samples 40000` on 8 machines with 8 cores and 59 with 4, two slots a core, 8 schedulers on one 8-core machine and three two-core stores.
+It succeeded in 810 s, of which 11.3 s for the submission, and its ledger has no violation. The drawn durations alone are 600 s per slot.
+
+| | |
+| --- | --- |
+| Commits | 2,200 to 2,800 tasks/s throughout; the workers' cores were 60 to 95% busy |
+| Transferred | 372 GB |
+| A worker | About 60 MB at first, and at most 237 MB. Its disk filled to half in the first five minutes, and stayed there. |
+| A scheduler | 200 MB and half a core |
+| A store | 120 MB, 1.1 GB of disk, and about a core with its etcd |
+| `status` | 0.5 to 1.4 s |
+| Exporting the ledger of 3.3 GB | 126 s on one core |
+
+Nothing broke. The expected digests take an hour of CPU, and were computed for the eight panels in parallel. Half of the samples were released in the last 25 s,
+because each report waits for its panel's join of 5,000 samples.

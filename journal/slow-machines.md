@@ -21,8 +21,29 @@ executions each, against 700.
 | Treat a slow worker like a quarantined one | Not built. A slow link is no loss to a long task with small files. |
 | Decline an execution by the time that its bytes would add (chosen) | A false verdict costs little, because the added time is then small. |
 | Time the writes of a download | Failed: the page cache absorbs them. |
-| Count TCP retransmissions | Failed and removed: the machine that lost 5% of its packets showed 0.13%. It ran 714 executions, so it was not slow either. |
+| Count TCP retransmissions for the whole machine | Failed: the machine that lost 5% of its packets showed 0.05 to 0.13%, because the tunnel's own segments outnumber the worker's. |
 
-A transfer has two ends, so each worker reports speeds by peer, and a link counts as fast as its fastest transfer. On a first night
-nothing is known when the references are built. Their auditors therefore serve as sources before the verdict; a copy with other
-bytes has another digest and is simply missing. Workers of one host measure nothing, since a flush would only delay their common disk.
+On a first night nothing is known when the references are built. Their auditors therefore serve as sources before the verdict; a copy
+with other bytes has another digest and is simply missing. Workers of one host measure nothing, since a flush would only delay their
+common disk.
+
+## Naming exactly the slow ones
+
+Workers first reported, for each of their last eight peers, the median speed of five pieces. That named two or three workers in three of four
+runs on healthy machines, because a piece's time includes its wait at a busy source. It also missed a disk whose flush never ended. One
+run with the six slow machines logged every piece and each connection's `TCP_INFO`, and the candidates were compared on that log:
+
+| Measure | Healthy workers | Links of 40 Mbit/s | 5% loss |
+| --- | --- | --- | --- |
+| Fastest piece received, MB/s (chosen) | 58 to 169 | 2.4 to 4.1 | 105 |
+| Fastest connection: acknowledged bytes per busy second, MB/s (chosen) | 26 or more, median 64 | 1.8, or too few peers | Like the healthy |
+| Highest `tcpi_delivery_rate`, MB/s | 102 to 573 | 4 to 11 | 195 |
+| Retransmitted bytes, over all connections | 0.2 to 4.7% | 11 to 21% | 5.3% |
+| Retransmitted segments less duplicates, lower quartile over the peers (chosen) | 0 | 21%, or too few peers | 4.2% |
+
+A healthy worker retransmits much to a capped peer, so a sum blames it. The median over the peers was tried first, and named two of eight
+healthy workers whose racks were joined by a congested link. A disk is compared with the median link: one that flushed at 339 MB/s had been
+named beside others at 2,400 MB/s.
+
+The next run named exactly the six and took 102.1 s. It used the median, and named the lossy link for sending at 14 MB/s. Three runs on healthy
+machines named none, nor did 13 minutes on 67 larger ones.
