@@ -97,6 +97,27 @@ def test_partial_holder_serves_its_pieces(harness, worker, peer, output, network
     assert is_intact(other, peer, output)
 
 
+def test_slow_source_is_not_asked_for_the_pieces_of_a_fast_one(harness, worker, peer, network, monkeypatch):
+    monkeypatch.setattr(swarm, "CLAIM_TIMEOUT_S", 60)
+    output = peer.run(create_request(SyntheticSpec("reference", output_bytes=40 * CHUNK_BYTES))).output
+    wait_for_tasks(harness, start_download(harness, slow := harness.start_worker(), output))
+    remove_claim = swarm.SwarmDownload._remove_claim
+
+    def set_duration(download, key, holder, _):
+        remove_claim(download, key, holder, 1.0 if holder.address == slow.address else 0.1)
+
+    async def wait_for_fast_piece(address, *_):
+        while address == slow.address and not network.sent_counts[peer.address]:
+            await asyncio.sleep(0.01)
+
+    monkeypatch.setattr(swarm.SwarmDownload, "_remove_claim", set_duration)
+    network.sent_counts.clear()
+    network.intercept = wait_for_fast_piece
+    wait_for_tasks(harness, start_download(harness, worker, replace(output, sources=[slow.address, peer.address])))
+    assert network.sent_counts[slow.address] <= 3
+    assert is_intact(worker, peer, output)
+
+
 def test_corrupt_piece_is_attributed_and_fetched_again_alone(harness, worker, peer, output, network, caplog):
     wait_for_tasks(harness, start_download(harness, faulty := harness.start_worker(), output))
     corrupt_pieces, is_corrupted = [], asyncio.Event()

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from hashlib import sha256
+from math import inf
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import check_free_space, run_disk_io
@@ -42,6 +43,7 @@ PEER_TIMEOUT_S = 2.0  # After this long without a piece from a peer, busy source
 # For each earlier downloader. If all turned to the source at once, they would starve those that feed them.
 PEER_TIMEOUT_STEP_S = 0.05
 CLAIM_TIMEOUT_S = 3.0  # After this long, the pieces of a request may be requested elsewhere.
+SLOW_HOLDER_FACTOR = 4.0  # A holder is not asked for the pieces of one that is this many times faster.
 
 _WINDOW_PIECES = 128  # Pieces arrive in any order within this window, so hashing overlaps a long download.
 _REQUESTS_PER_SOURCE = 3
@@ -57,6 +59,7 @@ class Holder:
     is_source: bool = True
     bits: int = 0  # Its pieces. -1 stands for all.
     busy_rank: int = 0
+    piece_s: float = 0.0  # The duration of its latest request; 0 before the first.
 
     def set_bitmap(self, bitmap: bytes | None) -> None:
         self.bits = -1 if bitmap is None else int.from_bytes(bitmap, "little")
@@ -188,6 +191,9 @@ class SwarmDownload:
         bits = self._get_missing_bits() & holder.bits & ~self._received_bits
         for claimed_bits in self._claims.values():
             bits &= ~claimed_bits
+        for other in self._tasks.values():
+            if 0 < SLOW_HOLDER_FACTOR * other.piece_s < holder.piece_s and not other.busy_rank:
+                bits &= ~other.bits
         return bits
 
     async def _fetch_from_holder(self, holder: Holder, is_first: bool) -> None:
@@ -227,19 +233,19 @@ class SwarmDownload:
         key = object() if holder.is_source else holder
         self._claims[key] = sum(1 << index for index in candidates)
         requested_at = time.monotonic()
-        timer = asyncio.get_running_loop().call_later(CLAIM_TIMEOUT_S, self._remove_claim, key)
+        timer = asyncio.get_running_loop().call_later(CLAIM_TIMEOUT_S, self._remove_claim, key, holder, inf)
         try:
             request = ReadPiece(self._digest, self._own_address, candidates)
             piece: Piece = await holder.client.call_server(holder.address, request, Piece)
         finally:
             timer.cancel()
-            self._remove_claim(key)
+            self._remove_claim(key, holder, duration_s := time.monotonic() - requested_at)
         self.received_bytes += len(piece.data)
         offset = piece.index * CHUNK_BYTES
         if piece.index not in candidates or len(piece.data) != min(CHUNK_BYTES, self._blob.size - offset):
             raise BlobUnavailableError(f"piece {piece.index} has an unexpected index or size")
         if len(piece.data) == CHUNK_BYTES:
-            self._meter.record_piece(holder.address, CHUNK_BYTES, time.monotonic() - requested_at)
+            self._meter.record_piece(holder.address, CHUNK_BYTES, duration_s)
         holder.set_bitmap(piece.bitmap)
         if not holder.is_source:
             self._peer_progress_at = time.monotonic()
@@ -250,7 +256,8 @@ class SwarmDownload:
                 await run_disk_io(self._write_piece, offset, piece.data)
             self._blob.set_bits(self._blob.bits | 1 << piece.index)
 
-    def _remove_claim(self, key: object) -> None:
+    def _remove_claim(self, key: object, holder: Holder, duration_s: float) -> None:
+        holder.piece_s = duration_s
         self._claims.pop(key, None)
         self._blob.notify_waiters()
 
