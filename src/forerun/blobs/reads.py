@@ -15,9 +15,9 @@ from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
 
 T = TypeVar("T")
 
-_THREAD_POOL = ThreadPoolExecutor(max_workers=64, thread_name_prefix="reader")
+_READER_POOL = ThreadPoolExecutor(max_workers=64, thread_name_prefix="reader")
 _UNTRACKED_DELAY_S = 2.0
-_POLL_INTERVAL_S = 0.1
+_HANG_CHECK_INTERVAL_S = 0.1
 _reads: dict[int, tuple[Path, float]] = {}  # Thread id -> the file that it reads, and since when.
 _abandoned_threads: dict[int, threading.Event] = {}  # Set once nobody waits for the thread's result.
 
@@ -31,7 +31,7 @@ async def run_reads(function: Callable[[], T], timeout_s: float) -> T:
         except SlowReadError:
             if time.monotonic() >= deadline:
                 raise
-        await asyncio.sleep(_POLL_INTERVAL_S)
+        await asyncio.sleep(_HANG_CHECK_INTERVAL_S)
 
 
 @asynccontextmanager
@@ -86,9 +86,9 @@ async def _run_reads_once(function: Callable[[], T], timeout_s: float) -> T:
         _abandoned_threads[thread_id] = abandoned
         return function()
 
-    future = asyncio.get_running_loop().run_in_executor(_THREAD_POOL, call_function)
+    future = asyncio.get_running_loop().run_in_executor(_READER_POOL, call_function)
     try:
-        while not (await asyncio.wait([future], timeout=_POLL_INTERVAL_S))[0]:
+        while not (await asyncio.wait([future], timeout=_HANG_CHECK_INTERVAL_S))[0]:
             if (read := _reads.get(thread_id)) and time.monotonic() - read[1] > timeout_s:
                 raise _create_timeout_error(read[0])
         return future.result()

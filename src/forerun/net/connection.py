@@ -18,7 +18,7 @@ from msgspec import DecodeError, msgpack
 
 from forerun.net.counters import SendCounters, read_send_counters
 from forerun.net.framing import DEFAULT_MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
-from forerun.net.reader_group import ReaderGroup
+from forerun.net.reader_set import ReaderSet
 from forerun.net.tls import Role, get_peer_role
 
 T = TypeVar("T")
@@ -51,7 +51,7 @@ class Connection:
         self.is_closed = False
         self.on_partial_frame: Callable[[], object] | None = None  # Called when bytes arrive that complete no frame.
         self._loop = asyncio.get_running_loop()
-        self._readers: asyncio.AbstractEventLoop | ReaderGroup = self._loop
+        self._readers: asyncio.AbstractEventLoop | ReaderSet = self._loop
         self._socket = sock
         self._incoming = session.incoming
         self._outgoing = session.outgoing
@@ -68,7 +68,7 @@ class Connection:
         on_message: Callable[[T], object],
         on_close: Callable[[], object] | None = None,
         max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES,
-        readers: ReaderGroup | None = None,
+        readers: ReaderSet | None = None,
     ) -> None:
         """Begin to receive. on_close runs exactly once, from the event loop, whichever side closes."""
         self._decode: Callable[[memoryview], Any] = decoder.decode

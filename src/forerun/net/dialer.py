@@ -20,8 +20,8 @@ logger = logging.getLogger(__name__)
 
 # A new attempt replaces the kernel's exponential SYN backoff, so a healed link is used promptly.
 _TCP_CONNECT_TIMEOUT_S = 2.5
-_MIN_BACKOFF_S = 0.05
-_MAX_BACKOFF_S = 1.0
+_MIN_REDIAL_DELAY_S = 0.05
+_MAX_REDIAL_DELAY_S = 1.0
 
 
 async def connect(address: str, credentials: Credentials, role: Role) -> Connection:
@@ -39,7 +39,7 @@ async def maintain_connection(
 ) -> NoReturn:
     """Keep one connection to address until cancelled. on_connect must call start() on each new connection."""
     loop = asyncio.get_running_loop()
-    backoff_s = _MIN_BACKOFF_S
+    backoff_s = _MIN_REDIAL_DELAY_S
     logged_reason = None
     while True:
         presented = get_current_credentials(credentials)
@@ -60,13 +60,13 @@ async def maintain_connection(
             finally:
                 connection.close()
             reason = connection.close_reason
-            if loop.time() - connected_at > _MAX_BACKOFF_S:
-                backoff_s, logged_reason = _MIN_BACKOFF_S, None
+            if loop.time() - connected_at > _MAX_REDIAL_DELAY_S:
+                backoff_s, logged_reason = _MIN_REDIAL_DELAY_S, None
         if reason != logged_reason:
             logger.info("no connection to %s %s: %s", role, address, reason)
             logged_reason = reason
         await asyncio.sleep(backoff_s * random.uniform(0.5, 1.0))
-        backoff_s = min(backoff_s * 1.5, _MAX_BACKOFF_S)
+        backoff_s = min(backoff_s * 1.5, _MAX_REDIAL_DELAY_S)
 
 
 def describe_error(error: Exception) -> str:

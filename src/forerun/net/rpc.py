@@ -44,7 +44,7 @@ MAX_BULK_REPLIES = 16
 # A reply that a slow or paused peer has not read after this long stops counting towards MAX_BULK_REPLIES.
 _BULK_FLUSH_TIMEOUT_S = 2.0
 _PROGRESS_ID = -1
-_PROGRESS_INTERVAL_S = 0.1
+_PROGRESS_REPLY_INTERVAL_S = 0.1
 
 
 class PeerUnreachableError(ClusterUnavailableError):
@@ -78,7 +78,7 @@ class _Session:
     progress_sent_at: float = -math.inf
 
     def report_progress(self) -> None:
-        if time.monotonic() - self.progress_sent_at > _PROGRESS_INTERVAL_S and not self.connection.is_sending:
+        if time.monotonic() - self.progress_sent_at > _PROGRESS_REPLY_INTERVAL_S and not self.connection.is_sending:
             self.progress_sent_at = time.monotonic()
             self.connection.send((_PROGRESS_ID, None, None))
 

@@ -10,7 +10,7 @@ from forerun.messages.peer import PeerHello
 from forerun.messages.worker import Hello
 from forerun.net.connection import Connection
 from forerun.net.framing import MAX_FRAME_BYTES
-from forerun.net.reader_group import ReaderGroup
+from forerun.net.reader_set import ReaderSet
 
 HelloT = TypeVar("HelloT", bound=Hello | PeerHello)
 
@@ -28,7 +28,7 @@ class NamedConnections(Generic[HelloT]):
         on_frame: Callable[[str, list[Any]], None],
         on_close: Callable[[str], None],
         allowed_names: set[str] | None = None,
-        readers: ReaderGroup | None = None,
+        readers: ReaderSet | None = None,
     ) -> None:
         self.by_name: dict[str, Connection] = {}
         self._decoder = decoder

@@ -29,7 +29,7 @@ from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
 from forerun.net.expiry import get_expiry_time
 from forerun.net.listener import Listener
-from forerun.net.reader_group import ReaderGroup
+from forerun.net.reader_set import ReaderSet
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.partition.interfaces import Append, Claim, PublishedBlobs
@@ -72,7 +72,7 @@ class SchedulerServer:
         self._loop = asyncio.get_running_loop()
         self._incarnation = secrets.randbits(62) + 1
         self._core = core = Scheduler(node.name, self._incarnation, [each.name for each in config.schedulers], self)
-        self._worker_readers = ReaderGroup()
+        self._worker_readers = ReaderSet()
         self._workers = NamedConnections(
             msgpack.Decoder(list[FromWorker]),
             Hello,

@@ -64,7 +64,7 @@ def is_intact(worker, peer, output):
 
 @pytest.mark.parametrize("size", [SIZE, 2 * CHUNK_BYTES])
 def test_stored_file_reaches_most_workers_from_their_peers(harness, network, monkeypatch, size):
-    monkeypatch.setattr(swarm, "PEER_TIMEOUT_S", 60)
+    monkeypatch.setattr(swarm, "PEER_STALL_TIMEOUT_S", 60)
     monkeypatch.setattr(swarm, "CLAIM_TIMEOUT_S", 60)
     monkeypatch.setattr("forerun.blobs.pieces._DIRECT_EXPIRY_S", 60)
     monkeypatch.setattr("forerun.blobs.pieces.MAX_DIRECT_DOWNLOADERS", 4)
@@ -160,7 +160,7 @@ def test_busy_source_is_used_when_the_peers_supply_nothing(harness, worker, peer
     wait_for_tasks(harness, start_download(harness, harness.start_worker(), output))
     monkeypatch.setattr("forerun.blobs.pieces.MAX_DIRECT_DOWNLOADERS", 0)
     monkeypatch.setattr(swarm, "CLAIM_TIMEOUT_S", 0.1)
-    monkeypatch.setattr(swarm, "PEER_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(swarm, "PEER_STALL_TIMEOUT_S", 0.1)
 
     async def block_peers(address, *_):
         if address != peer.address:

@@ -7,7 +7,13 @@ import pytest
 from forerun.messages.worker import TransferSpeeds
 from forerun.net.counters import SendCounters, read_send_counters
 from forerun.worker.transfer import speeds
-from forerun.worker.transfer.speeds import EXPIRY_S, MIN_FLUSHED_BYTES, MIN_HOST_COUNT, POLL_INTERVAL_S, SpeedMeter
+from forerun.worker.transfer.speeds import (
+    EXPIRY_S,
+    MEASUREMENT_INTERVAL_S,
+    MIN_FLUSHED_BYTES,
+    MIN_HOST_COUNT,
+    SpeedMeter,
+)
 
 
 @pytest.fixture
@@ -35,7 +41,7 @@ def test_receive_speed_is_that_of_the_fastest_piece_from_enough_other_hosts_unti
     for index in range(MIN_HOST_COUNT):
         for duration_s in 2, 1, 100:
             meter.record_piece(f"peer-{index}:1", 1000, duration_s)
-    clock.now += POLL_INTERVAL_S
+    clock.now += MEASUREMENT_INTERVAL_S
     assert meter.measure_speeds([]) == TransferSpeeds(receive_speed=1000)
 
     clock.now += EXPIRY_S
@@ -52,7 +58,7 @@ def test_loss_rate_is_the_latest_that_most_hosts_share(clock):
     for lossy_count, loss_rate in (3, 0.0), (5, 0.05):
         for connection in connections[1:lossy_count]:
             connection.counters = SendCounters(4_000_000, 2_000_000, 200, 5)
-        clock.now += POLL_INTERVAL_S
+        clock.now += MEASUREMENT_INTERVAL_S
         assert meter.measure_speeds(connections) == TransferSpeeds(send_speed=20e6, loss_rate=loss_rate)
 
 

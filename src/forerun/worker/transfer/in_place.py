@@ -15,7 +15,7 @@ from forerun.worker.request import ExecutionError
 
 
 def copy_in_place_files(files: list[ExternalFile], blobs: BlobFiles, private_paths: list[Path]) -> None:
-    """Raise ExecutionError if a file differs from its pin. Blocks."""
+    """Raise ExecutionError if a file differs from its size or digest at submission. Blocks."""
     for file in files:
         real_path = Path(os.path.realpath(str(file.shared_path)))
         if private_path := next((each for each in private_paths if real_path.is_relative_to(each)), None):

@@ -48,7 +48,7 @@ class InputPlan:
     output_digests: list[bytes]  # Of each input.
     external_digests: list[bytes]
     files: dict[bytes, OutputFile | ExternalFile]  # One file for each blob digest.
-    groups: dict[tuple[str, ...], dict[int, list[bytes]]] = field(default_factory=dict)
+    by_sources: dict[tuple[str, ...], dict[int, list[bytes]]] = field(default_factory=dict)  # Then by input index.
     inline_failures: _Failures = field(default_factory=dict)
     packable_digests: set[bytes] = field(default_factory=set)  # Each other blob needs a file of its own.
     in_place_files: dict[bytes, ExternalFile] = field(default_factory=dict)  # By digest; the stores lack these.
@@ -171,7 +171,7 @@ class InputFetcher:
         missing = self._cache.directory.select_missing(plan.files)
         missing_bytes = sum(plan.files[digest].size for digest in missing)
         try:
-            if failures := await self._fetch_groups(plan):
+            if failures := await self._fetch_inputs(plan):
                 raise _build_unavailable_error(failures)
             await self._cache.fetch_blobs(plan.in_place_files, partial(self._copy_in_place_files, plan))
             await self._cache.fetch_blobs(
@@ -194,29 +194,29 @@ class InputFetcher:
             self._cache.disk.check_space(f"{path!r} and the task's other in-place files ({MOUNT_REMEDY})", size)
             await run_disk_io(copy_in_place_files, files, self._cache.directory, self._private_paths)
 
-    async def _fetch_groups(self, plan: InputPlan) -> _Failures:
-        """Fetch every group, even after a failure, so that the scheduler can recompute all lost inputs at once."""
+    async def _fetch_inputs(self, plan: InputPlan) -> _Failures:
+        """Fetch every input, even after a failure, so that the scheduler can recompute all lost inputs at once."""
         failures = dict(plan.inline_failures)
 
         async def fetch_batch(peer: str, digests: list[bytes]) -> None:
             with suppress(BlobUnavailableError):
                 await self._cache.fetch_blobs(digests, partial(self._copy_blobs, plan, [peer], self._worker_client))
 
-        async def fetch_group(sources: tuple[str, ...], group: dict[int, list[bytes]]) -> None:
-            if errors := await self._fetch_outputs(plan, list(chain.from_iterable(group.values())), sources):
-                failures.update((index, errors) for index in group if not self._cache.contains_blobs(group[index]))
+        async def fetch_from_sources(sources: tuple[str, ...], inputs: dict[int, list[bytes]]) -> None:
+            if errors := await self._fetch_outputs(plan, list(chain.from_iterable(inputs.values())), sources):
+                failures.update((index, errors) for index in inputs if not self._cache.contains_blobs(inputs[index]))
 
-        if len(plan.groups) > _MAX_CONCURRENT_FETCHES:
+        if len(plan.by_sources) > _MAX_CONCURRENT_FETCHES:
             await _call_concurrently(fetch_batch, self._batch_by_peer(plan))
-        await _call_concurrently(fetch_group, plan.groups)
+        await _call_concurrently(fetch_from_sources, plan.by_sources)
         return failures
 
     def _batch_by_peer(self, plan: InputPlan) -> dict[str, list[bytes]]:
         """Assign the small blobs to few of their sources. The inputs of a wide join rarely have equal source lists."""
         batches: dict[str, list[bytes]] = {}
-        for sources, group in plan.groups.items():
+        for sources, inputs in plan.by_sources.items():
             if peer := self.select_peer(sorted(sources, key=lambda address: address not in batches)):
-                digests = chain.from_iterable(group.values())
+                digests = chain.from_iterable(inputs.values())
                 batches.setdefault(peer, []).extend(each for each in digests if plan.files[each].size < MIN_SWARM_BYTES)
         return batches
 
@@ -294,7 +294,7 @@ def _build_plan(key: PartitionKey, inputs: Sequence[Output], external_files: Seq
             plan.inline_failures[index] = (BlobUnavailableError(message),)
         elif blob_files := {file.digest: file for file in value.files if file.data is None}:
             files.update(blob_files)
-            plan.groups.setdefault(tuple(value.sources), {})[index] = list(blob_files)
+            plan.by_sources.setdefault(tuple(value.sources), {})[index] = list(blob_files)
     return plan
 
 

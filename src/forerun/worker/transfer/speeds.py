@@ -19,7 +19,7 @@ MIN_HOST_COUNT = 4  # A slow transfer implicates both of its ends.
 MIN_SEGMENT_COUNT = 64  # Of one sample of the packet loss.
 MIN_FLUSHED_BYTES = 16 << 20  # The flush of a smaller file measures the disk's latency.
 FLUSH_INTERVAL_S = 30.0
-POLL_INTERVAL_S = 2.0
+MEASUREMENT_INTERVAL_S = 2.0
 EXPIRY_S = 600.0  # A worker that is avoided transfers nothing, so it gets another chance after this long.
 
 
@@ -57,7 +57,7 @@ class SpeedMeter:
         self._counters = WeakKeyDictionary[Connection, SendCounters]()  # At the end of the previous sample.
         self._flush: _Flush | None = None
         self._next_flush_at = inf
-        self._next_poll_at = 0.0
+        self._next_measurement_at = 0.0
         self._speeds = TransferSpeeds()
 
     def record_piece(self, address: str, byte_count: int, duration_s: float) -> None:
@@ -73,8 +73,8 @@ class SpeedMeter:
 
     def measure_speeds(self, connections: Iterable[Connection]) -> TransferSpeeds:
         """connections are those on which this worker serves blobs."""
-        if time.monotonic() >= self._next_poll_at:
-            self._next_poll_at = time.monotonic() + POLL_INTERVAL_S
+        if time.monotonic() >= self._next_measurement_at:
+            self._next_measurement_at = time.monotonic() + MEASUREMENT_INTERVAL_S
             for connection in connections:
                 self._sample_connection(connection)
             loss_rates = sorted(self._loss_rates.list_values(MIN_HOST_COUNT))

@@ -39,9 +39,9 @@ logger = logging.getLogger(__name__)
 MAX_PEER_COUNT = 8
 MIN_SHARED_PIECES = 12  # A smaller blob is fetched from peers only if its source is busy.
 MAX_REQUEST_COUNT = 4  # Piece requests in flight.
-PEER_TIMEOUT_S = 2.0  # After this long without a piece from a peer, busy sources are used too.
+PEER_STALL_TIMEOUT_S = 2.0  # After this long without a piece from a peer, busy sources are used too.
 # For each earlier downloader. If all turned to the source at once, they would starve those that feed them.
-PEER_TIMEOUT_STEP_S = 0.05
+PEER_STALL_TIMEOUT_STEP_S = 0.05
 CLAIM_TIMEOUT_S = 3.0  # After this long, the pieces of a request may be requested elsewhere.
 SLOW_HOLDER_FACTOR = 4.0  # A holder is not asked for the pieces of one that is this many times faster.
 
@@ -137,7 +137,7 @@ class SwarmDownload:
             self._start_task(source, True)
         try:
             while not 0 < self._piece_count == hashed_count:
-                await blob.wait_until(lambda: can_hash() or self._local_error or not self._tasks, PEER_TIMEOUT_S)
+                await blob.wait_until(lambda: can_hash() or self._local_error or not self._tasks, PEER_STALL_TIMEOUT_S)
                 if self._local_error:
                     raise self._local_error
                 if can_hash():
@@ -170,7 +170,7 @@ class SwarmDownload:
             self._start_task(Holder(address, self._peer_client, is_source=False), True)
 
     def _are_peers_stalled(self, rank: int = 0) -> bool:
-        timeout_s = PEER_TIMEOUT_S + rank * PEER_TIMEOUT_STEP_S
+        timeout_s = PEER_STALL_TIMEOUT_S + rank * PEER_STALL_TIMEOUT_STEP_S
         has_peer_request = any(isinstance(key, Holder) for key in self._claims)
         return not has_peer_request and time.monotonic() - self._peer_progress_at >= timeout_s
 
@@ -209,7 +209,7 @@ class SwarmDownload:
             elif self._get_missing_bits() & holder.bits:
                 await self._blob.wait_until(
                     lambda: self._get_requestable_bits(holder) or not self._get_missing_bits() & holder.bits,
-                    PEER_TIMEOUT_S / 4,
+                    PEER_STALL_TIMEOUT_S / 4,
                 )
             else:
                 await self._update_holder(holder)

@@ -5,7 +5,7 @@ import select
 from collections.abc import Callable
 
 
-class ReaderGroup:
+class ReaderSet:
     """Has the event loop's add_reader and remove_reader, for readers that can all be paused in constant time."""
 
     def __init__(self) -> None:
