@@ -121,6 +121,9 @@ or a `__pycache__` is created. A file that is touched every minute would stop ev
 counted after three such changes, which accepted a fourth reverted upgrade. Now that holds only where inotify shows that nothing
 was written. Elsewhere the executions start to use the task's retries, and the failure names the mount.
 
+A scan opens each directory, which causes two `IN_OPEN` events. Above 8,192 directories those overflowed the queue, so every check scanned again:
+0.9 to 1.3 s of CPU for 10,000 directories. The event loop now reads the queue as events arrive, at most every 10 ms.
+
 ## Hanging mounts
 
 Checks run in daemon threads, at most one per mount. A scan that makes no progress for 30 s makes the mount unreadable

@@ -168,12 +168,7 @@ class ToolObserver:
 
     @cached_property
     def _large_file_watcher(self) -> Watcher:
-        """Its events are read as they arrive, because the kernel queues only 16,384."""
-        watcher, loop = self._resources.enter_context(closing(Watcher())), asyncio.get_running_loop()
-        if watcher.fd >= 0:
-            loop.add_reader(watcher.fd, watcher.read_events)
-            self._resources.callback(loop.remove_reader, watcher.fd)
-        return watcher
+        return self._resources.enter_context(closing(Watcher()))
 
     def _get_scanner(self, path: str) -> MountScanner:
         if path not in self._scanners:

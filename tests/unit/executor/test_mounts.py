@@ -282,6 +282,19 @@ def test_local_mount_is_not_scanned_for_each_execution(worker, root, filesystem,
     assert walk_gate.walk_count < 20  # Any change of this machine's mount table causes a scan.
 
 
+@pytest.mark.parametrize("filesystem", ["local"], indirect=True)
+def test_scan_of_many_directories_does_not_cause_the_next_one(worker, root, filesystem, walk_gate):
+    for index in range(8500):  # Each causes two events, and inotify queues 16,384.
+        (root / str(index)).mkdir()
+
+    def is_scanned():
+        walk_count = walk_gate.walk_count
+        get_fingerprint(worker, root)
+        return walk_gate.walk_count > walk_count
+
+    assert not all(is_scanned() for _ in range(30))
+
+
 @pytest.mark.parametrize("filesystem", ["network"], indirect=True)
 def test_callers_share_a_scan_that_starts_after_their_calls(harness, worker, root, filesystem, walk_gate):
     fingerprints = {str(root): get_fingerprint(worker, root)}

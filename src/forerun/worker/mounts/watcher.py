@@ -3,6 +3,7 @@
 The kernel queues an inotify event before the system call that causes it returns, so a check misses none.
 """
 
+import asyncio
 import ctypes
 import errno
 import logging
@@ -28,6 +29,7 @@ CHANGES = _WRITES | 0x4 | 0x8  # IN_ATTRIB and IN_CLOSE_WRITE.
 _IN_DONT_FOLLOW, _IN_MASK_ADD, _IN_ISDIR = 0x200_0000, 0x2000_0000, 0x4000_0000
 _OVERFLOW_DESCRIPTOR = -1  # Of the event that stands for lost events.
 _EVENT_HEADER = struct.Struct("iIII")  # Watch descriptor, mask, cookie, length of the name.
+_READ_INTERVAL_S = 0.01
 _READ_BYTES = 1 << 16
 _MAX_READ_COUNT = 256  # Bounds a call while events arrive faster than they are read.
 
@@ -48,22 +50,27 @@ class WatchSet:
 
 
 class Watcher:
-    """One inotify instance for many watch sets, because a user gets only 128 by default. Thread-safe."""
+    """One inotify instance for many watch sets, because a user gets only 128 by default.
+
+    Create and close it on the event loop. The other methods are thread-safe.
+    """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self.fd: int = _LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)  # If that fails, every watch is refused.
+        self._fd: int = _LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)  # If that fails, every watch is refused.
         self._mount_table = open("/proc/self/mountinfo", "rb", buffering=0)  # noqa: SIM115
         self._poller = select.poll()
         self._poller.register(self._mount_table, select.POLLPRI)
         self._watch_sets: dict[int, set[WatchSet]] = {}  # By descriptor, which is equal for equal inodes.
         self._position = 0  # Counts the events and the added watches.
+        self._loop = asyncio.get_running_loop()
+        self._resume_reading()
 
     def add_watch(self, watch_set: WatchSet, path: bytes) -> None:
         """Watch path and its entries. If that is refused, watch_set loses all of its watches. May hang."""
         if not watch_set.is_complete:
             return
-        descriptor = _LIBC.inotify_add_watch(self.fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD)
+        descriptor = _LIBC.inotify_add_watch(self._fd, path, watch_set.mask | _IN_DONT_FOLLOW | _IN_MASK_ADD)
         if descriptor >= 0:
             with self._lock:
                 self._watch_sets.setdefault(descriptor, set()).add(watch_set)
@@ -83,7 +90,7 @@ class Watcher:
                 self._watch_sets[descriptor].remove(watch_set)
                 if not self._watch_sets[descriptor]:
                     del self._watch_sets[descriptor]
-                    _LIBC.inotify_rm_watch(self.fd, descriptor)
+                    _LIBC.inotify_rm_watch(self._fd, descriptor)
 
     def read_events(self) -> int:
         """Bring the watch sets up to date, and return the position for list_opened_files."""
@@ -115,10 +122,23 @@ class Watcher:
             return list(takewhile(lambda path: positions[path] > position, reversed(positions)))
 
     def close(self) -> None:
+        if self._fd >= 0:
+            self._loop.remove_reader(self._fd)
         with self._lock, suppress(OSError):
             self._mount_table.close()
-            fd, self.fd = self.fd, -1
+            fd, self._fd = self._fd, -1
             os.close(fd)
+
+    def _resume_reading(self) -> None:
+        """Read events in batches as they arrive. The kernel queues 16,384, and a scan causes two for each directory."""
+
+        def read_batch() -> None:
+            self._loop.remove_reader(self._fd)
+            self._loop.call_later(_READ_INTERVAL_S, self._resume_reading)
+            self.read_events()
+
+        if self._fd >= 0:
+            self._loop.add_reader(self._fd, read_batch)
 
     def _apply_event(self, watch_set: WatchSet, descriptor: int, mask: int, name: bytes) -> None:
         if mask & CHANGES:
@@ -131,7 +151,7 @@ class Watcher:
     def _read_queue(self) -> Iterator[tuple[int, int, bytes]]:
         for _ in range(_MAX_READ_COUNT):
             try:
-                data = os.read(self.fd, _READ_BYTES)
+                data = os.read(self._fd, _READ_BYTES)
             except BlockingIOError:
                 return
             except OSError:
