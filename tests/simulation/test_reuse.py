@@ -233,6 +233,24 @@ def test_recomputation_of_a_reused_result_has_no_injected_fault():
     finish_job(cluster, job)
 
 
+def test_result_whose_only_holder_has_a_hanging_disk_runs_afresh():
+    """That worker still answers pings, and the other one has evicted the output."""
+
+    def hang_forever(_request):
+        yield 1e9
+
+    cluster, first = run_first_night(make_lines())
+    job = Job(make_lines(report={"version": 2}))
+    submit_with_reuse(cluster, job, [first], cached_fraction=0)
+    hanging = next(iter(first["call"].committed_attempt.executions.values())).worker.name
+    cluster.nodes[hanging].executor.replicate_outputs = hang_forever
+    cluster.workers_with_lost_blobs.add(hanging)
+
+    finish_job(cluster, job)
+
+    assert list_executed(job) == PIPELINE.keys()
+
+
 def test_reused_output_of_an_unreproducible_step_gets_a_checkpoint():
     cluster, first = run_first_night(make_lines())
     first.summaries[0].counters.unreproducible_steps = ["call"]

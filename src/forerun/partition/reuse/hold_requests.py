@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from forerun.blobs.protocol import MAX_READ_S, MIN_DISK_BYTES_PER_S
 from forerun.messages.worker import PartitionKey, Replicate
 from forerun.partition.components import Components
 from forerun.partition.interfaces import Instructions
@@ -17,6 +18,7 @@ MAX_REQUEST_FILES = 256  # A request ends with the output that reaches this coun
 
 class _Request(NamedTuple):
     responsive_since: float  # Of its worker. Another value means that the reply may be lost.
+    deadline: float  # A worker whose disk hangs stays responsive, but never replies.
     blobs: dict[Attempt, BlobOutput]
 
 
@@ -60,6 +62,8 @@ class HoldRequests:
         for worker, request in list(self._requests.items()):
             if get_responsive_since(worker) != request.responsive_since:
                 self._remove_worker(worker, list(self._requests.pop(worker).blobs))
+            elif self._instructions.get_time() > request.deadline:
+                self._remove_holder(worker, [*self._requests.pop(worker).blobs, *self._queues.pop(worker, ())])
         stalled, self._stalled = self._stalled, []
         for attempt in stalled:
             if attempt.phase != CLOSED:
@@ -87,7 +91,8 @@ class HoldRequests:
         if not queue:
             del self._queues[worker]
         if blobs:
-            self._requests[worker] = _Request(responsive_since, blobs)
+            timeout_s = MAX_READ_S + sum(blob.size for blob in blobs.values()) / MIN_DISK_BYTES_PER_S
+            self._requests[worker] = _Request(responsive_since, self._instructions.get_time() + timeout_s, blobs)
             request = Replicate(self._key, [blob.task for blob in blobs.values()], outputs)
             self._instructions.replicate_outputs(worker, parts.builder.get_definition(), request)
 
@@ -99,13 +104,17 @@ class HoldRequests:
         ]:
             return []
         held = []
-        for attempt, (task, digest, is_complete) in zip(self._requests.pop(worker).blobs, replicas, strict=True):
+        for attempt, (*_, is_complete) in zip(self._requests.pop(worker).blobs, replicas, strict=True):
             if not is_complete:
-                self._parts.replicas.remove_holders(task, digest, [worker])
-                self._remove_worker(worker, [attempt])
+                self._remove_holder(worker, [attempt])
             elif self._awaited.pop(attempt, None) is not None and attempt.phase != CLOSED:
                 held.append(attempt)
         return held
+
+    def _remove_holder(self, worker: str, attempts: list[Attempt]) -> None:
+        for attempt in attempts:
+            self._parts.replicas.remove_holders(self._parts.tasks.get_task(attempt.vertex), attempt.digest, [worker])
+        self._remove_worker(worker, attempts)
 
     def _remove_worker(self, worker: str, attempts: list[Attempt]) -> None:
         for attempt in filter(self._awaited.__contains__, attempts):
