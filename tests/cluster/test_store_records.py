@@ -79,7 +79,7 @@ async def test_pinned_mounts_and_worker_records(tmp_path):
         assert (assignments.worker_records, assignments.resumable_keys) == ({"a": b"3", "c": b""}, [])
         await cluster.restart_stores(*cluster.stores)
         restarted = await scheduler.watch_assignments(0)
-        assert restarted.generation >= assignments.generation  # A cold start begins another.
+        assert restarted.generation > assignments.generation  # A cold start begins another.
         assert replace(restarted, generation=assignments.generation) == assignments
 
 

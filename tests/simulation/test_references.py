@@ -23,9 +23,10 @@ def make_panel(reference, sleep_ms, consumer_count):
     return [line, *make_consumers(reference, consumer_count)]
 
 
-@pytest.mark.parametrize("early_ms", [500, 3000])
-def test_first_of_two_references_does_not_go_to_every_worker(early_ms, monkeypatch):
-    monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)  # The horizon follows the durations.
+@pytest.mark.parametrize(("early_ms", "reports_transfers"), [(500, False), (500, True), (3000, True)])
+def test_first_of_two_references_does_not_go_to_every_worker(early_ms, reports_transfers, monkeypatch):
+    if reports_transfers:  # The horizon then follows the durations.
+        monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)
     cluster = start_cluster(make_workers(16, slots=1), scheduler_count=2)
     lines = [*make_panel("early", early_ms, 100), *make_panel("late", early_ms + 1000, 100)]
     job = cluster.submit_job(lines, partition_count=2)
