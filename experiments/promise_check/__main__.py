@@ -29,6 +29,7 @@ def run_clients(cluster, options, inject_until):
         last_client = JobClient(cluster, last_id, options.seed, time.time() + options.completion_timeout)
         last_client.run_job()
         clients = [last_client, *(client for future in futures for client in future.result())]
+        clients = [client for client in clients if client.job_id not in cluster.deleted_ids]
         list(pool.map(JobClient.read_final_state, clients))
     return clients
 
@@ -43,6 +44,7 @@ def read_restored_backup(cluster, clients):
         cluster.run_client("restore", cluster.root / "backup")
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda client: client.export_results("restored"), clients))
+            list(pool.map(JobClient.read_logs, clients))
     finally:
         cluster.run_cli("cluster", "down", directory)
 
@@ -50,7 +52,8 @@ def read_restored_backup(cluster, clients):
 def record_history(root, options):
     cluster = Cluster(root, options.cluster)
     if options.cluster:
-        return run_clients(cluster, options, lambda deadline: time.sleep(max(0, deadline - time.time())))
+        clients = run_clients(cluster, options, lambda deadline: time.sleep(max(0, deadline - time.time())))
+        return read_restored_backup(cluster, clients)
     size = ["--workers", options.workers, "--slots", 4, "--schedulers", options.schedulers, "--stores", options.stores]
     try:
         cluster.run_cli("cluster", "up", cluster.directory, *size)

@@ -18,6 +18,8 @@ ALLOWED_EXIT_STATUSES = {
     "status": {0, 3},
     "cancel": {0, 2, 3},
     "retry": {0, 2, 3},
+    "delete": {0, 3},
+    "logs": {0},
     "follow": {0, 1, 3, -9},
     "final": {0},
     "backup": {0, 3, -9},
@@ -159,7 +161,22 @@ def check_job(events, expected):
         yield from check_exported_files(export, expected["records"])
     yield from check_cancellations(events, reads)
     yield from check_reports(events, reads, expected)
-    yield from check_final_state(events, expected)
+    if all(event["kind"] != "delete" for event in events):
+        yield from check_final_state(events, expected)
+
+
+def check_task_logs(events, expected_records, stdout_by_execution):
+    """stdout is random, so it identifies an execution. stdout_by_execution spans all jobs."""
+    exports = [parse_read(event) for event in events if event["kind"] == "export" and event["name"] == "final"]
+    records = {record["id"]: record for read in exports for record in map(json.loads, read.lines)}
+    for event in (event for event in events if event["kind"] == "logs" and event["exit_status"] == 0):
+        logs = json.loads(event["stdout"])
+        record, stderr = records.get(logs["id"], {}), expected_records[logs["id"]]["stderr"]
+        if (logs["worker"], logs["stderr"], bool(logs["stdout"])) != (record.get("worker"), stderr, bool(stderr)):
+            yield "logs", f"{logs} does not match the commit record {record}"
+        execution = record.get("reused_from", event["job_id"]), logs["id"]
+        if stdout_by_execution.setdefault(execution, logs["stdout"]) != logs["stdout"]:
+            yield "logs", f"two reads of the stdout of {execution} differ"
 
 
 def check_operations(history):
@@ -196,9 +213,12 @@ def check_history(root, history):
     unverified_digests = {digest for event in history if event["kind"] == "checkpoints" for digest in event["digests"]}
     yield from check_operations(history)
     yield from check_logs(root / "cluster" / "logs")
+    stdout_by_execution = {}
     for job_id in (event["job_id"] for event in history if event["kind"] == "job"):
         expected = json.loads((root / "jobs" / job_id / "expected.json").read_text())
-        for promise, description in check_job([event for event in history if event.get("job_id") == job_id], expected):
+        events = [event for event in history if event.get("job_id") == job_id]
+        log_violations = check_task_logs(events, expected["records"], stdout_by_execution)
+        for promise, description in itertools.chain(check_job(events, expected), log_violations):
             yield promise, f"{job_id}: {description}"
         unverified_digests.difference_update(*(record["files"].values() for record in expected["records"].values()))
     for digest in sorted(unverified_digests):

@@ -1,4 +1,4 @@
-"""Clients that submit, read, follow, cancel and retry jobs. They only record; checks.py evaluates the history."""
+"""Clients that submit, read, follow, cancel, retry and delete jobs. They only record; checks.py evaluates it."""
 
 import json
 import random
@@ -21,9 +21,10 @@ class JobClient:
         self.job_id = job_id
         self.rng = random.Random(f"{seed}/{job_id}")
         self.deadline = deadline
-        self.earlier_ids = earlier_ids
         self.directory = cluster.root / "jobs" / job_id
         self.has_ended = threading.Event()
+        self.reused_ids = [each for each in earlier_ids if each not in cluster.deleted_ids][-2:]
+        self.first_id = (*earlier_ids, job_id)[0]
 
     def run_command(self, command, *arguments, **options):
         return self.cluster.run_client(command, self.job_id, *arguments, job_id=self.job_id, **options)
@@ -42,6 +43,13 @@ class JobClient:
         fields = {"name": name, "ledger": text, "files": hash_exported_files(output_directory)}
         self.cluster.record_event("export", job_id=self.job_id, start=event["start"], **fields)
 
+    def read_logs(self):
+        """Look up the same few tasks as the jobs that this one reuses, commands first."""
+        records = json.loads((self.directory / "expected.json").read_text())["records"]
+        task_ids = random.Random(self.first_id).sample(sorted(records), len(records))
+        for task_id in [*sorted(task_ids, key=lambda each: not records[each]["stderr"])[:2], task_ids[-1]]:
+            self.run_command("logs", task_id, "--json")
+
     def follow_with_crashes(self, rng):
         while not self.has_ended.is_set():
             self.export_results("follow", "--follow", kill_after_s=rng.choice([1.5, 3, 6, 12, 60]))
@@ -57,13 +65,12 @@ class JobClient:
 
     def run_job(self):
         rng = self.rng
-        first_id = (*self.earlier_ids, self.job_id)[0]
-        gate_directory = self.directory.parent / first_id / "gate"
-        parameters = write_job(first_id, rng, self.directory, gate_directory, not self.cluster.connection_file)
+        gate_directory = self.directory.parent / self.first_id / "gate"
+        parameters = write_job(self.first_id, rng, self.directory, gate_directory, not self.cluster.connection_file)
         self.cluster.record_event("job", job_id=self.job_id, **parameters)
         submit = ["submit", self.directory / "job.jsonl", "--job-id", self.job_id]
         submit += ["--speculation", rng.choice(["on", "on", "on", "off"])]
-        submit += ["--priority", rng.choice([-1, 0, 0, 1]), *(f"--reuse={each}" for each in self.earlier_ids[-2:])]
+        submit += ["--priority", rng.choice([-1, 0, 0, 1]), *(f"--reuse={each}" for each in self.reused_ids)]
         if rng.random() < 0.3:
             self.cluster.run_client(*submit, job_id=self.job_id, kill_after_s=rng.uniform(0.5, 1.5))
         self.repeat_until_answered(*submit)
@@ -89,6 +96,9 @@ class JobClient:
             other_file = self.cluster.root / "probe.jsonl"
             self.cluster.run_client("submit", other_file, "--job-id", self.job_id, kind="conflict", job_id=self.job_id)
         (self.directory / "pinned.bin").write_bytes(b"changed after submission")
+        for earlier_id in self.reused_ids if rng.random() < 0.3 else ():
+            self.cluster.deleted_ids.add(earlier_id)
+            self.cluster.run_client("delete", earlier_id, job_id=earlier_id)
         if rng.random() < 0.3:
             with self.cluster.backup_lock:
                 self.cluster.run_client("backup", self.cluster.root / "backup", kill_after_s=rng.choice([1, 2, 30]))
@@ -104,6 +114,7 @@ class JobClient:
     def read_final_state(self):
         self.run_command("status", "--json", is_final=True)
         self.export_results("final")
+        self.read_logs()
         self.export_results("follow", "--follow", kill_after_s=40, is_final=True)
 
 

@@ -18,6 +18,7 @@ class Cluster:
         self.connection_file = connection_file  # Of a cluster that runs elsewhere.
         self.directory = root / "cluster"
         self.backup_lock = threading.Lock()
+        self.deleted_ids = set()
         self._history_lock = threading.Lock()
 
     def record_event(self, kind, **fields):

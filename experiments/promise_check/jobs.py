@@ -59,6 +59,7 @@ class JobGenerator:
         script = f"sleep {self.rng.choice(self.durations_ms) / 1000}\n{HASH_INPUTS}{reaction}\n"
         if self.has_mount and self.rng.random() < 0.5:
             script += f"head -c 1 {shlex.quote(str(self.gate_directory))}/large-{self.rng.randrange(3)} > /dev/null\n"
+        script += 'head -c 3000 /dev/urandom | base64; echo "$FORERUN_TASK_ID" >&2\n'
         script += f"mkdir d; echo $h > sum.txt; head -c {size} < <(yes $h) > d/data"
         script += " # The output stays the same." * (self.edit_rng.random() < 3 * self.edited_share)
         output_files = {"sum.txt": line, "d/data": (line * (size // len(line) + 1))[:size]}
@@ -142,6 +143,7 @@ class JobGenerator:
                 "digest": compute_digest(listing) if "command" in task else files["output"],
                 "files": files,
                 "is_command": "command" in task,
+                "stderr": task["id"] + "\n" if ">&2\n" in task.get("command", "") else "",
                 "inputs": task["inputs"],
                 "omitted_inputs": [name for name in task["inputs"] if name in self.uncommittable_ids],
                 "published": task.get("publish", task["id"] not in consumed_ids),

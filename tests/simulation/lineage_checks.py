@@ -404,6 +404,9 @@ class LineageChecker:
                     attempt,
                 )
 
+    def _may_be_gone(self, held_attempt):
+        return held_attempt.is_superseded and (held_attempt.is_unavailable or self._counts["faults"])
+
     def _check_launch(self, task, attempt_id, origin=None):
         epoch = self.epoch
         parents = list(map(self._find_current, task.list_present_inputs(self._claim.job.run, self._probe.log_length)))
@@ -413,7 +416,10 @@ class LineageChecker:
         is_replaced_owner = self.job.owners[task.partition].epoch > epoch
         can_run = origin or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
         # The loss of a held result runs its task, whose inputs are then recomputed like those of any other.
-        can_run = can_run or any(each.holders and each.is_superseded for each in self.job.attempts.values())
+        can_run = can_run or any(
+            each.holders and (each.task is task or not each.task.attempts[-1].origin) and self._may_be_gone(each)
+            for each in self.job.attempts.values()
+        )
         require(can_run, "dead end", "{} needs a reused result that committed without its bytes", attempt)
         self.job.correct_digests.add(attempt.expected_digest)
         is_fresh = attempt_id not in self.job.attempts and attempt.number // ATTEMPTS_PER_EPOCH == epoch - 1
