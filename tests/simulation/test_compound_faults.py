@@ -93,6 +93,15 @@ def test_attempt_whose_executions_both_hang_is_duplicated_by_the_durations_of_it
     cluster.run_until(lambda: len(cluster.executions) == 5, timeout_s=16 * duration_s + 40)
 
 
+def test_only_task_of_a_step_is_duplicated_if_both_of_its_executions_hang():
+    cluster = start_cluster(make_workers(4, slots=1), tick_interval_s=1)
+    hanging = [hang_next_execution(cluster, lambda role, hung=hung: role == hung) for hung in (PRIMARY, AUDIT)]
+    job = cluster.submit_job([make_command("index", [], Program(duration_s=1))])
+
+    cluster.run_until(lambda: job["index"].attempts and job["index"].attempts[0].primary_digests, timeout_s=3700)
+    assert all(hanging) and len(cluster.executions) == 3
+
+
 def test_containers_of_a_rebooted_host_stay_one_domain():
     cluster = start_cluster(make_workers(3), tick_interval_s=0.1)
 

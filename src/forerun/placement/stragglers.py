@@ -1,7 +1,6 @@
 """Duplicates the executions that run too slowly, or on an absent worker."""
 
 from collections.abc import Mapping
-from math import inf
 
 from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
 from forerun.placement.executions import Execution, iterate_duplicates
@@ -13,6 +12,7 @@ BRIEF_SILENCE_S = MAX_TIMEOUT_CHECKS * LIVENESS_INTERVAL_S  # The longest timeou
 STRAGGLER_FACTOR = 4
 # Both executions may hang. The primary is duplicated once, if a slot is idle, when it far outlasts its step.
 OUTLIER_FACTOR = 16
+UNKNOWN_OUTLIER_S = 3600.0  # Nothing tells a hang from a long first execution of a step, but the wait must end.
 
 
 class Duplicator:
@@ -65,7 +65,7 @@ class Duplicator:
         if ended_at:
             return elapsed_s > STRAGGLER_FACTOR * max(ended_at - attempt.launched_at, 0) + loads.horizon_s
         return (
-            elapsed_s > OUTLIER_FACTOR * (longest_s or inf) + BRIEF_SILENCE_S
+            elapsed_s > (OUTLIER_FACTOR * longest_s + BRIEF_SILENCE_S if longest_s else UNKNOWN_OUTLIER_S)
             and execution.role == PRIMARY
             and bool(loads.idle)
             and not (slow_count or reactor.is_speculative(attempt))
