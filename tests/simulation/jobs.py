@@ -140,6 +140,7 @@ class Job:
         self.day = day
         self.priority = priority
         self.reuse_plans = []  # Encoded.
+        self.reused_jobs = []
         self.speculation = speculation
         self.manifest = manifest = compiled.manifest
         self.graphs = [decode_graph(compiled.blobs[digest]) for digest in manifest.graph_digests]

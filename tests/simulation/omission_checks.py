@@ -38,8 +38,16 @@ def lacks_evidence_to_omit(job, failure):
 
 
 def _may_pass_by_chance(job, task):
-    attempts = (attempt for each in job.list_step_tasks(task) if each.committed_attempt for attempt in each.attempts)
-    return task.program.behavior is Behavior.NEVER_AGREES and any(map(has_two_wrong_results, attempts))
+    return task.program.behavior is Behavior.NEVER_AGREES and _has_passed_by_chance(job, task.id)
+
+
+def _has_passed_by_chance(job, task_id):
+    """Return whether a task in the step of task_id has, in this job or in one that it reuses."""
+    tasks = job.list_step_tasks(job[task_id]) if task_id in job.tasks_by_id else []
+    attempts = (attempt for each in tasks if each.committed_attempt for attempt in each.attempts)
+    return any(map(has_two_wrong_results, attempts)) or any(
+        _has_passed_by_chance(each, task_id) for each in job.reused_jobs
+    )
 
 
 def has_two_wrong_results(attempt):

@@ -26,6 +26,7 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerpr
     selection = select_candidates(graph, source_jobs, tools)
     compiled = attach_plans(job.compiled, graph, source_jobs, tools, selection)
     job.reuse_plans = [compiled.blobs[digest] for digest in compiled.manifest.reuse_digests]
+    job.reused_jobs = sources
     cluster.cached_blobs.clear()
     for batch in (batch for source in sources for log in source.logs for batch in log):
         for output, *workers in zip(batch.outputs, batch.workers, batch.auditors, strict=True):

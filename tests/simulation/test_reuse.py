@@ -260,6 +260,15 @@ def test_reused_output_of_an_unreproducible_step_gets_a_checkpoint():
     assert cluster.counts["checkpoints"] == 1
 
 
+def test_step_whose_command_was_changed_no_longer_counts_as_unreproducible():
+    cluster, first = run_first_night(make_lines())
+    first.summaries[0].counters.unreproducible_steps = ["align", "call"]
+
+    job, _ = run_next_night(cluster, [first], make_lines(call={"version": 2}))
+
+    assert job.summaries[0].counters.unreproducible_steps == ["align"]
+
+
 @pytest.mark.parametrize("partitions", [None, [0, 0, 1, 1, 1]], ids=["one partition", "two partitions"])
 def test_recomputation_takes_a_small_reused_input_from_the_sink(partitions):
     options = {"trim": {"output_bytes": 32, "is_dated": True}}

@@ -48,8 +48,8 @@ class ResultReuse:
         self._needed: list[int] = []  # Deferred results whose bytes are to be requested.
         self._next_review_at = 0.0
         self._hold_requests = HoldRequests(claim.key, parts, instructions)
-        for step in parts.steps.by_index.values():
-            if step.name in plan.unreproducible_steps:
+        for index in np.unique(parts.steps.indices[candidates.row_counts > 0]).tolist():
+            if (step := parts.steps.by_index[index]).name in plan.unreproducible_steps:
                 parts.steps.mark_unreproducible(step)
         parts.recovery.set_reuse_hooks(self)
         parts.commits.set_attempt_factory(self._create_verified_attempts)
