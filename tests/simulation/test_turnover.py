@@ -138,6 +138,24 @@ def test_drain_awaits_silent_schedulers_for_as_long_as_the_worker_had_worked(dur
     assert len(list_checkpoints(cluster, job)) == 4 * is_awaited
 
 
+def test_drain_ends_although_the_only_lasting_worker_has_a_hanging_disk():
+    def hang_forever(_request):
+        yield 1e9
+
+    cluster = start_cluster(tick_interval_s=0.25)
+    job = submit_waiting_join(cluster)
+    workers = cluster.list_workers()
+    cluster.add_worker(WorkerOptions("lasting"))
+    (lasting,) = set(cluster.list_workers()) - set(workers)
+    lasting.executor.replicate_outputs = hang_forever
+    cluster.run_for(1)
+
+    drain_workers(cluster, workers, timeout_s=1000)
+
+    cluster.run_until(lambda: not any(worker.is_alive for worker in workers), timeout_s=150)
+    assert len(list_checkpoints(cluster, job)) == 6
+
+
 def test_drain_ends_if_the_stores_have_no_space():
     cluster = start_cluster(checkpoint_capacities=(0, BLOB_BYTES, 3 * BLOB_BYTES))
     job = submit_waiting_join(cluster)

@@ -79,3 +79,8 @@ class FinishUpload(Struct, tag="blobs.finish_upload"):
     upload_id: UploadId
     bucket: Bucket
     digest: Digest
+
+
+def compute_copy_timeout_s(byte_count: float) -> float:
+    """Return how long to await a node's reply to a request for copies. A node whose disk hangs still answers pings."""
+    return MAX_READ_S + byte_count / MIN_DISK_BYTES_PER_S

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
+from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet
 from forerun.placement.registry import RECONNECTION_S, Worker
@@ -24,6 +25,7 @@ class _Request(NamedTuple):
     partition_key: PartitionKey
     departing_worker: str
     tasks: list[int]
+    deadline: float  # From then until its reply, the target counts as unable to take copies.
 
 
 class Replicator:
@@ -64,9 +66,9 @@ class Replicator:
             if (worker.is_draining and worker.is_responsive)
             or (now >= worker.absent_since + RECONNECTION_S and worker.name not in self._finished)
         ]
-        targets_by_job = {key.job_key: self._list_targets(key.job_key) for key in self._partitions if departing}
+        targets_by_job = {key.job_key: self._list_targets(key.job_key, now) for key in self._partitions if departing}
         for worker in departing:
-            name, is_incomplete = worker.name, self._send_requests(worker, targets_by_job)
+            name, is_incomplete = worker.name, self._send_requests(worker, targets_by_job, now)
             if worker.is_responsive and self._partitions:
                 is_incomplete |= self._tables.executions.is_busy(name)
                 # One more check lets the other owners see what the last commits here have verified.
@@ -74,11 +76,12 @@ class Replicator:
                 self._tables.outbox.queue_message(name, DrainProgress(keys))
             (self._finished.discard if is_incomplete else self._finished.add)(name)
 
-    def _list_targets(self, job_key: int) -> list[str]:
+    def _list_targets(self, job_key: int, now: float) -> list[str]:
+        overdue = {name for name, request in self._requests.items() if now > request.deadline}
         names = (worker.name for worker in self._registry.list_healthy(job_key))
-        return [name for name in names if not self._tables.loads.by_name[name].is_disk_full]
+        return [name for name in names if not (name in overdue or self._tables.loads.by_name[name].is_disk_full)]
 
-    def _send_requests(self, departing: Worker, targets_by_job: dict[int, list[str]]) -> bool:
+    def _send_requests(self, departing: Worker, targets_by_job: dict[int, list[str]], now: float) -> bool:
         """Returns whether any of the worker's outputs still needs a copy that a worker or store could take."""
         is_incomplete = False
         for key, partition in self._partitions.items():
@@ -113,7 +116,8 @@ class Replicator:
                 if len(request.tasks) + 1 >= MAX_REQUEST_OUTPUTS or request_bytes[target] >= MAX_REQUEST_BYTES:
                     free.remove(target)
             for target, request in requests.items():
-                self._requests[target] = _Request(key, departing.name, request.tasks)
+                deadline = now + compute_copy_timeout_s(request_bytes[target])
+                self._requests[target] = _Request(key, departing.name, request.tasks, deadline)
                 self._tables.outbox.define_partition(target, partition.reactor.get_definition())
                 self._tables.outbox.queue_message(target, request)
         return is_incomplete

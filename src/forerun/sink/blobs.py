@@ -12,7 +12,7 @@ from typing import TypeGuard
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.files import DigestMismatchError
-from forerun.blobs.protocol import MAX_BATCH_BLOBS, MAX_READ_S, MIN_DISK_BYTES_PER_S, ProbeServer
+from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer, compute_copy_timeout_s
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
 from forerun.messages.checkpoints import HeldCheckpoints, SyncCheckpoints
@@ -131,7 +131,7 @@ class SinkBlobs:
     async def sync_checkpoints(self, store: str, request: SyncCheckpoints) -> HeldCheckpoints:
         """Raises TimeoutError if the store answers probes while its disk hangs."""
         byte_count = sum(sum(checkpoint.sizes.values()) for checkpoint in request.added)
-        async with asyncio.timeout(MAX_READ_S + byte_count / MIN_DISK_BYTES_PER_S):
+        async with asyncio.timeout(compute_copy_timeout_s(byte_count)):
             reply: HeldCheckpoints = await self._pool.links[store].call(request, HeldCheckpoints)
         return reply
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from forerun.blobs.protocol import MAX_READ_S, MIN_DISK_BYTES_PER_S
+from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.messages.worker import PartitionKey, Replicate
 from forerun.partition.components import Components
 from forerun.partition.interfaces import Instructions
@@ -18,7 +18,7 @@ MAX_REQUEST_FILES = 256  # A request ends with the output that reaches this coun
 
 class _Request(NamedTuple):
     responsive_since: float  # Of its worker. Another value means that the reply may be lost.
-    deadline: float  # A worker whose disk hangs stays responsive, but never replies.
+    deadline: float
     blobs: dict[Attempt, BlobOutput]
 
 
@@ -91,7 +91,7 @@ class HoldRequests:
         if not queue:
             del self._queues[worker]
         if blobs:
-            timeout_s = MAX_READ_S + sum(blob.size for blob in blobs.values()) / MIN_DISK_BYTES_PER_S
+            timeout_s = compute_copy_timeout_s(sum(blob.size for blob in blobs.values()))
             self._requests[worker] = _Request(responsive_since, self._instructions.get_time() + timeout_s, blobs)
             request = Replicate(self._key, [blob.task for blob in blobs.values()], outputs)
             self._instructions.replicate_outputs(worker, parts.builder.get_definition(), request)
