@@ -35,6 +35,35 @@ CASES = {
         1,
         {"a"},
     ),
+    "call_sees_only_the_outputs_that_it_is_given": (
+        """task make {
+          command <<< mkdir -p sub/deep other; touch a b .c 'd[1]' sub/deep/e sub/f other/g >>>
+          output { Array[File] files = ["a", "d[1]", "b", ".c", "other/g"] Array[File] parts = glob("sub/*") }
+        }
+        task list { input { Array[File] files } command <<< ls -A $(dirname ~{files[0]}) >>>
+          output { String names = read_string(stdout()) }
+        }
+        workflow main {
+          call make
+          call list { input: files = [make.files[0], make.files[1]] }
+          output { String names = list.names }
+        }""",
+        1,
+        {"stdout.txt"},
+    ),
+    "given_index_replaces_that_of_the_producer": (
+        """task make { input { String text } command <<< touch a.bam; echo ~{text} > a.bam.bai >>>
+          output { Array[File] files = ["a.bam", "a.bam.bai"] }
+        }
+        task show { input { File bam File index } command <<< cat ~{bam}.bai >>> output { File text = stdout() } }
+        workflow main {
+          scatter (text in ["old", "new"]) { call make { input: text } }
+          call show { input: bam = make.files[0][0], index = make.files[1][1] }
+          output { File text = show.text }
+        }""",
+        1,
+        {"stdout.txt"},
+    ),
     "glob_matches_only_files": (
         """task make {
           command <<< mkdir logs 'sub dir'; date +%N > logs/log; touch a 'sub dir/b'; ln -s absent link >>>
@@ -182,6 +211,58 @@ def test_required_file_in_a_collection_does_not_become_none(client, tmp_path, de
         }}"""
 
     with pytest.raises(ForerunError, match=r"make: no such file .*'absent'"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+
+def test_index_is_not_linked_beside_another_file_of_the_same_name(client, tmp_path):
+    inputs = {"tumour": "tumour/a.bam", "normal": "normal/a.bam", "index": "normal/a.bam.bai"}
+    for name, relative_path in inputs.items():
+        (path := tmp_path / relative_path).parent.mkdir(exist_ok=True)
+        path.write_text(name)
+        inputs[name] = str(path)
+    text = """task show {
+          input { File tumour File normal File index }
+          command <<< cat ~{tumour}.bai ~{normal}.bai || true >>>
+          output { String text = read_string(stdout()) }
+        }"""
+
+    assert run_wdl(write_wdl(tmp_path, text), inputs, tmp_path, client=client).outputs == {"show.text": "index"}
+
+
+def test_directory_that_a_call_is_given_is_unchanged(client, tmp_path):
+    (path := tmp_path / "main.wdl").write_text(
+        """version development
+        task make { command <<< mkdir sub; touch sub/a.bam sub/b a.txt >>>
+          output { Directory directory = "sub" Array[File] files = ["sub/a.bam", "a.txt"] }
+        }
+        task list { input { Directory directory Array[File] files } command <<< ls ~{directory} >>>
+          output { Array[String] names = read_lines(stdout()) }
+        }
+        workflow main {
+          call make
+          call list { input: directory = make.directory, files = make.files }
+          output { Array[String] names = list.names }
+        }"""
+    )
+
+    assert run_wdl(path, {}, tmp_path, client=client).outputs == {"main.names": ["a.bam", "b"]}
+
+
+def test_path_of_a_discarded_output_does_not_become_none(client, tmp_path):
+    text = """
+        task make { command <<< touch a a.bai >>> output { File bam = "a" File index = "a.bai" } }
+        workflow main { call make output { File? index = make.bam + ".bai" } }"""
+
+    with pytest.raises(ForerunError, match=r"a\.bai' is not an output"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+
+def test_missing_output_fails_a_call_that_keeps_its_whole_directory(client, tmp_path):
+    text = """task make {
+        command <<< touch a; echo a >>> output { Array[File] files = read_lines(stdout()) File log = "log" }
+    }"""
+
+    with pytest.raises(ForerunError, match=r"(?s)make: .*output '@work/log' was not created"):
         run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
 
 

@@ -112,6 +112,38 @@ def test_failed_call_does_not_run_again_in_a_further_job(client, tmp_path):
     assert first.job_id in second.failures[0].message and "expr" not in second.failures[0].message
 
 
+@pytest.mark.parametrize("invalid_text", [r"a\u0000", r"a\ud800"])
+def test_invalid_call_fails_only_its_own_sample(client, tmp_path, invalid_text):
+    text = f"""
+        task list {{ command <<< echo '["b", "{invalid_text}", "c"]' >>> output {{ File json = stdout() }} }}
+        task echo {{
+          input {{ String? text File? file }} command <<< echo ~{{text}} >>> output {{ File out = stdout() }}
+        }}
+        workflow main {{
+          call list
+          Array[String] texts = read_json(list.json)
+          scatter (text in texts) {{ call echo {{ input: text }} call echo as next {{ input: file = echo.out }} }}
+        }}"""
+
+    with pytest.raises(ForerunError, match=r"(?s)1 of its calls failed\ntext-1/echo: .*(NUL|surrogates)"):
+        run_wdl(write_wdl(tmp_path, text), {}, tmp_path, client=client)
+
+    (directory,) = tmp_path.glob("*-main")
+    assert set(read_ledger(directory)) == {"list", "text-0/echo", "text-0/next", "text-2/echo", "text-2/next"}
+
+
+@pytest.mark.parametrize("padding", ["", "#" * 5000], ids=["short", "long"])
+def test_failure_shows_the_command_as_the_workflow_has_it(client, tmp_path, padding):
+    command = f"echo 'a b' >&2; exit 3 {padding}".strip()
+    path = write_wdl(tmp_path, f'task fail {{ command <<<{command}>>> output {{ File? log = "log" }} }}')
+
+    with pytest.raises(ForerunError) as error:
+        run_wdl(path, {}, tmp_path, client=client)
+
+    assert f"\ncommand: {command[:4000]}" in str(error.value) and "@work" not in str(error.value)
+    assert "\nexit status: 3\nend of stderr:\na b\n" in str(error.value)
+
+
 def test_long_chain_of_calls_expands_without_deep_recursion(tmp_path):
     calls = [f"call copy as copy{index + 1} {{ input: file = copy{index}.out }}" for index in reversed(range(300))]
     text = f"""

@@ -13,7 +13,7 @@ from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
-from forerun.wdl.script import render_script
+from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
 from forerun.wdl.values import (
     PartialValue,
@@ -58,20 +58,28 @@ class TaskCall:
         environment = self._evaluate_declarations()
         self._runtime = runtime = self._evaluate_runtime(inputs, options)
         self._set_task_value()
-        command = require_value(evaluator.evaluate(task.command, scope)).value
-        input_paths, external_files = list(scope.input_paths), dict(scope.external_files)
+        self.command: str = require_value(evaluator.evaluate(task.command, scope)).value
+        input_paths, external_files = dict(scope.input_paths), dict(scope.external_files)
         scope.start_outputs()
         self._certain_outputs: dict[str, list[CallOutput]] = {}  # Of each output whose value needs the result.
         with evaluator.files.hide_result(task_id):
             self._discarded = self._find_discarded_outputs(unused_names)
             kept = self._find_kept_outputs()
-        checked_paths = [output.path for output in self._discarded.values()]
+        evaluator.files.declare_outputs(task_id, kept)
+        outputs = format_outputs(kept)
+        required = (*self._discarded.values(), *(output for output in kept if kept[output]))
+        checked_paths = [output.path for output in required if output.path not in outputs]
+        inputs_by_task: dict[str, list[str]] = {}
+        for output in filter(None, map(parse_output_path, input_paths)):
+            inputs_by_task.setdefault(output.task_id, []).append(output.format_path())
+        partial_ids = [each for each in inputs_by_task if evaluator.files.has_other_outputs(each, input_paths)]
+        input_lines = iterate_input_lines(input_paths, [path for each in partial_ids for path in inputs_by_task[each]])
         postprocess = options.postprocess.get(task.name)
         self.line: TaskLine = {
             "id": task_id,
-            "inputs": list({output.task_id: None for output in map(parse_output_path, input_paths) if output}),
-            "command": render_script(command, input_paths, kept, checked_paths, runtime.return_codes, postprocess),
-            "outputs": format_outputs(kept),
+            "inputs": list(inputs_by_task),
+            "command": render_script(self.command, input_lines, kept, checked_paths, runtime.return_codes, postprocess),
+            "outputs": outputs,
             "files": {
                 name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
                 for name, path in external_files.items()

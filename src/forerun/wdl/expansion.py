@@ -24,6 +24,7 @@ from forerun.wdl.values import (
     convert_parts,
     create_array,
     has_paths,
+    iterate_outputs,
     require_value,
     rewrite_paths,
 )
@@ -65,6 +66,7 @@ class Expansion:
         self.evaluator = Evaluator(files)
         self.labels = labels
         self.lines: list[TaskLine] = []
+        self.commands: dict[str, str] = {}  # By task id, without the script around each.
         self.errors: list[str] = []
         self.is_complete = True  # Every call has a line.
         self._options = options
@@ -104,6 +106,7 @@ class Expansion:
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
         call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names)
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
+        self.commands[position.task_id] = call.command
         return call.evaluate_outputs()
 
 
@@ -239,8 +242,12 @@ class _WorkflowScope(Scope):
         value = coerce_known_value(value, value_type)
         if not has_paths(value_type):
             return value
-        value = self._expansion.evaluator.check_paths(value, value_type, self)
-        return rewrite_paths(value, lambda path: self.resolve_path(path.value))
+        checked = self._expansion.evaluator.check_paths(value, value_type, self)
+        if checked is not value and not has_source_relative_paths(self.wdl_version):
+            # The command may have written the file, which was not kept.
+            for output in set(iterate_outputs(value)).difference(iterate_outputs(checked)):
+                raise Error.InputError(f"{output.path!r} is not an output of the call {output.task_id!r}")
+        return rewrite_paths(checked, lambda path: self.resolve_path(path.value))
 
     def _get_call_outputs(self, call: Tree.Call) -> Values:
         if call.name not in self._call_outputs:

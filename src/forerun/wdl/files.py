@@ -1,7 +1,7 @@
 """The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
 
 import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -37,6 +37,7 @@ class RunFiles:
         self._results = results
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
         self._expected_outputs: set[CallOutput] = set()
+        self._kept_paths: dict[str, list[str]] = {}  # By task id. They include patterns.
         self._source_ids: dict[str, None] = {}
         self._hidden_task_id: str | None = None
         self._stored_paths: dict[bytes, str] = {}  # By digest.
@@ -79,6 +80,13 @@ class RunFiles:
     def expect_output(self, output: CallOutput) -> None:
         """Let output exist before its task is committed, because the task fails without it."""
         self._expected_outputs.add(output)
+
+    def declare_outputs(self, task_id: str, outputs: Collection[CallOutput]) -> None:
+        self._kept_paths[task_id] = [output.format_path() for output in outputs]
+
+    def has_other_outputs(self, task_id: str, paths: Collection[str]) -> bool:
+        """Return whether the task can have an output that is not among paths."""
+        return not all(path in paths for path in self._kept_paths.get(task_id, ()))
 
     def list_entries(self, output: CallOutput) -> list[OutputFile]:
         """Return the file at a path, or the files and empty directories below it."""

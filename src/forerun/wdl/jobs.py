@@ -5,7 +5,7 @@ job comes from a result that this job committed, whether it was reused or execut
 """
 
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from hashlib import sha256
 from itertools import chain
 from shlex import quote
@@ -17,6 +17,8 @@ from forerun.atomic import open_atomically
 from forerun.client.api import Client, prepare_job
 from forerun.client.status.report import Report
 from forerun.errors import ForerunError, InvalidInputError
+from forerun.job.compile.parser import Chunk, parse_chunk
+from forerun.job.format.schema import LineError
 from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
@@ -25,6 +27,7 @@ from forerun.wdl.labels import LabelTable
 from forerun.wdl.publications import Publications, list_publisher_ids
 from forerun.wdl.run_directory import RunDirectory
 from forerun.wdl.values import iterate_outputs
+from forerun.worker.command.failure import format_failure
 
 MAX_VERSIONS_OF_A_VALUE = 4
 
@@ -67,18 +70,23 @@ class JobSeries:
         if not (failure := self.failures.get(line["id"])) or failure.line != line:
             return line
         message = f"The call failed in the job {failure.job_id}. Repeat `forerun wdl` to run it again."
-        names = line.keys() & {"id", "step", "group", "image", "outputs", "publish"}
-        return {name: line[name] for name in sorted(names)} | {"command": f"echo {quote(message)} >&2; exit 1"}
+        return _create_failing_line(line, message)
 
     def _record_failures(self, report: Report, lines: list[TaskLine]) -> None:
         messages, earlier = {failure.id: failure.message for failure in report.failures}, self.failures
         self.failures = {
             line["id"]: failure
             if (failure := earlier.get(line["id"])) and failure.line == line
-            else FailedCall(line, report.job_id, messages[line["id"]])
+            else FailedCall(line, report.job_id, self._restore_command(messages[line["id"]], line))
             for line in lines
             if line["id"] in messages
         }
+
+    def _restore_command(self, message: str, line: TaskLine) -> str:
+        """Replace the script in a failure's message with the command that it runs."""
+        script: str = line["command"]
+        command = self.expansion.commands.get(line["id"], script)
+        return message.replace(format_failure("", script, None), format_failure("", command, None), 1)
 
     def _expand_workflow(self, results: JobResults) -> None:
         invocation = self._invocation
@@ -91,7 +99,7 @@ class JobSeries:
         """The id follows from the content, so a repeated run finds the jobs that it has submitted."""
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
-            file.write(json.Encoder().encode_lines([header, *lines]))
+            file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
         job = prepare_job(job_file, client.scheduler_count)
         content = sha256(job.compiled.manifest.content_digest).hexdigest()[:8]
         if any(each.endswith(content) for each in self.job_ids):
@@ -118,6 +126,23 @@ class JobSeries:
                     f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
                     "commands that depend on its values keep changing; make its output reproducible"
                 )
+
+
+def _create_failing_line(line: TaskLine, message: str) -> TaskLine:
+    names = sorted(line.keys() & {"id", "step", "group", "image", "publish"})
+    return {name: line[name] for name in names} | {"command": f"echo {quote(message)} >&2; exit 1"}
+
+
+def _encode_lines(lines: list[TaskLine]) -> Iterator[bytes]:
+    """An invalid line would make the whole job invalid, so its task only fails with the reason."""
+    try:
+        parse_chunk(Chunk(1, data := json.Encoder().encode_lines(lines)))
+    except (LineError, UnicodeEncodeError) as error:
+        if middle := len(lines) // 2:
+            yield from chain(_encode_lines(lines[:middle]), _encode_lines(lines[middle:]))
+            return
+        data = json.encode(_create_failing_line(lines[0], f"The call is invalid: {error.reason}")) + b"\n"
+    yield data
 
 
 def _has_job(client: Client, job_id: str) -> bool:

@@ -36,7 +36,7 @@ def _create_labels(variable: str, items: Sequence[PartialValue]) -> list[str]:
     """Use the first text that tells the items apart, so that reuse survives an inserted sample; else their indices."""
     for column in zip(*map(_iterate_texts, items), strict=False):
         if len(set(map(format_segment, column))) == len(column) and all(
-            0 < len(each) <= MAX_SEGMENT_LENGTH for each in column
+            0 < len(each) <= MAX_SEGMENT_LENGTH and each.isprintable() for each in column
         ):
             return list(column)
     return [f"{variable}-{index}" for index in range(len(items))]

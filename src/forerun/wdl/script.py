@@ -2,34 +2,49 @@
 
 import posixpath
 import re
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from itertools import product
-from shlex import quote
+from shlex import join, quote
 
-from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, STDERR_PATH, STDOUT_PATH, WORK_DIRECTORY, CallOutput
+from forerun.wdl.paths import (
+    SANDBOX_LINK,
+    STATUS_PATH,
+    STDERR_PATH,
+    STDOUT_PATH,
+    WORK_DIRECTORY,
+    CallOutput,
+    list_ancestors,
+)
 
 # More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
 MAX_COMPANION_DIRECTORIES = 8
 
 _PATTERN_LITERAL = re.compile(r"[^*?\[\]!^-]+")
 _REMOVE_MATCH = '[[ ! -e $match && ! -L $match ]] || rm -rf "$match" || :'
+# Deletes each entry of $directories that is not among $given. A batch of 500 paths fits on a command line.
+_REMOVE_OTHERS = (
+    'shopt -s nullglob dotglob; declare -A kept; for path in "${given[@]}"; do kept[$path]=1; done; others=(); '
+    'for directory in "${directories[@]}"; do for path in "$directory"/*; do '
+    '[[ ${kept[$path]-} ]] || others+=("$path"); done; done; '
+    'for ((index = 0; index < ${#others[@]}; index += 500)); do rm -rf "${others[@]:index:500}"; done'
+)
 
 
 def render_script(
     command: str,
-    input_paths: Collection[str],
+    input_lines: Iterable[str],
     kept: Mapping[CallOutput, bool],
     checked_paths: Collection[str],
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
-    """kept says whether each output is required. checked_paths are required files that are not kept."""
+    """kept says whether each output is required. checked_paths are required, but the job file does not say so."""
     kept_paths = {output.path for output in kept}
     final_lines = [f"(eval {quote(postprocess)})"] if postprocess else []
     for path in (each for each in checked_paths if each.startswith(WORK_DIRECTORY)):
         final_lines.append(
-            f"[ -f ../{quote(path)} ] || {{ echo {quote(f'output {path!r} was not created')} >&2; exit 1; }}"
+            f"[ -e ../{quote(path)} ] || {{ echo {quote(f'output {path!r} was not created')} >&2; exit 1; }}"
         )
     final_lines += [*iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
@@ -39,7 +54,7 @@ def render_script(
     accepted = "|".join(map(str, return_codes)) if return_codes else "*"
     show_stderr = f"tail -c 4096 ../{STDERR_PATH} >&2; " * (STDERR_PATH in streams)
     lines = [
-        *(_link_companions(list(map(posixpath.split, input_paths))) if len(input_paths) > 1 else ()),
+        *input_lines,
         *[f"ln -s . {SANDBOX_LINK}"] * any(path.startswith(SANDBOX_LINK) for path in kept_paths),
         f"printf %s {quote(command)} >command",
         f"mkdir {' '.join([WORK_DIRECTORY, *map(posixpath.dirname, streams[:1])])}; cd {WORK_DIRECTORY}",
@@ -53,6 +68,22 @@ def render_script(
     if STATUS_PATH in streams:
         lines.append(f"echo $status >../{STATUS_PATH}")
     return "\n".join(lines + final_lines)
+
+
+def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[str]) -> Iterator[str]:
+    """Yield lines after which only the call's own inputs lie beside each of input_paths.
+
+    partial_paths are those whose producer has other outputs too, which the worker stages with them.
+    """
+    if len(input_paths) < 2 and not partial_paths:
+        return
+    parents = {posixpath.dirname(path) for path in input_paths}
+    given_directories = {parent for parent in parents if any(each in input_paths for each in list_ancestors(parent))}
+    if directories := sorted({posixpath.dirname(path) for path in partial_paths} - given_directories):
+        ancestors = {each for path in partial_paths for each in list_ancestors(path)}
+        given = {each for each in ancestors if posixpath.dirname(each) in parents}
+        yield f"(directories=({join(directories)}); given=({join(sorted(given))}); {_REMOVE_OTHERS})"
+    yield from _link_companions(list(map(posixpath.split, input_paths)), given_directories)
 
 
 def iterate_glob_filters(outputs: Collection[CallOutput], prefix: str = "") -> Iterator[str]:
@@ -88,22 +119,24 @@ def format_word(output: CallOutput) -> str:
     return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
 
 
-def _link_companions(inputs: list[tuple[str, str]], prefix_length: int = 1) -> Iterator[str]:
+def _link_companions(
+    inputs: list[tuple[str, str]], given_directories: Set[str], prefix_length: int = 1
+) -> Iterator[str]:
     """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them.
 
-    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names.
+    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names,
+    and no two have one name, or a sample could get another's index. Nothing is added to given_directories.
     """
     groups = defaultdict(list)
     for directory, name in inputs:
         groups[tuple(name.split(".")[:prefix_length])].append((directory, name))
     for prefix, files in groups.items():
         directories = dict.fromkeys(directory for directory, _ in files)
-        if len(directories) > MAX_COMPANION_DIRECTORIES:
+        if len(directories) > MAX_COMPANION_DIRECTORIES or len({name for _, name in files}) < len(files):
             if len(prefix) == prefix_length:
-                yield from _link_companions(files, prefix_length + 1)
+                yield from _link_companions(files, given_directories, prefix_length + 1)
         elif len(directories) > 1:
-            name_counts = Counter(name for _, name in files)
             for (directory, name), other in product(files, directories):
-                if other != directory and name_counts[name] == 1:
+                if other != directory and other not in given_directories:
                     link = quote(f"{other}/{name}")
                     yield f"[ -e {link} ] || ln -s {quote(f'{directory}/{name}')} {link}"
