@@ -1,9 +1,13 @@
 """Where large shared inputs go. Durations are in simulated seconds."""
 
+from collections import defaultdict
+
 import pytest
 
+from tests.simulation.executor import Executor
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
+from tests.simulation.turnover import replace_workers
 from tests.simulation.worker import WorkerProcess
 
 REFERENCE_BYTES = 100_000_000
@@ -65,3 +69,30 @@ def test_reference_is_built_on_the_workers_that_will_read_it():
 
     builders = [each.worker.name for name in "abcd" for each in job[name].committed_attempt.executions.values()]
     assert len(set(builders)) == 8
+
+
+def test_replaced_workers_do_not_fetch_every_reference_while_attempts_wait(monkeypatch):
+    """Each worker receives one reference at a time, in 4 s."""
+    hold_inputs, arrival_times = Executor.hold_inputs, defaultdict(dict)
+
+    def hold_inputs_slowly(executor, request):
+        times = arrival_times[executor]
+        for task in request.input_tasks:
+            times.setdefault(task, max([cluster.loop.now, *times.values()]) + 4)
+        yield from hold_inputs(executor, request)
+        yield max([cluster.loop.now, *map(times.get, request.input_tasks)]) - cluster.loop.now
+
+    monkeypatch.setattr(Executor, "hold_inputs", hold_inputs_slowly)
+    monkeypatch.setattr(WorkerProcess, "take_transferred_bytes", lambda *_: 1)
+    cluster = start_cluster(make_workers(16, slots=1), scheduler_count=4, tick_interval_s=0.1)
+    panels = [make_panel(name, 500, 200) for name in "abcdefgh"]
+    lines = [line for pair in zip(*panels, strict=True) for line in pair]
+
+    job = cluster.submit_job(lines, partitions=[index % 4 for index in range(len(lines))])
+    cluster.run_for(12)
+    arrival_times.clear()
+    replace_workers(cluster, cluster.list_workers())
+
+    finish_job(cluster, job)
+
+    assert sum(map(len, arrival_times.values())) <= 3.5 * 16  # Each partition reads two.

@@ -18,10 +18,10 @@ from forerun.placement.waiting import NEW, SubqueueKey
 
 MIN_BULK_COUNT = 12  # From this many attempts on, numpy estimates their durations sooner.
 MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers costs more than it gains.
-# An attempt declines the workers of its job's other partitions for this many times the duration of the transfer that
-# they would need, and a backlog declines the idle ones as long. Otherwise every reference would go to every worker.
+# An attempt or a backlog takes idle workers of its job's other partitions only after this many times the duration of
+# the transfer that they would need. Otherwise every reference would go to every worker.
 SPREAD_DELAY_FACTOR = 3
-MAX_DECLINE_S = 60.0  # An attempt of this age takes a slow worker too, because the others may never be free.
+MAX_DECLINE_S = 60.0  # An attempt of this age takes any worker, because the preferred ones may never be free.
 MAX_UNGRANTED_COUNT = 3072  # With this many primaries assigned, new attempts need a grant even if they are instant.
 
 Batch = dict[Attempt, float]  # Attempts with equal requirements, all short or all long, and their estimated durations.
@@ -156,8 +156,8 @@ class Batcher:
         self, subqueue: Subqueue, attempt: Attempt, largest: InputLocation, now: float
     ) -> SpreadLimit | None:
         transfer_s = largest.size / TRANSFER_BYTES_PER_S
-        delay_s = SPREAD_DELAY_FACTOR * transfer_s - MAX_HORIZON_S
-        if now - attempt.launched_at >= delay_s or attempt.requirements.avoided:
+        delay_s, age_s = SPREAD_DELAY_FACTOR * transfer_s - MAX_HORIZON_S, now - attempt.launched_at
+        if delay_s <= 0 or age_s >= delay_s + MAX_DECLINE_S or attempt.requirements.avoided:
             return None
         pool = subqueue.candidates.pool
         own_slots = pool.slot_count * self._tables.progress.shares[attempt.partition_key]
@@ -166,7 +166,8 @@ class Batcher:
             is_small = output_bytes is not None and 2 * output_bytes < largest.size
             return None if is_small else SpreadLimit(own_slots, is_preference=True)
         has_waited = self._tables.demands.get_waited_s(subqueue.demand, pool, now) > delay_s
-        return SpreadLimit(own_slots, largest.workers, has_waited and self._loads.backlog_s > transfer_s)
+        admits_idle = age_s >= delay_s or (has_waited and self._loads.backlog_s > transfer_s)
+        return SpreadLimit(own_slots, largest.workers, admits_idle)
 
     def _fill_grant(self, subqueue: Subqueue, load: WorkerLoad, request: Request) -> Batch:
         """Return the leading attempts that the worker's grant admits, given the request of the first."""
