@@ -61,7 +61,13 @@ ledgers were correct.
 | Half of the workers cut off for 40 s | 130 s | 260 | 2,397 |
 | Power loss on every node, with workers returning over 30 s | 164 s | 10,417 of 10,484 committed | 8,812 of 8,543 |
 
-The power cut is not improved, although its simulation is. We had blamed the waiting, but the bytes were gone: a worker flushes only the
+The power cut was not improved, although its simulation was. We had blamed the waiting, but the bytes were gone: a worker flushed only the
 outputs of executions that took 5 s, and the one whose log we read was deleting corrupt blobs after its return. Every
-output in a chain of short tasks is recent, so the whole chain is lost however long the night has run. The flush must follow the cost of
-recomputing from durable ancestors, as checkpoints do, and the simulator must lose unflushed outputs. Neither is built.
+output in a chain of short tasks is recent, so the whole chain is lost however long the night has run. [power-loss.md](power-loss.md) has the fix.
+
+## The remaining fixed times
+
+| Time | Now |
+| --- | --- |
+| 10 s after an outage | The connections' own timeout of 12 s. Until then a holder is not known to be silent, so no cost can replace it. |
+| A draining worker waits 60 s for a silent owner | It waits as long as it had worked for that job, plus the same 12 s. A worker that holds hours of work outlasts a long failover, and one with seconds of work exits sooner. |

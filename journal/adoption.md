@@ -33,7 +33,7 @@ state of a surviving consumer whose producer failed over, and the snapshot corre
 | With duplicates, one attempt can have two different primary outputs. A new owner may accept the other one, under the same attempt id. | Reasoning | Inventories carry each execution's input digest, and snapshots are compared by content as well as id. |
 | A revocation from a dead owner silently dropped other partitions' executions, although the successor adopted the hub. | Reasoning | A worker remembers what each revocation dropped, and returns it when the next epoch lifts the revocation. |
 | An idle worker never timed out. One scheduler offered a dead holder for ever while another knew it was dead. | Simulator, 2 of 8,000 seeds | The periodic ping starts the timeout. |
-| Pins leaked: of a queued execution that started after the inventory, and of a result in flight when its job failed. | The leak check, turned on under faults | Inventories list the future pins; a result of an ended run is released. |
+| Holds leaked: of a queued execution that started after the inventory, and of a result in flight when its job failed. | The leak check, turned on under faults | Inventories list the future holds; a result of an ended run is released. |
 | A flipped bit in a result's execution or attempt id left the execution awaited for ever. | A real-process test | A `Pong` says whether the worker is idle, and whatever is then still awaited is reissued. |
 | A drain copied each 100 MB reference to every worker, because every check asked another target. `lab` took 179 s under a rolling restart, and 133 s after the fix (105 s without restarts). | 60 machines | One request in flight per output. |
 | A stopping scheduler's farewell arrived after its successor's heartbeat, and the successor counted as departed. | Simulator | The message names the incarnation. |
@@ -122,6 +122,7 @@ all but two workers were paused for 6 s (`interruptions.py --fault restart-witho
 took 20.8 s. That is one run.
 
 An owner that cannot reach the stores cannot log its launches. Those are adopted only from the inventories that arrive in time, as before.
+An entry holds at most 1 MiB of launches, the oldest first, and the rest follow at once.
 
 Keeping the work does not help a job whose owner can use two workers of 20. The rule that replaced an owner with fewer than two workers
 now applies below half of the best scheduler's count, and such a scheduler declines handovers.

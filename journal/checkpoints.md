@@ -42,6 +42,12 @@ the small outputs after which a sample narrows, without knowing the graph.
 **The stores' listing is the only record.** In the log, a checkpoint would need entries for its creation, its eviction and its
 store's restart. Each reply lists the job's checkpoints instead, at 4 bytes each.
 
+A job may have 2^20 checkpoints on a store, which bounds the listing and the store's index. Paging the listing would have bounded only the first.
+
+**An exported output** used to keep its checkpoint until the job ended. Each consumer now runs the same search over its remote inputs, and retires those that it
+could no longer need. The search ends at the consumer's own exports. Following those too made a checkpoint wait for partitions that never search, because they
+have seen no loss; the simulator's check for leaks found that.
+
 **A drain cannot copy an unverified output.** If its last ancestor is verified later, it would commit without any copy, and
 rely on a recomputation giving the same bytes. It is superseded instead. This costs two executions and an audit delay instead of one execution,
 and counts as an attempt, not in `recomputed_count`. In the table's drain, the night had 843 extra attempts against 832.
@@ -72,6 +78,33 @@ retries of lost attempts stopped going to other partitions' workers. Only the se
 **The cost on a quiet night** was not resolved from noise. `mixed --output-bytes 8192` ran in ten pairs on 8-core VMs, with and without the call of
 `CheckpointPolicy.run_tick`. With it, the mean was 87.6 s and the median 88.3 s (82.4-91.9); without, 86.8 s and 86.1 s (84.4-90.9). Each side won five pairs,
 and the second run of a pair won nine. An eleventh pair was cut off after its run without the call had taken 100.1 s.
+
+### References, fetched again
+
+`run.py lab --samples 400 --seed 32` at 2db9759 on three clusters of 60 one-core VMs, with `fleet.py` on each and 4 schedulers. One run each, and every finished run's ledger
+was correct. Each VM restarts a drained worker as soon as it has exited.
+
+| Design | Quiet | Drained | Killed in turn | Killed at once |
+| --- | --- | --- | --- | --- |
+| An attempt takes any worker after 5.6 s | 104 s | 55% after 221 s; stopped | 154 s, 87 GB | 68% after 173 s; stopped |
+| That, with two partitions per scheduler | 101 s, 24 GB | | 133 s, 57 GB | |
+| **It then takes only idle workers of other partitions** | Not run | 181 s, 96 GB, 0 recomputed | 143 s, 69 GB, 265 | 197 s, 124 GB, 2,523 |
+| Both | | 168 s, 81 GB, 0 | | 168 s, 75 GB, 1,982 |
+
+`experiments.locality.account` showed where a slot's time went in the first row.
+
+| Seconds per slot | Running | Waiting for a reference | For other inputs | Idle | Wasted |
+| --- | --- | --- | --- | --- | --- |
+| Killed in turn, 149 s | 84 | 23 | 7 | 29, of which about 7 are restarts | 5 |
+| Drained, the first 190 s | 45 | 84 | 6 | 54 | 1 |
+
+A reference takes 3 s to arrive, and a partition reads two. After a drain, attempts outwaited the limit on spreading while their own workers fetched those.
+They went to other partitions' workers, whose own attempts then waited in turn. Each worker fetched 4.5 references in a life of 22 s.
+
+Two partitions per scheduler give each of `lab`'s eight references its own workers. That was not adopted: the targets hold without it, the gain depends on the number of references,
+and [it costs `mixed` frames](locality.md). A drain itself takes 7 s, because the last audits take up to 6 s.
+
+On fresh VMs, `run.py` computes for about a minute before it submits, to fill its cache. A job that once seemed to start 60 s late did not recur otherwise.
 
 ## Roofline for real sizes
 

@@ -12,7 +12,7 @@ The default cannot be a fixed size, because several workers and a store may shar
 filesystem free fails too: on a disk that others have filled beyond that share, the reference would be evicted after every
 execution. The budget is therefore a share of what the cache holds plus what is free, read again every second.
 
-The worker does not refuse a pinned output that exceeds the budget. That could stop a job that fits the disk, and only the
+The worker does not refuse a held output that exceeds the budget. That could stop a job that fits the disk, and only the
 scheduler knows which outputs can go.
 
 ## Fetching ahead without filling the disk

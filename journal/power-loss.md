@@ -42,3 +42,10 @@ flush loses over 300 of 400 commits.
 | 5410a18 | 93.3, 86.9, 85.1 |
 
 We expected a loss from the added journal commits. There is none, and the apparent gain is within the drift of the series.
+
+`run.py lab --samples 400 --seed 32` on 60 one-core VMs, with every node's power cut after 58 s and the workers returning over 30 s. One run each:
+
+| | Recomputed | Time |
+| --- | --- | --- |
+| be67c78 | 10,417 of 10,484 committed | 164 s |
+| 2db9759 | 43 of 9,337, with a correct ledger | 125 s, against 104 s without the fault |

@@ -20,5 +20,14 @@ every long execution: 102 s instead of 57 s.
 A step's maximum is too low while only its short executions have ended. A long one can then be preempted, but only while an audit
 finds no slot at all, and one victim ends that.
 
-The duplicate of a straggler now uses its own step's longest duration too, instead of the scheduler's. Its floors of 0.5, 10 and
-120 s remain: a duplicate destroys nothing.
+At first only the execution that had starved the longest made a request. If its workers ran nothing speculative, it hid every other one.
+A request now carries the longest wait for each priority and worker.
+
+## Duplicates without floors
+
+The duplicate of a straggler had floors of 0.5, 10 and 120 s. It now starts after four times the partner's or the step's duration, plus
+the horizon of a worker's queue, for which the duplicate may wait.
+
+When both executions are slow, the evidence points to a long task. The primary is duplicated after 16 times the longest of its step, and
+never for a step without samples: at 120 s, a first night gave every long task a third execution while slots were idle. Dropping the floor
+altogether would duplicate 10 ms tasks whenever two workers pause together, so the longest timeout for a silent worker is added.

@@ -3,33 +3,32 @@
 At db27b0b a worker deleted its cache when it stopped and again when it started, so a graceful restart of the workers
 recomputed 718 of 900 committed tasks. It also hashed every input for every use. Figures come from a 32-core EPYC VM.
 
-## What a pin names
+## What a hold names
 
-A pin was (job, partition, task). Two attempts of a task can leave different outputs on one worker, and a new owner of
-the partition must know which of them is the committed one. The output digest is now part of the pin.
+A hold was (job, partition, task). Two attempts of a task can leave different outputs on one worker, and a new owner of
+the partition must know which of them is the committed one. The output digest is now part of the hold.
 
-## Saving pins
+## Saving holds
 
-A pin is never the only record of anything: losing one costs a fetch or a recomputation, and a stale one is released
+A hold is never the only record of anything: losing one costs a fetch or a recomputation, and a stale one is released
 after the next inventory. So the log needs neither an fsync nor atomicity. It must only never claim bytes, and it does
 not: a restored file is hashed before its first use.
 
 | Option | Verdict |
 | --- | --- |
-| A file per pin | Not built. It doubles the inode operations for small outputs. |
+| A file per hold | Not built. It doubles the inode operations for small outputs. |
 | SQLite | Not built. A damaged page can cost the whole file, and nothing here needs a query. |
 | A snapshot on a timer | Not built. A commit releases the task's inputs within milliseconds, so a kill before the next snapshot would lose the whole chain. |
 | Appended lines, each with a checksum (chosen) | A test flips and truncates every offset, and loses only the adjacent records. |
 
 The checksum is seeded with the cluster id and the format version. Another cluster's records are then invalid like any
-others, and there is no header whose loss would lose the file. An output's pin is written before it is reported. Input
-pins and releases are written within 0.1 s.
+others, and there is no header whose loss would lose the file. An output's hold is written before it is reported. Input
+holds and releases are written within 0.1 s.
 
-After a power loss, what the kernel had not written back is gone, which by default is the last 30 s. That is cheap for
-short tasks. The output of an execution of 5 s or more, and a requested replica, are flushed in the background. The
-tests imitate the effects of a power loss (missing, truncated and altered files, a torn log); no power was cut.
+After a power loss, what was neither flushed nor written back by the kernel is gone; see [power-loss.md](power-loss.md). The
+tests imitate its effects: missing, truncated and altered files, and a torn log.
 
-A restart with 50,000 pinned outputs took 1.5 s, and listing them 79 ms (`python -m benchmarks.executor restart`, one
+A restart with 50,000 held outputs took 1.5 s, and listing them 79 ms (`python -m benchmarks.executor restart`, one
 run at load average 20).
 
 ## Hashing once
