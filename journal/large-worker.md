@@ -47,9 +47,64 @@ No other part reaches 4%, and 30% of the samples had no complete Python stack.
 That is 70-78%, which misses the target. Rate times CPU is 0.85 of a core in each run, start and tail included, so the main process
 is still the limit.
 
+## Fewer wake-ups in the main process
+
+The process's main thread ran for 70% of the time and its other threads for 20%, so the GIL was the limit, and 95 of 128 slots were busy.
+
+| Change | Why |
+| --- | --- |
+| A further command no longer extends the [start-up window](slot-pipeline.md) | Preparations and collections then come in batches, with one timer. |
+| One reader per connection to a supervisor, and a thread pool without chained futures | Each answer and each call had cost several futures. |
+| The worker no longer deletes a successful command's directory | See [the stall](real-directory.md#the-stall). |
+
+Together they took the main process from 5.7 to 3.0 ms per command with 48 slots on the shared machine. Those were single runs at load averages
+of 28 and 101, and the dedicated machine did not confirm the gain; see below.
+
+## A supervisor that serves many commands
+
+Of the launcher's and the supervisors' CPU samples, the fork was 8% and page faults 19%. Namespaces, the root directory, capabilities, seccomp
+filters and, after `unshare`, descriptors all belong to a thread. So each execution is now a thread of a long-lived supervisor, and that
+thread's exit releases what the process's exit did.
+
+| What two commands would share | Rule |
+| --- | --- |
+| The PID namespace | Every process is dead, and `ns_last_pid` restarts the ids, so `$$` is always 3. A host that cannot do that gets a supervisor per command. |
+| The network namespace, and PID 1's resource limits | They must equal their initial state, or the supervisor exits. |
+| PID 1's peak size, which a command inherits | The supervisor exits above 24 MB. |
+| The copy of `/etc` | It never changes. The worker replaces the launcher instead. |
+
+The price: PID 1's main thread keeps its capabilities in the launcher's user namespace. It is not dumpable and sits in an empty mount namespace,
+and a command cannot renice it. A new PID namespace per command was rejected: on Linux 6.1, only a process inside it can mount its `/proc`, which
+takes the fork again. Unconfined commands keep a process each, because containers may forbid `unshare`.
+
+This deleted the pool of network namespaces, further launchers and the start permits. In their place, a worker prepares nothing while 16
+executions are being aborted. It was run on Linux 7.3 only, as root and as `nobody`.
+
+| CPU per command, ms; 48 slots on the shared machine | Launcher | Supervisor and command |
+| --- | --- | --- |
+| A fork each, 3 runs | 2.7-3.3 | 22.8-28.4 |
+| Reused, 5 runs | 0.1-0.2 | 19.7-21.4 |
+| Plain bash, 1 run | | 9.8 |
+
+On 60 one-core VMs, an execution of `lab` then took 60 ms of the machine instead of 65.5, in one run each on different VMs.
+
+## Where it stands
+
+`benchmarks/large_worker.py --slots 128 --rounds 30` at 2531f90, on the dedicated machine. One run of 690eeed, on a contended host, gave 256 a
+second and 3.14 ms.
+
+| Run | `xargs`, per s | Each worker, per s | CPU of its main process, ms per command |
+| --- | --- | --- | --- |
+| 1 | 411 | 300 | 2.81 |
+| 2 | 411 | 301 | 2.84 |
+| 3 | 411 | 307 | 2.78 |
+
+That is 73-75%, no better than 7132b1f, so both designs miss the target. The main thread runs for 74% of the time and the other threads for 15%.
+About 100 slots are busy while as many supervisors wait. Meanwhile the process has gained work, a parser for scripts and the flushing of outputs, whose
+own cost was not measured there. The profile is flat: tools 17%, slots and grants 14%, messages to supervisors 12%, inputs 8%, the output 6%.
+
 ## Not built
 
-- Removing the third round trip, sharing one check of the programs between the executions of a loop iteration, and installing outputs in
-  batches. By the shares above, all three together would just reach the target.
-- A supervisor that serves many commands. It would save the fork and its page faults, over a fifth of all samples, but none of the main
-  process's time, and commands would no longer each get a fresh PID 1.
+- Installing outputs and writing their holds in batches. Each system call of a thread passes the GIL there and back.
+- Handing a slot from one supervisor to the next without the worker's loop. It would fill the slots, but the loop would still be the limit.
+- Planning commands in several processes. 370 a second leaves 2.4 ms at this share of a core, so only this would give a margin.

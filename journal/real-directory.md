@@ -57,7 +57,7 @@ The differential suite runs once with every nonempty file as a layer. That and t
 - `tar` failed with "file changed as we read it". The first lookup of a merged directory sets an attribute on its parent, and so the
   parent's ctime. The supervisor now looks up each staged directory before the script starts.
 - A task that filled the disk was repeated forever. The overlay's dentries kept the deleted files until the supervisor exited, so
-  the disk seemed full without the task. The worker now truncates them first.
+  the disk seemed full without the task. The worker now waits for the unmount.
 
 A running command no longer notices that the host has deleted a file from its directory. Several tests had signalled it that way.
 
@@ -96,9 +96,51 @@ Single runs at f479ffa on the dedicated machine then placed the loss in the file
 | The same on ext4, without spreading directories over block groups | 97.9 s | 448 s | 28 GB | 234,000 |
 
 So neither grants, the launch order nor pins cost the time. On ext4 the rate equals the tmpfs's except in two or three stalls of 3 to 12 s,
-in which all 24 workers slow down together. The guess, not yet traced, is that they wait for one of the filesystem's locks while its holder
-waits behind writeback. Mounting an overlay and moving an output both take the one rename lock. Fewer directories per execution, or
-reusing them as 903259a did, is the next design to try.
+in which all 24 workers slow down together. The guess was the filesystem's one rename lock, and it was wrong.
+
+## The stall
+
+`experiments/staging/blocked_stacks.py` samples the kernel stacks of blocked threads. The stalls begin when the 24 caches have dirtied a
+tenth of the machine's memory, about 12 GB, and the kernel writes it all back. A discard then queues behind those writes. That happens twice
+in a run, and not always with a loss, so the runs below made it permanent: `lab --samples 48` on 24 workers, beside a loop of
+`dd bs=1M count=6000 conv=notrunc,fdatasync`. One run each, on the dedicated machine.
+
+| Version | Makespan, s | Samples of `mkdir` and `stat` that wait for a directory's lock | Of `rename` |
+| --- | --- | --- | --- |
+| 49122b2 | 63.8 | 2,956 | Under 221 |
+| 690eeed | 93.9 | 13,004 | 293 |
+| `rmdir` while the directory is still open | 105.7 | 6,688 | Under 671 |
+
+The lock was that of the worker's own `executions` directory, in which the next command must create its directory. Two things held it:
+
+- `rmdir` frees the directory's block, and so waits for the discard, before it unlocks the parent. With a descriptor still open, `close`
+  does that instead. Alone, this gained nothing.
+- The supervisor and, 0.25 s later, the worker both deleted an execution's directory. Normally the supervisor had long finished. Behind
+  writeback it had not, and no blocked thread seemed to hold the lock. The explanation is inferred, not traced: the worker's `rmdir`
+  spins in `shrink_dcache_parent` until the other process has freed a child. That also fits the workers' CPU time, 342 s on ext4
+  against 228 s on tmpfs.
+
+So only the supervisor deletes the directory, and the worker does so only after the supervisor's exit. Nothing that a later command needs
+waits for a deletion: while supervisors are busy with discards, the launcher forks more. The failure path also waits for the unmount, which
+replaced the truncation of a full disk's files.
+
+| Not built | Why |
+| --- | --- |
+| Reusing emptied directories | An overlay creates three directories at each mount, so discards would remain. Moving the others takes the rename lock, and a command could tell one from a new one by its size and inode. |
+| Skeletons on a tmpfs | An overlay's work directory must share the upper one's filesystem, and that holds the outputs. |
+| No overlay without a shared layer | The mount points would be more directories than the overlay's own. |
+
+Three alternating runs of `run.py lab --samples 160 --seed 3 --workers 24 --slots 1` on the dedicated machine:
+
+| | 49122b2 | 2531f90 |
+| --- | --- | --- |
+| Time, s | 89.6, 82.2, 82.7 | 81.9, 81.6, 81.2 |
+| Workers' CPU, s | 320, 249, 276 | 222, 214, 215 |
+| Commands' and supervisors' CPU, s | 583, 498, 518 | 483, 483, 469 |
+| Discards | 122,000, 106,000, 124,000 | 231,000, 228,000, 230,000 |
+
+That equals the time on a tmpfs, with twice the discards still. 2531f90 also has [reused supervisors](large-worker.md) and flushes of held
+outputs; with those flushes alone, `lab` took 85.1-93.3 s. The single deleter was not timed alone, nor beside `dd`.
 
 ## Interrupted calls
 
