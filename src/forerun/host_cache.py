@@ -6,6 +6,7 @@ import time
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
 from platformdirs import user_cache_path
@@ -21,6 +22,10 @@ _LOCK_POLL_INTERVAL_S = 0.02
 _unsaved_values: dict[str, Any] = {}  # By name, while the directory is not writable.
 
 
+def get_cache_root() -> Path:
+    return user_cache_path("forerun") / "hosts"
+
+
 def update_cached_value(
     name: str,
     stored_format: StoredFormat[T],
@@ -33,7 +38,7 @@ def update_cached_value(
     The lock only saves duplicate work, and its holder may be a stopped process, so update is called in any case.
     """
     try:
-        directory = user_cache_path("forerun") / "hosts" / os.uname().nodename
+        directory = get_cache_root() / os.uname().nodename
         directory.mkdir(parents=True, exist_ok=True)
         file = open(directory / name, "a+b", buffering=0)  # noqa: SIM115
     except OSError:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from forerun.host_cache import get_cache_root
 from forerun.job.format.spec import CommandSpec, ExternalFile
 from forerun.lru import LruCache
 from forerun.messages.worker import ErrorKind
@@ -43,17 +44,17 @@ CheckTools = Callable[[CommandRecord | None], Awaitable[CommandRecord | None]]
 
 
 class ToolObserver:
-    """Fingerprints leave out private_paths."""
+    """Fingerprints leave out private_paths, and the cache to which their own scans write."""
 
     def __init__(self, private_paths: list[Path]) -> None:
-        self._private_paths = private_paths
+        self._private_paths = [*private_paths, get_cache_root()]
         self._resources = ExitStack()
         self._calls = BlockingCalls()
         self._scanners: dict[str, MountScanner] = {}
         self._used_mounts = Counter[str]()  # The number of executions.
         self._resolver = ProgramResolver(self._calls)
         self._packages = LruCache[Hashable, asyncio.Task[dict[str, Program]]](1024)
-        self.host_programs = HostPrograms(private_paths, self._calls, lambda: self._watcher)
+        self.host_programs = HostPrograms(self._private_paths, self._calls, lambda: self._watcher)
 
     async def read_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
         """Answer GetToolVersions."""

@@ -258,6 +258,15 @@ def test_fingerprint_of_a_terabyte_covers_its_programs_and_the_sizes_of_its_data
     assert len({*fingerprints, get_fingerprint(worker, root)}) == 3
 
 
+def test_mount_may_contain_the_cache_of_its_own_scan(harness, root, filesystem, monkeypatch):
+    monkeypatch.setattr("forerun.host_cache.user_cache_path", lambda _: root / ".cache" / "forerun")
+    workers = harness.start_worker(), harness.start_worker()
+    fingerprint = get_fingerprint(workers[0], root)
+    assert get_fingerprint(workers[1], root) == get_fingerprint(workers[0], root) == fingerprint
+    request = create_mounting_command(root, f"{root}/bin/tool | sort > out")
+    assert get_seen_versions(workers[1], request)[str(root)] == fingerprint
+
+
 def test_restarted_worker_reads_only_changed_directories(harness, worker, root, read_sizes, tmp_path, monkeypatch):
     monkeypatch.setattr("forerun.host_cache.user_cache_path", lambda _: tmp_path)
     fingerprint = get_fingerprint(worker, root)
