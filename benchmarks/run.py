@@ -44,7 +44,7 @@ from forerun.client.reading.commits import iterate_batches
 from forerun.cluster.local import LocalCluster, run_local_cluster
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.processes import is_node_running
-from forerun.cluster.state import NodeRecord
+from forerun.cluster.state import NodeEntry
 from forerun.config import load_cluster_config
 from forerun.sink.client import SinkClient
 from forerun.workloads import check_ledger, generate, lab, mixed
@@ -142,7 +142,7 @@ class ResourceMeter:
         }
 
 
-def read_memory_bytes(node: NodeRecord, field: str) -> int:
+def read_memory_bytes(node: NodeEntry, field: str) -> int:
     status = Path(f"/proc/{node.pid}/status").read_text()
     return int(status.partition(f"{field}:")[2].split()[0]) * 1024
 

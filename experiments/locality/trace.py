@@ -64,7 +64,7 @@ def install_tracing(path):
             fields = {"digest": digest[:4].hex(), "size": self._cache.blobs.get_size(digest)}
             records.append({"kind": "download", "started": started_at, "finished": time.time(), **fields})
 
-    def write_records():
+    def write_entries():
         with open(path, "a", buffering=1) as file:
             while True:
                 time.sleep(SAMPLE_INTERVAL_S)
@@ -79,7 +79,7 @@ def install_tracing(path):
     observe_method(ExecutionQueue, "remove_selected", lambda executions, _: record_end(executions))
     observe_method(WorkerSlots, "_end_execution", lambda _, execution, __: record_end([execution]))
     DownloadTable._download_blob = record_download
-    threading.Thread(target=write_records, daemon=True).start()
+    threading.Thread(target=write_entries, daemon=True).start()
 
 
 if __name__ == "__main__":

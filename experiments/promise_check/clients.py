@@ -95,7 +95,7 @@ class JobClient:
             self.repeat_until_answered(*submit)
             other_file = self.cluster.root / "probe.jsonl"
             self.cluster.run_client("submit", other_file, "--job-id", self.job_id, kind="conflict", job_id=self.job_id)
-        (self.directory / "pinned.bin").write_bytes(b"changed after submission")
+        (self.directory / "external.bin").write_bytes(b"changed after submission")
         for earlier_id in self.reused_ids if rng.random() < 0.3 else ():
             self.cluster.deleted_ids.add(earlier_id)
             self.cluster.run_client("delete", earlier_id, job_id=earlier_id)

@@ -5,7 +5,7 @@ import json
 import random
 import shlex
 
-HASH_INPUTS = """h=$({ printf %s "$FORERUN_TASK_ID"; cat pinned.bin
+HASH_INPUTS = """h=$({ printf %s "$FORERUN_TASK_ID"; cat external.bin
 while read -r d; do find -L "$d" -type f | sort | xargs -d '\\n' cat; done < "$FORERUN_INPUT_LIST"; } | sha256sum)
 h=${h%% *}
 """
@@ -26,7 +26,7 @@ class JobGenerator:
         self.edit_rng = edit_rng  # Jobs with equal rng differ only in what this draws.
         self.edited_share = edit_rng.choice([0, 0.002, 0.05])
         self.gate_directory = gate_directory
-        self.pinned_bytes = rng.randbytes(rng.choice([10, 200_000]))
+        self.external_bytes = rng.randbytes(rng.choice([10, 200_000]))
         self.durations_ms = [0, 2.5, 20, 120]
         self.tasks = []
         self.files_by_task = {}
@@ -53,7 +53,7 @@ class JobGenerator:
 
     def add_command(self, task_id, inputs, size, **fields):
         """Add a command that propagates a corrupt input, crashes on it, hangs on it or ignores it."""
-        digest = compute_digest(task_id.encode() + self.pinned_bytes + self.read_inputs(inputs))
+        digest = compute_digest(task_id.encode() + self.external_bytes + self.read_inputs(inputs))
         reaction = self.rng.choice(["", f"[ $h = {digest} ] || exit 9", f"[ $h = {digest} ] || sleep 9999", "h=same"])
         line = b"same\n" if reaction == "h=same" else digest.encode() + b"\n"
         script = f"sleep {self.rng.choice(self.durations_ms) / 1000}\n{HASH_INPUTS}{reaction}\n"
@@ -63,7 +63,7 @@ class JobGenerator:
         script += f"mkdir d; echo $h > sum.txt; head -c {size} < <(yes $h) > d/data"
         script += " # The output stays the same." * (self.edit_rng.random() < 3 * self.edited_share)
         output_files = {"sum.txt": line, "d/data": (line * (size // len(line) + 1))[:size]}
-        fields |= {"command": script, "outputs": ["d", "sum.txt"], "files": {"pinned.bin": "pinned.bin"}}
+        fields |= {"command": script, "outputs": ["d", "sum.txt"], "files": {"external.bin": "external.bin"}}
         self.add_task(task_id, inputs, output_files, **fields)
 
     def add_large_upload(self, path):
@@ -187,6 +187,6 @@ def write_job(graph_seed, edit_rng, directory, gate_directory, has_shared_filesy
         "records": generator.compute_expected_records(),
     }
     (directory / "job.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines) + EARLY_START_PADDING)
-    (directory / "pinned.bin").write_bytes(generator.pinned_bytes)
+    (directory / "external.bin").write_bytes(generator.external_bytes)
     (directory / "expected.json").write_text(json.dumps(expected))
     return {"shape": kind, "failure_mode": failure_mode, "failure_rate": failure_rate}

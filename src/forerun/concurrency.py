@@ -1,4 +1,4 @@
-"""Starts, limits and cancels groups of asyncio tasks."""
+"""Starts, limits and cancels sets of asyncio tasks."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable

@@ -1,4 +1,4 @@
-"""Command tasks on a real cluster. Most tests pin down a fault that other workflow engines have had."""
+"""Command tasks on a real cluster. Most tests reproduce a fault that other workflow engines have had."""
 
 import os
 from hashlib import sha256

@@ -5,7 +5,7 @@ from contextlib import contextmanager, suppress
 from hashlib import sha256
 
 from forerun.store.disk.layout import NO_PACK, Layout
-from forerun.store.disk.packs import parse_records
+from forerun.store.disk.packs import parse_entries
 from tests.harness.disk_damage import flip_bits
 
 
@@ -16,7 +16,7 @@ def iterate_copies(data_dir):
         packs, digests = layout.list_files(bucket)
         for pack in packs:
             path = layout.get_path(bucket, pack)
-            yield from ((digest, path, offset) for digest, offset, _ in parse_records(read_regular_file(path)))
+            yield from ((digest, path, offset) for digest, offset, _ in parse_entries(read_regular_file(path)))
         for digest in digests:
             if sha256(read_regular_file(path := layout.get_path(bucket, NO_PACK, digest))).digest() == digest:
                 yield digest, path, 0

@@ -145,13 +145,15 @@ class Sink:
     def pin_tools(self, request):
         if (job := self.jobs[request.job.key]).record != request.job:
             return {}
-        for group in request.groups:
-            if all(version is not None and job.pins.get(tool, version) == version for tool, version in group.items()):
-                job.pins.update(group)
+        for proposal in request.proposals:
+            if all(
+                version is not None and job.pins.get(tool, version) == version for tool, version in proposal.items()
+            ):
+                job.pins.update(proposal)
         if (mounts := {tool: pin for tool, pin in job.pins.items() if is_mount(tool)}) != job.mount_fingerprints:
             job.mount_fingerprints = mounts
             self._add_revision()
-        return {tool: job.pins[tool] for group in request.groups for tool in group if tool in job.pins}
+        return {tool: job.pins[tool] for proposal in request.proposals for tool in proposal if tool in job.pins}
 
     def put_worker_record(self, name, record):
         self.worker_records[name] = record

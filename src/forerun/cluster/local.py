@@ -20,7 +20,7 @@ from forerun.cluster.ports import LOOPBACK_HOST, is_port_free, reserve_ports
 from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_module, stop_nodes
 from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
-from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeRecord, get_node_paths, lock_directory, read_state
+from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeEntry, get_node_paths, lock_directory, read_state
 from forerun.config import NodeConfig, encode_json, load_cluster_config
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.machine import raise_descriptor_limit
@@ -44,10 +44,10 @@ class LocalCluster:
         self.directory = Path(directory).absolute()
         self._children: dict[int | None, subprocess.Popen[bytes]] = {}  # By pid.
 
-    def list_nodes(self, role: Role | str | None = None) -> list[NodeRecord]:
+    def list_nodes(self, role: Role | str | None = None) -> list[NodeEntry]:
         return [node for node in read_state(self.directory).nodes if role in (None, node.role)]
 
-    def get_node(self, name: str) -> NodeRecord:
+    def get_node(self, name: str) -> NodeEntry:
         return read_state(self.directory).get_node(name)
 
     def create(self, options: ClusterOptions | None = None) -> ClusterSize:
@@ -80,7 +80,7 @@ class LocalCluster:
         size = self.create(options)
         if (expiry_time := get_expiry_time(load_cluster_config(self.directory).credentials)) < time.time():
             raise InvalidInputError(describe_expiry(f"the cluster in {self.directory}", expiry_time))
-        started: list[NodeRecord] = []
+        started: list[NodeEntry] = []
         try:
             with lock_directory(self.directory):
                 state = read_state(self.directory)
@@ -147,7 +147,7 @@ class LocalCluster:
                 node.pid = None
             self._write_state(state)
 
-    def _define_nodes(self, size: ClusterSize) -> list[NodeRecord]:
+    def _define_nodes(self, size: ClusterSize) -> list[NodeEntry]:
         store_port_count = size.stores * PORTS_PER_STORE
         ports = reserve_ports(self.directory, store_port_count + size.schedulers + size.workers)
         addresses = [format_address(LOOPBACK_HOST, port) for port in ports]
@@ -162,11 +162,11 @@ class LocalCluster:
             *(self._define_node(Role.WORKER, name, address) for name, address in workers),
         ]
 
-    def _define_node(self, role: Role, name: str, address: str) -> NodeRecord:
+    def _define_node(self, role: Role, name: str, address: str) -> NodeEntry:
         data_dir, log_file = get_node_paths(self.directory, name)
-        return NodeRecord(name=name, role=role, address=address, data_dir=data_dir, log_file=log_file)
+        return NodeEntry(name=name, role=role, address=address, data_dir=data_dir, log_file=log_file)
 
-    def _launch_nodes(self, state: ClusterState, nodes: list[NodeRecord]) -> None:
+    def _launch_nodes(self, state: ClusterState, nodes: list[NodeEntry]) -> None:
         """Start nodes, which belong to state. A node runs only once its pid is recorded, so none can be lost."""
         stop_nodes(nodes, timeout_s=0)  # A killed node may have left children in its process group.
         self._reap_children()
@@ -192,12 +192,12 @@ class LocalCluster:
             for pipe in pipes:
                 pipe.close()
 
-    def _is_running(self, node: NodeRecord) -> bool:
+    def _is_running(self, node: NodeEntry) -> bool:
         # A child's environment is not readable until its exec has completed.
         child = self._children.get(node.pid)
         return (child is not None and child.poll() is None) or is_node_running(node)
 
-    def _check_running(self, nodes: list[NodeRecord]) -> None:
+    def _check_running(self, nodes: list[NodeEntry]) -> None:
         for node in nodes:
             if not self._is_running(node):
                 stderr = node.stderr_file.read_bytes() if node.stderr_file.exists() else b""
@@ -233,7 +233,7 @@ def run_local_cluster(directory: Path | None = None, options: ClusterOptions | N
             watchdog.kill()
 
 
-def _create_node_config(state: ClusterState, node: NodeRecord) -> NodeConfig:
+def _create_node_config(state: ClusterState, node: NodeEntry) -> NodeConfig:
     return NodeConfig(
         name=node.name,
         role=node.role,

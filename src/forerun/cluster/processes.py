@@ -11,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from forerun.cluster.state import NodeRecord
+from forerun.cluster.state import NodeEntry
 
 STOP_TIMEOUT_S = 5.0
 _KILL_TIMEOUT_S = 30.0
@@ -33,47 +33,47 @@ def spawn_module(module: str, arguments: list[str], stderr_file: Path, launch_id
         )
 
 
-def is_node_running(node: NodeRecord) -> bool:
+def is_node_running(node: NodeEntry) -> bool:
     """Return whether the node's main process exists, paused or not."""
     return node.pid is not None and _has_launch_id(node.pid, node.launch_id)
 
 
-def stop_nodes(nodes: Collection[NodeRecord], timeout_s: float = STOP_TIMEOUT_S) -> None:
+def stop_nodes(nodes: Collection[NodeEntry], timeout_s: float = STOP_TIMEOUT_S) -> None:
     """Interrupt nodes, kill what remains of their process groups after timeout_s, and wait until they are gone."""
     launch_ids = {node.pid: node.launch_id for node in nodes if node.pid is not None}
-    groups = {group for pid, group in _list_members(launch_ids) if _has_launch_id(pid, launch_ids[group])}
+    pgids = {pgid for pid, pgid in _list_members(launch_ids) if _has_launch_id(pid, launch_ids[pgid])}
     try:
         if timeout_s > 0:
-            for group in groups:
+            for pgid in pgids:
                 with suppress(ProcessLookupError):
-                    os.kill(group, signal.SIGINT)
-                    os.killpg(group, signal.SIGCONT)
-            _wait_for_groups(groups, timeout_s)
+                    os.kill(pgid, signal.SIGINT)
+                    os.killpg(pgid, signal.SIGCONT)
+            _wait_for_process_groups(pgids, timeout_s)
     finally:
-        for group in groups:
+        for pgid in pgids:
             with suppress(ProcessLookupError):
-                os.killpg(group, signal.SIGKILL)
-        _wait_for_groups(groups, _KILL_TIMEOUT_S)
+                os.killpg(pgid, signal.SIGKILL)
+        _wait_for_process_groups(pgids, _KILL_TIMEOUT_S)
 
 
-def _wait_for_groups(groups: set[int], timeout_s: float) -> None:
-    """Remove each group from groups as soon as it is empty, because its id can be reused from then on."""
+def _wait_for_process_groups(pgids: set[int], timeout_s: float) -> None:
+    """Remove each process group from pgids as soon as it is empty, because its id can be reused from then on."""
     deadline = time.monotonic() + timeout_s
-    while groups and time.monotonic() < deadline:
+    while pgids and time.monotonic() < deadline:
         time.sleep(_POLL_INTERVAL_S)
-        groups.intersection_update([group for _, group in _list_members(groups)])
+        pgids.intersection_update([pgid for _, pgid in _list_members(pgids)])
 
 
-def _list_members(groups: Collection[int]) -> list[tuple[int, int]]:
-    """Return (pid, process group) for the live processes in groups."""
+def _list_members(pgids: Collection[int]) -> list[tuple[int, int]]:
+    """Return (pid, process group) for the live processes in pgids."""
     members = []
     for pid in psutil.pids():
         with suppress(OSError, psutil.Error):
-            if (group := os.getpgid(pid)) in groups:
+            if (pgid := os.getpgid(pid)) in pgids:
                 process = psutil.Process(pid)
                 # The other threads of a zombie hold its sockets and locks until they have exited too.
                 if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
-                    members.append((pid, group))
+                    members.append((pid, pgid))
     return members
 
 

@@ -1,4 +1,4 @@
-"""DIR/cluster.json, the record of a local cluster's nodes."""
+"""DIR/cluster.json, the list of a local cluster's nodes."""
 
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -16,7 +16,7 @@ STATE_FILE_NAME = "cluster.json"
 CLUSTER_LOCK_NAME = "cluster.lock"
 
 
-class NodeRecord(Struct, kw_only=True):
+class NodeEntry(Struct, kw_only=True):
     name: str
     role: Role
     pid: int | None = None  # Of the latest start, and also its process group. None after `cluster down`.
@@ -34,9 +34,9 @@ class ClusterState(Struct, kw_only=True):
     format_version: int = FORMAT_VERSION
     size: ClusterSize
     bootstrapped: bool = False  # Whether the stores have ever served.
-    nodes: list[NodeRecord]
+    nodes: list[NodeEntry]
 
-    def get_node(self, name: str) -> NodeRecord:
+    def get_node(self, name: str) -> NodeEntry:
         for node in self.nodes:
             if node.name == name:
                 return node

@@ -106,7 +106,7 @@ class ExplainTasks(Struct, tag=True):
 
     job_key: int
     tasks: list[int]  # Task indices.
-    include_records: bool = True
+    include_tags: bool = True
 
 
 class GetCommittedTasks(Struct, tag=True):
@@ -122,9 +122,9 @@ class TaskExplanation(Struct):
     worker: str | None
     auditor: str | None
     history: list[str]  # One sentence for each failed attempt of this epoch.
-    # The attempt's record within its partition, itself included: (task index, attempt, audited).
-    record: list[tuple[int, int, bool]]
-    remote_inputs: list[int]  # Unverified tasks of other partitions where the record continues.
+    # The attempt's tag within its partition, itself included: (task index, attempt, audited).
+    tag: list[tuple[int, int, bool]]
+    remote_inputs: list[int]  # Unverified tasks of other partitions where the tag continues.
 
 
 def describe_confinement_errors(errors: dict[str, str]) -> list[str]:

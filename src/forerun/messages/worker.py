@@ -22,7 +22,7 @@ AUDIT = 1
 RECOMPUTE = 2  # Reproduces the lost output of a verified attempt.
 COMPARE = 3  # Describes how two outputs differ.
 
-# The *horizon* is the work that is queued behind a slot. It covers a round trip, and lets frames carry many records.
+# The *horizon* is the work that is queued behind a slot. It covers a round trip, and lets frames carry many messages.
 MIN_HORIZON_S = 0.2
 URGENT_HORIZON_S = 0.02  # An urgent execution rather waits for the next free slot of any worker.
 WIDE_INPUT_COUNT = 64  # A task with this many inputs is a *wide join*.
@@ -310,7 +310,7 @@ class ErrorKind(IntEnum):
     WORKER_FAULT = 4  # A full disk or another fault of the worker.
     OUT_OF_SPACE = 5  # The task filled a disk that has room without it.
     MOUNT_CHANGED = 6  # A mount is missing, or its fingerprint changed during the execution.
-    BAD_IN_PLACE_FILE = 7  # An in-place file is unreadable here, or differs from its pinned digest.
+    BAD_IN_PLACE_FILE = 7  # An in-place file is unreadable here, or differs from its digest at submission.
     TERMINATED = 8  # The command got a SIGTERM, SIGINT or SIGHUP that the worker did not send.
 
 

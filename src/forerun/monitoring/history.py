@@ -1,4 +1,4 @@
-"""A job's task counts over time and the incidents during it, in a bounded record (journal/job-history.md)."""
+"""A job's task counts over time and the incidents during it, in bounded space (journal/job-history.md)."""
 
 import math
 import zlib
@@ -146,8 +146,8 @@ def _downsample_points(points: list[Point]) -> list[Point]:
 
 
 def _select_peaks(points: list[Point], interval_s: int) -> list[Point]:
-    groups = groupby(points, key=lambda point: point.time // interval_s)
-    return [max(group, key=lambda point: point.unverified_count) for _, group in groups]
+    intervals = groupby(points, key=lambda point: point.time // interval_s)
+    return [max(interval, key=lambda point: point.unverified_count) for _, interval in intervals]
 
 
 def _select_incidents(incidents: list[Incident]) -> list[Incident]:

@@ -102,7 +102,7 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
     if not 0 <= vertex < tasks.task_count:
         return None
     attempt, history = parts.attempts.live.get(vertex), parts.attempts.histories.get(vertex)
-    record = [*([vertex] if attempt else []), *islice(tasks.walk_tag(vertex), attempt_budget)]
+    tag = [*([vertex] if attempt else []), *islice(tasks.walk_tag(vertex), attempt_budget)]
     attempt_number = tasks.attempt_numbers[vertex]
     return TaskExplanation(
         task=task,
@@ -111,12 +111,12 @@ def explain_task(reactor: PartitionReactor, task: int, attempt_budget: int) -> T
         worker=None,
         auditor=None,
         history=history.notes if history else [],
-        record=[
+        tag=[
             (tasks.get_task(each), tasks.attempt_numbers[each], tasks.states[each] == states.AUDITED)
-            for each in record
+            for each in tag
             if each < tasks.task_count
         ],
-        remote_inputs=[tasks.get_task(each) for each in record if each >= tasks.task_count],
+        remote_inputs=[tasks.get_task(each) for each in tag if each >= tasks.task_count],
     )
 
 

@@ -134,7 +134,7 @@ def _has_execution(tables: PlacementTables, attempt: Attempt) -> bool:
 
 def explain_tasks(scheduler: Scheduler, request: ExplainTasks) -> list[TaskExplanation]:
     explanations = []
-    attempt_budget = MAX_EXPLAINED_ATTEMPTS if request.include_records else 0
+    attempt_budget = MAX_EXPLAINED_ATTEMPTS if request.include_tags else 0
     for key, (reactor, _) in scheduler.partitions.active.items():
         for task in request.tasks if key.job_key == request.job_key else ():
             if explanation := explain_task(reactor, task, max(attempt_budget, 0)):

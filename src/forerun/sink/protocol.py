@@ -149,13 +149,13 @@ class FindPreviousJob(Struct, tag=True):
 
 
 class PinTools(Struct, tag=True):
-    """Answered by the pins that the tools in groups have afterwards, or by none if job.run has ended.
+    """Answered by the pins that the tools in proposals have afterwards, or by none if job.run has ended.
 
-    Each group pins all of its unpinned tools, or none if one of its versions differs from a pin. None only asks.
+    Each proposal pins all of its unpinned tools, or none if one of its versions differs from a pin. None only asks.
     """
 
     job: JobRecord
-    groups: list[dict[str, bytes | None]]
+    proposals: list[dict[str, bytes | None]]
 
 
 class PutWorkerRecord(Struct, tag=True):

@@ -129,12 +129,12 @@ class ClaimPartition(Struct, tag=True):
 
 class PinTools(Struct, tag=True):
     job: JobRecord
-    groups: list[dict[str, bytes | None]]
+    proposals: list[dict[str, bytes | None]]
 
     def execute(self, transaction: Transaction) -> dict[str, bytes]:
         if (current := _get_same_run(transaction, self.job)) is None or current.job.state != "running":
             return {}
-        pins = (table := JobPins(transaction, current)).pin_versions(self.groups)
+        pins = (table := JobPins(transaction, current)).pin_versions(self.proposals)
         if table.assignment is not current:
             put_assignment(transaction, table.assignment)
         return pins

@@ -8,7 +8,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.worker.transfer import in_place
 
 
-def test_changed_file_is_detected_unless_the_cache_has_the_pinned_bytes(harness, peer, confined):
+def test_changed_file_is_detected_unless_the_cache_has_the_submitted_bytes(harness, peer, confined):
     worker = harness.start_worker(disk_mb=None)
     file = harness.share_file("genome.fa", b"ACGT")
     assert worker.read_stdout("cat genome.fa", files=[file], confined=confined) == "ACGT"

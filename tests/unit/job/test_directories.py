@@ -8,7 +8,7 @@ import pytest
 from msgspec import msgpack, structs
 
 from forerun.errors import InvalidInputError
-from forerun.job.compile import pinning
+from forerun.job.compile import external_files
 from forerun.job.compile.compiler import compile_tasks
 from forerun.job.format.directories import resolve_directory, resolve_mtimes
 from forerun.job.format.spec import CommandSpec, ExternalDirectory, ExternalFile
@@ -63,7 +63,7 @@ def test_expanded_spec_equals_one_that_lists_every_file(tmp_path, monkeypatch, t
     declarations = [dict(generator.sample([*sources.items()], generator.randint(2, 6))) for _ in range(30)]
     job = compile_commands(tmp_path, {"a": "a"}, *declarations)
     assert decode_tasks(job)["t0"].spec.directories
-    monkeypatch.setattr(pinning, "MAX_INLINE_ENTRY_COUNT", 1000)
+    monkeypatch.setattr(external_files, "MAX_INLINE_ENTRY_COUNT", 1000)
     listed_job = compile_commands(tmp_path, {"a": "a"}, *declarations)
     for actual, expected in zip(expand_specs(job), expand_specs(listed_job), strict=True):
         assert (actual.files, actual.mtimes_ns) == (expected.files, expected.mtimes_ns)

@@ -199,7 +199,7 @@ def test_fuzzed_bytes_are_compiled_or_refused(empty_directory, edits):
     assert_compiled_or_refused(bytes(data), empty_directory)
 
 
-def test_external_files_are_pinned_and_hashed_once(tmp_path, monkeypatch):
+def test_external_files_are_hashed_once(tmp_path, monkeypatch):
     (tmp_path / "data/bin").mkdir(parents=True)
     (bed := tmp_path / "data/t.bed").write_bytes(b"bed")
     (tool := tmp_path / "data/bin/tool").write_bytes(b"tool")

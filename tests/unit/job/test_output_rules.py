@@ -77,7 +77,7 @@ def test_pattern_may_not_reach_the_files_of_a_nested_task(parent_output, child_o
         assert compile_outputs(outputs_by_id).manifest.task_count == 4
 
 
-def test_empty_subdirectory_of_an_external_directory_is_pinned(tmp_path):
+def test_empty_subdirectory_of_an_external_directory_is_kept(tmp_path):
     (tmp_path / "logs" / "empty").mkdir(parents=True)
     (tmp_path / "reads").write_text("ACGT")
     job = compile_tasks([create_task("a", command="true", files={"run": "."})], base_directory=tmp_path)

@@ -13,7 +13,7 @@ import pytest
 from forerun.blobs.files import DigestMismatchError
 from forerun.blobs.protocol import CHUNK_BYTES, SLOW_READ_S, SlowReadError
 from forerun.errors import ClusterUnavailableError
-from forerun.store.disk.packs import encode_records, parse_records
+from forerun.store.disk.packs import encode_entries, parse_entries
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, list_blobs, make_reads_fail, make_reads_hang
 from tests.harness.coroutines import run_async, wait_until
@@ -45,13 +45,13 @@ async def read_blobs(storage, digests=BLOBS):
 
 
 def test_damage_to_one_record_spares_the_rest_of_its_pack():
-    content, extents = encode_records(create_blobs(10, 0, 20))
+    content, extents = encode_entries(create_blobs(10, 0, 20))
     for position in range(len(content)):
         complete_count = sum(offset + size <= position for _, offset, size in extents)
-        assert parse_records(content[:position]) == extents[:complete_count]
+        assert parse_entries(content[:position]) == extents[:complete_count]
         for bit in range(8):
             flipped = content[:position] + bytes([content[position] ^ 1 << bit]) + content[position + 1 :]
-            assert parse_records(flipped) == extents[:complete_count] + extents[complete_count + 1 :]
+            assert parse_entries(flipped) == extents[:complete_count] + extents[complete_count + 1 :]
 
 
 @run_async
@@ -64,7 +64,7 @@ async def test_small_writes_share_a_pack_and_a_repeated_write_adds_nothing(tmp_p
             await storage.write_blobs(BUCKET, {bytes(32): b"other"})
         assert await read_blobs(storage, blobs) == blobs
     (pack,) = (tmp_path / "blobs/groups" / BUCKET).iterdir()
-    assert [digest for digest, _, _ in parse_records(pack.read_bytes())] == list(blobs)
+    assert [digest for digest, _, _ in parse_entries(pack.read_bytes())] == list(blobs)
 
 
 @pytest.mark.parametrize("fault", ["old", "deleted", "truncated", "overwritten"])

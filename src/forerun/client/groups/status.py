@@ -54,7 +54,7 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
     status.failures = list(failures.values())
     # Only a scheduler knows whether a failure blocks a task, which max_failed_inputs may prevent.
     live, report = await asyncio.gather(
-        query_owners(monitor, job, [*listed, *(uncommitted if failures else ())], include_records=False),
+        query_owners(monitor, job, [*listed, *(uncommitted if failures else ())], include_tags=False),
         monitor.create_count_report(job, summaries),
     )
     status.waiting_for_count = len(state.awaited)

@@ -15,7 +15,7 @@ from forerun.job.format.graph import COMMAND_FLAG
 from forerun.messages.status import ExplainTasks, TaskExplanation, TaskState
 from forerun.sink.records import CommitBatch, JobRecord
 
-MAX_RECORD_LENGTH = 100_000
+MAX_TAG_LENGTH = 100_000
 
 STATE_REASONS: dict[TaskState, str] = {
     "waiting": "It waits for the outputs of its inputs.",
@@ -80,7 +80,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     task = await catalog.find_task(task_id)
     inputs = await catalog.get_task_inputs(task)
     live = await query_owners(monitor, job, [task, *inputs])
-    record = await _collect_record(monitor, catalog, job, live[task]) if task in live else []
+    tag = await _collect_tag(monitor, catalog, job, live[task]) if task in live else []
     statuses = {each: TaskStatus.create(await catalog.get_task_id(each), live.get(each)) for each in [task, *inputs]}
     # The sink is read last, so a task that commits meanwhile is shown as committed.
     async for batch in index.read_records(list(statuses)):
@@ -96,7 +96,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     history = list(live[task].history) if task in live else []
     reasons, failed_ancestors = [], []
     if status.state == "committed":
-        record = []
+        tag = []
     else:
         report = await monitor.create_count_report(job, summaries)
         if task in failures:
@@ -114,7 +114,7 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
             reasons.append(f"{lost_count:,} of its inputs are failed or blocked, and max_failed_inputs is {limit:,}.")
         reasons += report.wait_reasons if job.state == "running" else [f"The job has ended as {job.state}."]
     input_statuses = [statuses[each] for each in inputs]
-    explanation = Explanation(status, input_statuses, history, record, len(record) >= MAX_RECORD_LENGTH, reasons)
+    explanation = Explanation(status, input_statuses, history, tag, len(tag) >= MAX_TAG_LENGTH, reasons)
     explanation.failed_ancestors = failed_ancestors
     await _add_provenance(index, task, explanation)
     return explanation
@@ -143,33 +143,33 @@ def _copy_fields(source: Struct, explanation: Explanation) -> None:
 
 
 async def query_owners(
-    monitor: ClusterMonitor, job: JobRecord, tasks: list[int], include_records: bool = True
+    monitor: ClusterMonitor, job: JobRecord, tasks: list[int], include_tags: bool = True
 ) -> dict[int, TaskExplanation]:
     if job.state != "running" or not tasks:
         return {}
-    replies = await monitor.call_schedulers(ExplainTasks(job.key, tasks, include_records), list[TaskExplanation])
+    replies = await monitor.call_schedulers(ExplainTasks(job.key, tasks, include_tags), list[TaskExplanation])
     return {explanation.task: explanation for reply in replies for explanation in reply}
 
 
-async def _collect_record(
+async def _collect_tag(
     monitor: ClusterMonitor, catalog: JobCatalog, job: JobRecord, start: TaskExplanation
 ) -> list[UnverifiedAttempt]:
-    """Follow the record of start across partitions, breadth first."""
+    """Follow the tag of start across partitions, breadth first."""
     attempts: set[tuple[int, int, bool]] = set()
     visited = {start.task}
     frontier = [start]
-    while frontier and len(attempts) < MAX_RECORD_LENGTH:
-        attempts.update(attempt for reply in frontier for attempt in reply.record)
+    while frontier and len(attempts) < MAX_TAG_LENGTH:
+        attempts.update(attempt for reply in frontier for attempt in reply.tag)
         remote_tasks = {task for reply in frontier for task in reply.remote_inputs} - visited
         visited |= remote_tasks
         frontier = list((await query_owners(monitor, job, sorted(remote_tasks))).values())
     # An attempt can pass its audit between two replies; sorting puts its later state last.
     audited_by_attempt = {(task, attempt): audited for task, attempt, audited in sorted(attempts)}
-    record = [
+    tag = [
         UnverifiedAttempt(await catalog.get_task_id(task), attempt, audited)
         for (task, attempt), audited in audited_by_attempt.items()
     ]
-    return sorted(record, key=lambda attempt: attempt.audited)
+    return sorted(tag, key=lambda attempt: attempt.audited)
 
 
 def _apply_commit_records(batch: CommitBatch, statuses: dict[int, TaskStatus]) -> None:

@@ -90,7 +90,7 @@ async def _look_up_task(monitor: ClusterMonitor, index: JobIndex, task: int) -> 
     if not state.uncommitted:
         return TaskLookup(TaskStatus(task_id, "committed"), group)
     awaited = [each for each in state.awaited if each != task]
-    live = await query_owners(monitor, job, [task, *awaited[:MAX_LISTED_TASKS]], include_records=False)
+    live = await query_owners(monitor, job, [task, *awaited[:MAX_LISTED_TASKS]], include_tags=False)
     status = TaskStatus.create(task_id, live.get(task))
     if task in state.failures:
         status.state = "failed"

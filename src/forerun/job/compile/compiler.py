@@ -19,12 +19,12 @@ from forerun.job.arrays import Array
 from forerun.job.compile.analysis import DEFAULT_HUB_REACH, Traversal, find_cycle, select_hubs, traverse_graph
 from forerun.job.compile.early_start import SourceListener, find_first_sources, list_sources
 from forerun.job.compile.encoder import JobAnalysis, PartitionEncoder
+from forerun.job.compile.external_files import FileListener, FileResolver
 from forerun.job.compile.groups import number_groups
 from forerun.job.compile.images import ImagePinner
 from forerun.job.compile.parser import PUBLISH_UNSET, ToolDeclaration
 from forerun.job.compile.parser_pool import parse_chunks
 from forerun.job.compile.partitioning import choose_partition_count, create_layout, partition_tasks
-from forerun.job.compile.pinning import FileListener, FilePinner
 from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
@@ -143,7 +143,7 @@ def _compile_table(
 ) -> CompiledJob:
     """partitions is either a partition count or the partition of each row."""
     images = ImagePinner(header, base_directory)
-    settings = _encode_settings(header, table.tool_declarations, images.pin_images(table))
+    settings = _encode_settings(header, table.tool_declarations, images.resolve_images(table))
     is_threaded = len(table) >= MIN_THREADED_TASK_COUNT or table.file_declarations
     executor = ThreadPoolExecutor(min(get_core_count(), MAX_THREAD_COUNT)) if is_threaded else _InlineExecutor()
     try:
@@ -153,9 +153,9 @@ def _compile_table(
         flags = executor.submit(lambda: _compute_flags(table, backward.result(), hub_reach))
         if table.file_declarations:
             forward.result()  # Report a cycle before the files are read.
-        pinner = FilePinner(table)
-        specs = pinner.pin_files(base_directory, executor, listener)
-        files, directory_blobs = pinner.paths | images.paths, pinner.manifests
+        resolver = FileResolver(table)
+        specs = resolver.resolve_files(base_directory, executor, listener)
+        files, directory_blobs = resolver.paths | images.paths, resolver.manifests
         compute_digest = partial(_compute_content_digest, header.name, settings, table)
         content_digest = executor.submit(compute_digest, lambda: [specs.values.data])
         executor.submit(lambda: table.specs.offsets)
@@ -195,7 +195,7 @@ def _compile_table(
         executor.shutdown(cancel_futures=True)
     manifest_digest, manifest_blob = _pair_with_digest(MANIFEST_FORMAT.encode(manifest))
     blobs = {**graphs, **names, **directory_blobs, group_names_digest: group_names, manifest_digest: manifest_blob}
-    compute_expanded_digest = partial(compute_digest, pinner.iterate_expanded_specs) if directory_blobs else None
+    compute_expanded_digest = partial(compute_digest, resolver.iterate_expanded_specs) if directory_blobs else None
     requirements = bool(table.is_command.any()), int(table.cpus.max()), int(table.memory_mb.max())
     return CompiledJob(manifest, manifest_digest, blobs, files, *requirements, compute_expanded_digest)
 

@@ -20,14 +20,14 @@ def find_first_sources(input_counts: Array) -> Array:
 
 
 def list_sources(header: ParsedHeader, chunk: ParsedChunk) -> list[SourceTask]:
-    """Return the tasks of chunk that read nothing that the submission pins, and have no effect but their output."""
+    """Return the tasks of chunk that read nothing that the submission hashes, and have no effect but their output."""
     if header.mounts or header.image is not UNSET or not header.confined:
         return []
-    pinning_rows = {row for _, rows in (*chunk.file_declarations, *chunk.tool_declarations) for row in rows}
+    excluded_rows = {row for _, rows in (*chunk.file_declarations, *chunk.tool_declarations) for row in rows}
     specs = RaggedArray(np.frombuffer(chunk.spec_sizes, np.int32), np.frombuffer(chunk.specs, np.uint8))
     cpus, memory_mb = np.frombuffer(chunk.cpus, np.uint16), np.frombuffer(chunk.memory_mb, np.uint32)
     return [
         SourceTask(specs.get_row(row).tobytes(), cpus.item(row), memory_mb.item(row))
         for row in find_first_sources(np.frombuffer(chunk.input_counts, np.int32)).tolist()
-        if row not in pinning_rows
+        if row not in excluded_rows
     ]

@@ -1,4 +1,4 @@
-"""Checks the image archives of a job, and pins them by digest."""
+"""Checks the image archives of a job, and hashes them."""
 
 from pathlib import Path
 
@@ -24,11 +24,11 @@ class ImagePinner:
         self._base_directory = base_directory
         self._images: dict[str, ExternalFile] = {}
 
-    def pin_images(self, table: TaskTable) -> ExternalFile | None:
+    def resolve_images(self, table: TaskTable) -> ExternalFile | None:
         """Write the choices of single tasks into table.specs, and return the header's image."""
         header, specs = self._header, {}
         try:
-            default_image = None if header.image is UNSET else self._pin_image(header.image)
+            default_image = None if header.image is UNSET else self._resolve_image(header.image)
         except ValueError as error:
             raise LineError(header.line_number, f"header: {error}") from error
         follows_header = table.is_command.astype(np.bool_)
@@ -37,7 +37,7 @@ class ImagePinner:
                 continue
             follows_header[rows] = False
             try:
-                image = None if path is None else self._pin_image(path)
+                image = None if path is None else self._resolve_image(path)
             except ValueError as error:
                 raise table.create_error(rows[0], str(error)) from error
             if image and entrypoint is None:
@@ -62,7 +62,7 @@ class ImagePinner:
                 "does, or to false to ignore it",
             )
 
-    def _pin_image(self, declared_path: str) -> ExternalFile:
+    def _resolve_image(self, declared_path: str) -> ExternalFile:
         from forerun.images.inspection import inspect_archive  # Its imports would delay every first submission.
 
         if not self._header.confined:

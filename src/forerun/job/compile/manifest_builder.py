@@ -32,7 +32,7 @@ class MtimeOrder(NamedTuple):
         return sha256(msgpack.encode((self.digest, positions))).digest()[:_ORDER_DIGEST_BYTES]
 
 
-class PinnedDirectory:
+class HashedDirectory:
     """The hashed entries of one directory."""
 
     def __init__(
@@ -74,7 +74,7 @@ class PinnedDirectory:
         return MtimeOrder(mtimes, sha256(ranks.astype("<i4").data).digest())
 
 
-def merge_orders(directories: tuple[PinnedDirectory, ...]) -> MtimeOrder:
+def merge_orders(directories: tuple[HashedDirectory, ...]) -> MtimeOrder:
     orders = [directory.mtime_order for directory in directories]
     mtimes = np.sort(np.concatenate([np.empty(0, np.int64), *(each.mtimes for each in orders)]), kind="stable")
     mtimes = mtimes[mark_run_starts(mtimes)]

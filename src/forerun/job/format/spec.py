@@ -23,7 +23,7 @@ class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
 
 
 class ExternalFile(Struct, array_like=True, frozen=True):
-    """A file from outside the job, pinned by its SHA-256 at submission.
+    """A file from outside the job, identified by its SHA-256 at submission.
 
     If name ends in "/", it is an empty directory, or a symbolic link to another directory of the same source.
     """

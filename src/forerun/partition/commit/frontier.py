@@ -1,4 +1,4 @@
-"""The last checks between an empty record and the commit pipeline."""
+"""The last checks between an empty tag and the commit pipeline."""
 
 import logging
 

@@ -38,7 +38,7 @@ class Publisher:
         return [*self._queue, *self._stalled, *(attempt for batch in self._in_flight.values() for attempt in batch)]
 
     def ensure_stored(self, attempt: Attempt) -> bool:
-        """Return whether the stores have the blobs of an attempt whose record is empty, and otherwise queue it."""
+        """Return whether the stores have the blobs of an attempt whose tag is empty, and otherwise queue it."""
         if attempt in self._stored:
             self._stored.remove(attempt)
             return True

@@ -93,7 +93,7 @@ class Exports:
 
     def announce_outputs(self, vertices: Iterable[int]) -> None:
         descriptions = self._describe_outputs(filter(self.is_exported.__getitem__, vertices))
-        for partition, exported in self._group_by_subscriber(descriptions).items():
+        for partition, exported in self._split_by_subscriber(descriptions).items():
             for outputs in _split_outputs(map(descriptions.__getitem__, exported)):
                 self._send(partition, Outputs(outputs))
 
@@ -101,27 +101,27 @@ class Exports:
         attempt_ids = {attempt.vertex: attempt.id for attempt in attempts if self.is_exported[attempt.vertex]}
         return [
             self._send(partition, Superseded(cause, [attempt_ids[vertex] for vertex in vertices]))
-            for partition, vertices in self._group_by_subscriber(attempt_ids).items()
+            for partition, vertices in self._split_by_subscriber(attempt_ids).items()
         ]
 
     def announce_blocked(self, vertices: dict[int, bool]) -> None:
         self._blocked_vertices |= {vertex: each for vertex, each in vertices.items() if self.is_exported[vertex]}
-        for partition, exported in self._group_by_subscriber(vertices).items():
+        for partition, exported in self._split_by_subscriber(vertices).items():
             self._send(partition, Blocked({self._tasks.first_task + vertex: vertices[vertex] for vertex in exported}))
 
     def announce_unrecoverable(self, vertex: int, reason: str) -> None:
-        for partition in self._group_by_subscriber([vertex]):
+        for partition in self._split_by_subscriber([vertex]):
             self._send(partition, Unrecoverable(self._tasks.first_task + vertex, reason))
 
-    def _group_by_subscriber(self, vertices: Iterable[int]) -> dict[int, list[int]]:
-        groups: dict[int, list[int]] = {}
+    def _split_by_subscriber(self, vertices: Iterable[int]) -> dict[int, list[int]]:
+        by_subscriber: dict[int, list[int]] = {}
         is_exported = self.is_exported
         for vertex in vertices:
             if is_exported[vertex]:
                 for partition in self._partitions[self._offsets[vertex] : self._offsets[vertex + 1]]:
                     if partition in self._subscribers:
-                        groups.setdefault(partition, []).append(vertex)
-        return groups
+                        by_subscriber.setdefault(partition, []).append(vertex)
+        return by_subscriber
 
     def _describe_outputs(self, vertices: Iterable[int]) -> dict[int, tuple[RemoteOutput, int]]:
         """Return each vertex's description and its encoded size."""

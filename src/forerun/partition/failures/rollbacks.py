@@ -14,7 +14,7 @@ from forerun.partition.state.statistics import Statistics
 
 
 class Rollbacks:
-    """Safety needs only the walk over the records. The messages merely stop workers from wasting slots."""
+    """Safety needs only the walk over the tags. The messages merely stop workers from wasting slots."""
 
     def __init__(
         self,

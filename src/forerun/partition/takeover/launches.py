@@ -57,8 +57,8 @@ class UnloggedLaunches:
 
 
 def _count_bytes(launches: Launches) -> int:
-    groups = launches.attempt_ids.items()
-    return ID_BYTES * len(launches.remote_ids) + sum(len(hubs) + ID_BYTES * (len(ids) + 1) for hubs, ids in groups)
+    items = launches.attempt_ids.items()
+    return ID_BYTES * len(launches.remote_ids) + sum(len(hubs) + ID_BYTES * (len(ids) + 1) for hubs, ids in items)
 
 
 class LoggedLaunches:

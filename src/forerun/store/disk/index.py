@@ -116,7 +116,7 @@ class BlobIndex:
         return dict(self._select_rows(list[tuple[str, bytes]], "SELECT name, fingerprint FROM groups"))
 
     def list_packs(self, bucket: str) -> dict[int, int]:
-        """Return each pack's number and the end of its last indexed record."""
+        """Return each pack's number and the end of its last indexed entry."""
         query = f"SELECT pack, size FROM packs WHERE {_IN_BUCKET}"
         return dict(self._select_rows(list[tuple[int, Annotated[int, Meta(ge=0)]]], query, bucket))
 

@@ -15,7 +15,7 @@ _MTIME_RESOLUTION_NS = 2 * 10**9  # A directory that is younger may change again
 
 
 class Indexer:
-    """Indexes the files and records that a crash left out, and finds deleted and truncated files."""
+    """Indexes the files and entries that a crash left out, and finds deleted and truncated files."""
 
     def __init__(self, layout: Layout, index: BlobIndex, damage: BlobDamageLog) -> None:
         self.bucket_count = 0

@@ -1,6 +1,6 @@
 """Packs: append-only files of small blobs. They describe themselves, so the index can be rebuilt from them.
 
-A record is the marker, the blob's SHA-256, its size as 4 big-endian bytes, and its content. Zeros may precede it.
+An entry is the marker, the blob's SHA-256, its size as 4 big-endian bytes, and its content. Zeros may precede it.
 """
 
 import errno
@@ -17,14 +17,14 @@ from forerun.blobs.reads import iterate_chunks
 
 Extent = tuple[bytes, int, int]  # A blob's digest, and the offset and size of its content.
 
-_MARKER = b"\xf0FRpack1"  # Ends in the format's version. A scan resumes at the next marker after a damaged record.
+_MARKER = b"\xf0FRpack1"  # Ends in the format's version. A scan resumes at the next marker after a damaged entry.
 _HEADER = struct.Struct(">8s32sI")
-RECORD_HEADER_BYTES = _HEADER.size
+ENTRY_HEADER_BYTES = _HEADER.size
 _BLOCK_BYTES = 4096  # The alignment for direct I/O.
 
 
-def encode_records(blobs: Mapping[bytes, bytes], is_padded: bool = False) -> tuple[bytes, list[Extent]]:
-    """With is_padded, the data consists of whole blocks. The padding comes first, so a pack ends with a record."""
+def encode_entries(blobs: Mapping[bytes, bytes], is_padded: bool = False) -> tuple[bytes, list[Extent]]:
+    """With is_padded, the data consists of whole blocks. The padding comes first, so a pack ends with an entry."""
     offset = -sum(_HEADER.size + len(data) for data in blobs.values()) % _BLOCK_BYTES if is_padded else 0
     parts = [bytes(offset)]
     extents = []
@@ -35,15 +35,15 @@ def encode_records(blobs: Mapping[bytes, bytes], is_padded: bool = False) -> tup
     return b"".join(parts), extents
 
 
-def append_records(path: Path, pack_size: int, records: memoryview, is_aligned: bool) -> int:
-    """Durably append to a pack of pack_size bytes, or create it if that is 0, and return the offset of records.
+def append_entries(path: Path, pack_size: int, entries: memoryview, is_aligned: bool) -> int:
+    """Durably append to a pack of pack_size bytes, or create it if that is 0, and return the offset of entries.
 
-    is_aligned says that records is padded and starts at a page boundary. After an error, use a new pack.
+    is_aligned says that entries is padded and starts at a page boundary. After an error, use a new pack.
     """
     offset = pack_size + (-pack_size % _BLOCK_BYTES if is_aligned else 0)
     descriptor = os.open(path, os.O_WRONLY | (0 if pack_size else os.O_CREAT | os.O_EXCL), 0o600)
     try:
-        write_range(descriptor, records, offset, is_aligned)
+        write_range(descriptor, entries, offset, is_aligned)
         os.fdatasync(descriptor)
         if not pack_size:
             sync_path(path.parent)
@@ -80,14 +80,14 @@ def _write_directly(descriptor: int, data: memoryview, offset: int) -> int:
 
 
 def scan_pack(path: Path, start_offset: int) -> list[Extent]:
-    """Return the intact records from start_offset on, and make them durable. Runs within run_reads."""
-    extents = parse_records(b"".join(iterate_chunks(path, start_offset)))
+    """Return the intact entries from start_offset on, and make them durable. Runs within run_reads."""
+    extents = parse_entries(b"".join(iterate_chunks(path, start_offset)))
     sync_path(path)
     return [(digest, start_offset + offset, size) for digest, offset, size in extents]
 
 
-def parse_records(data: bytes) -> list[Extent]:
-    """Return the records in data whose content has their digest."""
+def parse_entries(data: bytes) -> list[Extent]:
+    """Return the entries in data whose content has their digest."""
     extents = []
     position = 0
     while 0 <= (position := data.find(_MARKER, position)) <= len(data) - _HEADER.size:

@@ -141,10 +141,10 @@ class BlobStorage:
         """Write a blob of any size outside the packs, so that adopt_blobs links it."""
         await self._write_batch(bucket, {digest: data}, max_packed_bytes=0)
 
-    async def write_records(self, bucket: str, records: memoryview, extents: list[Extent]) -> None:
-        """Write padded records whose digests were checked, from memory that starts at a page boundary."""
-        async with self.space.admit_write(len(records)):
-            await self._run_write(bucket, lambda: self._writer.write_records(bucket, records, extents, is_aligned=True))
+    async def write_entries(self, bucket: str, entries: memoryview, extents: list[Extent]) -> None:
+        """Write padded entries whose digests were checked, from memory that starts at a page boundary."""
+        async with self.space.admit_write(len(entries)):
+            await self._run_write(bucket, lambda: self._writer.write_entries(bucket, entries, extents, is_aligned=True))
 
     async def install_file(self, bucket: str, digest: bytes, path: Path) -> None:
         await self.space.check_reserve()

@@ -15,7 +15,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.blobs.reads import forget_reads
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
-from forerun.store.disk.packs import Extent, append_records, encode_records
+from forerun.store.disk.packs import Extent, append_entries, encode_entries
 
 MAX_PACK_BYTES = 64 << 20
 _PROBE_BYTES = 64 << 10
@@ -30,7 +30,7 @@ class BlobWriter:
         self._layout = layout
         self._index = index
         # By bucket, the number and size of each pack that this process began and that no thread is appending to. The
-        # pack of an earlier process may end in a torn record, so it is never continued.
+        # pack of an earlier process may end in a torn entry, so it is never continued.
         self._idle_packs: defaultdict[str, list[tuple[int, int]]] = defaultdict(list)
 
     def write_blobs(self, bucket: str, blobs: Mapping[bytes, bytes], max_packed_bytes: int = CHUNK_BYTES) -> None:
@@ -48,15 +48,15 @@ class BlobWriter:
                 file.path.write_bytes(data)
                 self.install_file(bucket, digest, file.path)
         if small_blobs:
-            records, extents = encode_records(small_blobs)
-            self.write_records(bucket, memoryview(records), extents, is_aligned=False)
+            entries, extents = encode_entries(small_blobs)
+            self.write_entries(bucket, memoryview(entries), extents, is_aligned=False)
 
-    def write_records(self, bucket: str, records: memoryview, extents: list[Extent], is_aligned: bool) -> None:
-        """Append the result of encode_records to a pack. The caller has checked the digests."""
+    def write_entries(self, bucket: str, entries: memoryview, extents: list[Extent], is_aligned: bool) -> None:
+        """Append the result of encode_entries to a pack. The caller has checked the digests."""
         pack, size = self._take_pack(bucket)
-        start = append_records(self._layout.get_path(bucket, pack), size, records, is_aligned)
+        start = append_entries(self._layout.get_path(bucket, pack), size, entries, is_aligned)
         self._index.add_blobs(bucket, pack, [(digest, start + offset, size) for digest, offset, size in extents])
-        if (size := start + len(records)) < MAX_PACK_BYTES:
+        if (size := start + len(entries)) < MAX_PACK_BYTES:
             self._idle_packs[bucket].append((pack, size))
 
     def install_file(self, bucket: str, digest: bytes, path: Path) -> None:

@@ -26,7 +26,7 @@ class FetchBlobs(Struct, tag=True):
 
 
 class FetchResult(Struct):
-    """Followed by byte_count bytes of padded pack records, whose digests the fetcher has checked."""
+    """Followed by byte_count bytes of padded pack entries, whose digests the fetcher has checked."""
 
     bucket: str = ""
     byte_count: int = 0

@@ -161,7 +161,7 @@ class _Fetcher:
                 # Without a waiting caller, nothing keeps the bucket from being deleted.
                 if any((result.bucket, digest) in self._outcomes for digest in digests):
                     with suppress(*DISK_ERRORS):
-                        await self._storage.write_records(result.bucket, buffer[: result.byte_count], result.extents)
+                        await self._storage.write_entries(result.bucket, buffer[: result.byte_count], result.extents)
                         self.end_fetches(result.bucket, digests, is_stored=True)
             finally:
                 self.end_fetches(result.bucket, digests, is_stored=False)
@@ -178,7 +178,7 @@ class _Fetcher:
 
 
 def _receive_result(connection: socket.socket, buffer: memoryview) -> FetchResult:
-    """Block until the next result has arrived, and leave its records at the start of buffer."""
+    """Block until the next result has arrived, and leave its entries at the start of buffer."""
     frame_size = int.from_bytes(_receive_bytes(connection, buffer, HEADER_BYTES))
     result = msgpack.decode(_receive_bytes(connection, memoryview(bytearray(frame_size)), frame_size), type=FetchResult)
     _receive_bytes(connection, buffer, result.byte_count)

@@ -18,7 +18,7 @@ from forerun.blobs.protocol import SLOW_READ_S, BlobEntry, ReadBlobs
 from forerun.errors import ForerunError
 from forerun.net.framing import FrameParser, encode_frame
 from forerun.net.tls import Role
-from forerun.store.disk.packs import RECORD_HEADER_BYTES, encode_records
+from forerun.store.disk.packs import ENTRY_HEADER_BYTES, encode_entries
 from forerun.store.fetchers.messages import (
     FULL_RESULT_BYTES,
     HEARTBEAT_INTERVAL_S,
@@ -60,7 +60,7 @@ class _ResultSender:
     def add_entry(self, bucket: str, digest: bytes, entry: BlobEntry) -> None:
         if isinstance(entry, bytes) and sha256(entry).digest() == digest:
             self._batches[bucket].blobs[digest] = entry
-            self._byte_count += RECORD_HEADER_BYTES + len(entry)
+            self._byte_count += ENTRY_HEADER_BYTES + len(entry)
         else:
             self._batches[bucket].skipped_digests.append(digest)
         self._has_entries.set()
@@ -82,7 +82,7 @@ class _ResultSender:
             self._is_full.clear()
             self._was_emptied.set()
             for bucket, batch in (batches or {"": _Batch()}).items():
-                data, extents = encode_records(batch.blobs, is_padded=True)
+                data, extents = encode_entries(batch.blobs, is_padded=True)
                 result = FetchResult(bucket, len(data), extents, batch.skipped_digests, list(batch.failed_addresses))
                 await asyncio.to_thread(self._send_result, result, data)
 

@@ -11,7 +11,7 @@ from forerun.sink.blob_protocol import get_parent_bucket, get_result_bucket
 from forerun.sink.protocol import JobImage, LogEntry
 from forerun.sink.records import JobRecord
 from forerun.store.disk.layout import ROOT_BUCKET, Layout
-from forerun.store.disk.packs import parse_records
+from forerun.store.disk.packs import parse_entries
 from forerun.store.metadata import JobReader
 from forerun.store.ordering.files import RecordFile
 from forerun.store.ordering.table import RecordReader
@@ -32,7 +32,7 @@ class _BlobFiles:
         self._extents.clear()
         for path in (path for directory in self._list_directories() for path in directory.glob("*.pack")):
             with suppress(OSError):
-                for digest, offset, size in parse_records(path.read_bytes()):
+                for digest, offset, size in parse_entries(path.read_bytes()):
                     self._extents[digest] = path, offset, size
 
     async def read_blobs(self, digests: list[bytes]) -> list[bytes]:

@@ -17,7 +17,7 @@ _NUMBER_OFFSET, _ARCHITECTURE_OFFSET = 0, 4  # In struct seccomp_data.
 _SYSTEM_CALLS = {
     "sysinfo": (99, 179, _NOTIFY),
     "sched_getaffinity": (204, 123, _NOTIFY),
-    "sched_setaffinity": (203, 122, _ERRNO),  # Succeeds. Every command would pin its threads to the same cores.
+    "sched_setaffinity": (203, 122, _ERRNO),  # Succeeds. Every command would bind its threads to the same cores.
     # The commands of a launcher share a user namespace, and so would share its keyrings.
     "add_key": (248, 217, _ERRNO | errno.ENOSYS),
     "request_key": (249, 218, _ERRNO | errno.ENOSYS),

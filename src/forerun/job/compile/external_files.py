@@ -1,4 +1,4 @@
-"""Pins the external files of command tasks by digest, and writes them into the tasks' specs."""
+"""Hashes the external files of command tasks, and writes their digests into the tasks' specs."""
 
 import os
 from collections.abc import Callable, Iterator
@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec import structs
 
 from forerun.job.arrays import RaggedArray
-from forerun.job.compile.manifest_builder import PinnedDirectory, merge_orders
+from forerun.job.compile.manifest_builder import HashedDirectory, merge_orders
 from forerun.job.compile.parser import FileItems
 from forerun.job.compile.sources import FileContent, SourceEntry, UnreadableFileError, hash_files, list_source
 from forerun.job.compile.splicing import SpecSplicer
@@ -26,7 +26,7 @@ FileListener = Callable[[bytes, Path, int], Future[None]]
 MAX_INLINE_ENTRY_COUNT = 16  # A larger directory has a manifest.
 
 
-class FilePinner:
+class FileResolver:
     """Lists and hashes each distinct source of one job once."""
 
     def __init__(self, table: TaskTable) -> None:
@@ -36,12 +36,12 @@ class FilePinner:
         self._declarations = [(items, rows) for (items, _), rows in table.file_declarations.items()]
         self._listings: dict[str, list[SourceEntry]] = {}
         self._contents: dict[str, FileContent] = {}
-        self._directories: dict[FileSource, PinnedDirectory] = {}
+        self._directories: dict[FileSource, HashedDirectory] = {}
         self._directory_mtimes: dict[str, dict[str, int]] = {}
         self._merge_orders = lru_cache(maxsize=64)(merge_orders)
-        self._unpinned_specs = table.specs
+        self._unresolved_specs = table.specs
 
-    def pin_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
+    def resolve_files(self, base_directory: Path, executor: Executor, listener: FileListener | None) -> RaggedArray:
         """Write the external files into table.specs.
 
         Return the specs that identify the job: without modification times and paths as submitted.
@@ -54,13 +54,13 @@ class FilePinner:
         complete, identifying = [], []
         for index, (items, rows) in enumerate(self._declarations):
             spec = splicer.decode_spec(index)
-            pinned_spec = self._pin_spec(spec, items, rows[0])
-            complete.append(splicer.encode_fields(index, pinned_spec))
+            resolved_spec = self._resolve_spec(spec, items, rows[0])
+            complete.append(splicer.encode_fields(index, resolved_spec))
             # No file has a name with an empty segment.
             placeholders = [
                 ExternalFile(f"{name}//", each.content_digest, 0) for name, each in self._list_large_directories(items)
             ]
-            spec.files = pinned_spec.files + placeholders
+            spec.files = resolved_spec.files + placeholders
             identifying.append(splicer.encode_fields(index, spec))
         self._table.specs = splicer.join_specs(complete)
         return splicer.join_specs(identifying)
@@ -72,7 +72,7 @@ class FilePinner:
 
         def encode_fields(index: int) -> tuple[bytes, bytes]:
             spec, (items, rows) = splicer.decode_spec(index), self._declarations[index]
-            spec.files = self._pin_spec(spec, items, rows[0]).files
+            spec.files = self._resolve_spec(spec, items, rows[0]).files
             for name, directory in self._list_large_directories(items):
                 spec.files += prefix_directory(name, directory)
             spec.files.sort(key=lambda file: file.name)
@@ -81,7 +81,7 @@ class FilePinner:
         return splicer.iterate_parts(encode_fields)
 
     def _create_splicer(self) -> SpecSplicer:
-        return SpecSplicer(self._unpinned_specs, [rows for _, rows in self._declarations])
+        return SpecSplicer(self._unresolved_specs, [rows for _, rows in self._declarations])
 
     def _list_sources(self, base_directory: Path) -> dict[FileSource, int]:
         """Return the first row that names each source."""
@@ -135,17 +135,17 @@ class FilePinner:
             self.paths.setdefault(self._contents[path].digest, Path(path))
         for source in first_rows:
             if (entries := self._listings[source.path])[0].suffix:
-                self._directories[source] = PinnedDirectory(
+                self._directories[source] = HashedDirectory(
                     entries, self._directory_mtimes[source.path], self._contents, source.in_place
                 )
                 if len(entries) > MAX_INLINE_ENTRY_COUNT:
                     self.manifests[self._directories[source].manifest_digest] = self._directories[source].manifest
 
-    def _list_large_directories(self, items: FileItems) -> tuple[tuple[str, PinnedDirectory], ...]:
+    def _list_large_directories(self, items: FileItems) -> tuple[tuple[str, HashedDirectory], ...]:
         large = [item for item in items if len(self._listings[item[1].path]) > MAX_INLINE_ENTRY_COUNT]
         return tuple([(name, self._directories[source]) for name, source in sorted(large)])
 
-    def _pin_spec(self, spec: CommandSpec, items: FileItems, row: int) -> CommandSpec:
+    def _resolve_spec(self, spec: CommandSpec, items: FileItems, row: int) -> CommandSpec:
         files, declared_files, mtimes_ns = [], [], {}
         for name, source in sorted(items):
             if (directory := self._directories.get(source)) is None:
