@@ -15,7 +15,7 @@ from forerun.sink import uploads
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
 from forerun.sink.pool import StorePool
 from forerun.sink.upload_chains import UploadChains
-from forerun.sink.upload_stream import BLOCK_BYTES, FILE_HEADER, TOKEN_BYTES, UploadStream
+from forerun.sink.upload_stream import FILE_HEADER, STREAM_BLOCK_BYTES, TOKEN_BYTES, UploadStream
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import run_stores
 from tests.harness.support import find_paths
@@ -43,7 +43,14 @@ async def wait_for_cleanup(cluster):
 
 @run_async
 async def test_chain_stores_checked_files_on_each_of_its_stores(tmp_path):
-    sizes = [BLOCK_BYTES - 1, BLOCK_BYTES, BLOCK_BYTES + 1, BLOCK_BYTES + 4096, 5 * BLOCK_BYTES, 9 * BLOCK_BYTES + 5000]
+    sizes = [
+        STREAM_BLOCK_BYTES - 1,
+        STREAM_BLOCK_BYTES,
+        STREAM_BLOCK_BYTES + 1,
+        STREAM_BLOCK_BYTES + 4096,
+        5 * STREAM_BLOCK_BYTES,
+        9 * STREAM_BLOCK_BYTES + 5000,
+    ]
     files = dict(write_file(tmp_path, size) for size in sizes)
     async with run_stores(tmp_path) as cluster:
         config = cluster.get_config(Role.CLIENT)
@@ -51,7 +58,7 @@ async def test_chain_stores_checked_files_on_each_of_its_stores(tmp_path):
             links = list(pool.links.values())
             await asyncio.gather(*(chains.upload_file(links, BUCKET, *file) for file in files.items()))
             with pytest.raises(ClusterUnavailableError, match="lacks blob 0000"):
-                await chains.upload_file(links, BUCKET, bytes(32), write_file(tmp_path, BLOCK_BYTES)[1])
+                await chains.upload_file(links, BUCKET, bytes(32), write_file(tmp_path, STREAM_BLOCK_BYTES)[1])
             await wait_for_cleanup(cluster)
         assert all(cluster.list_blobs(name) == set(files) for name in cluster.stores)
         assert await cluster.client.blobs.read_blobs(files) == {key: path.read_bytes() for key, path in files.items()}
@@ -81,11 +88,11 @@ async def test_stream_needs_a_token_and_the_certificate_of_a_client(tmp_path):
 @run_async
 async def test_upload_continues_after_a_fault_in_the_middle_of_a_file(tmp_path, monkeypatch, fault):
     monkeypatch.setattr(uploads, "MIN_STREAMED_BYTES", 0)
-    send_bytes, size, victims = UploadStream.send_bytes, 16 * BLOCK_BYTES, []
+    send_bytes, size, victims = UploadStream.send_bytes, 16 * STREAM_BLOCK_BYTES, []
     async with run_stores(tmp_path) as cluster:
 
         def send_with_fault(stream, data):
-            if len(data) == BLOCK_BYTES and not victims:
+            if len(data) == STREAM_BLOCK_BYTES and not victims:
                 victims.append(name := next(name for name in cluster.stores if list_receivers(cluster, name)))
                 if fault == "killed receiver":
                     list_receivers(cluster, name)[0].kill()

@@ -239,7 +239,7 @@ class LineageChecker:
         if removed:
             self._check_rollback(removed, failed)
         self._check_releases(verified)
-        self._check_records([self._check_launch(*each) for each in launched] + self._check_outputs(produced))
+        self._check_tags([self._check_launch(*each) for each in launched] + self._check_outputs(produced))
 
     def _observe_reused(self, changes):
         """A reused attempt can be verified within the event that opens it."""
@@ -439,12 +439,12 @@ class LineageChecker:
             require(attempt.primary_digests, "stale result", "{} has an output but no current result", attempt)
         return [attempt for attempt in produced if self._is_own(attempt.task)]
 
-    def _check_records(self, attempts):
+    def _check_tags(self, attempts):
         if not attempts:
             return
         request = ExplainTasks(self._claim.job.key, [attempt.task.index for attempt in attempts])
         for attempt, explanation in zip(attempts, explain_tasks(self._scheduler.core, request), strict=True):
-            record = {make_attempt_id(task, number) for task, number, _ in explanation.record}
+            record = {make_attempt_id(task, number) for task, number, _ in explanation.tag}
             record.update(self._live[task].id for task in explanation.remote_inputs)
             expected = {key for key, each in attempt.local_ancestors.items() if each.task.index not in self._released}
             for (

@@ -8,13 +8,13 @@ from forerun.sink.pool import retry_operation
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-OUTAGE_TIMEOUT_S = 300.0
+MAX_OUTAGE_S = 300.0
 RETRY_INTERVAL_S = 0.5
 
 
 async def retry_during_outage(function: Callable[[*Arguments], Awaitable[T]], *arguments: *Arguments) -> T:
-    """Call function until it stops raising ClusterUnavailableError, or an outage has lasted OUTAGE_TIMEOUT_S."""
-    return await retry_operation(lambda: function(*arguments), OUTAGE_TIMEOUT_S, RETRY_INTERVAL_S)
+    """Call function until it stops raising ClusterUnavailableError, or an outage has lasted MAX_OUTAGE_S."""
+    return await retry_operation(lambda: function(*arguments), MAX_OUTAGE_S, RETRY_INTERVAL_S)
 
 
 def add_outage_retries(

@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 
 READY_TIMEOUT_S = 300.0  # The first start may have to install etcd.
 # A node that was just sent SIGKILL needs a moment to exit and to release its port.
-_EXIT_TIMEOUT_S = 2.0
+_NODE_EXIT_TIMEOUT_S = 2.0
 _STDERR_TAIL_BYTES = 2000
 
 
@@ -98,7 +98,7 @@ class LocalCluster:
         with lock_directory(self.directory):
             state = read_state(self.directory)
             node = state.get_node(name)
-            if not _wait_until(lambda: not is_node_running(node), _EXIT_TIMEOUT_S):
+            if not _wait_until(lambda: not is_node_running(node), _NODE_EXIT_TIMEOUT_S):
                 return False
             self._launch_nodes(state, [node])
         return True
@@ -172,7 +172,7 @@ class LocalCluster:
         self._reap_children()
         raise_descriptor_limit()
         for node in nodes:
-            if not _wait_until(partial(is_port_free, parse_address(node.address)[1]), _EXIT_TIMEOUT_S):
+            if not _wait_until(partial(is_port_free, parse_address(node.address)[1]), _NODE_EXIT_TIMEOUT_S):
                 raise ClusterUnavailableError(f"cannot start {node.name}: another process listens on {node.address}")
         pipes = []
         try:

@@ -13,7 +13,7 @@ from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
 from forerun.sink.records import StoreStatus
 
-_POLL_INTERVAL_S = 0.03
+_READINESS_POLL_INTERVAL_S = 0.03
 _CALL_TIMEOUT_S = 2.0
 
 # Called after each unsuccessful poll with the reason. It ends the wait by raising.
@@ -27,7 +27,7 @@ async def wait_for_stores(config: ClusterConfig, on_wait: WaitObserver) -> list[
             if not (pending := [status for status in statuses if not status.is_serving]):
                 return statuses
             on_wait("; ".join(f"{status.name}: {status.state}, {status.detail}" for status in pending))
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.sleep(_READINESS_POLL_INTERVAL_S)
 
 
 async def wait_for_rejoin(config: ClusterConfig, name: str, timeout_s: float) -> StoreStatus:
@@ -39,7 +39,7 @@ async def wait_for_rejoin(config: ClusterConfig, name: str, timeout_s: float) ->
             ready_names = [status.name for status in statuses.values() if status.is_serving]
             if name in ready_names or not ready_names or time.monotonic() > deadline:
                 return statuses[name]
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.sleep(_READINESS_POLL_INTERVAL_S)
 
 
 async def wait_for_schedulers(config: ClusterConfig, worker_count: int, on_wait: WaitObserver) -> None:
@@ -55,4 +55,4 @@ async def wait_for_schedulers(config: ClusterConfig, worker_count: int, on_wait:
                 except ClusterUnavailableError as error:
                     reason = str(error)
                 on_wait(reason)
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await asyncio.sleep(_READINESS_POLL_INTERVAL_S)

@@ -35,7 +35,7 @@ _WHITEOUT_PREFIX = ".wh."
 _OPAQUE_WHITEOUT = ".wh..wh..opq"
 _TAG_ANNOTATIONS = ("io.containerd.image.name", "org.opencontainers.image.ref.name")
 _NAMED_DIGEST = re.compile(r"(?:^|[/:])([0-9a-f]{64}|[0-9a-f]{128})(?:\.json)?\Z")
-_BUFFER_BYTES = 1 << 16
+_ARCHIVE_BUFFER_BYTES = 1 << 16
 _DECOMPRESSORS: dict[bytes, Callable[[IO[bytes]], Any]] = {
     b"\x1f\x8b": gzip.open,
     b"\x28\xb5\x2f\xfd": zstd.open,
@@ -151,7 +151,7 @@ class ImageArchive:
         """Yield the entries of a layer. They count only if no ValueError follows the last."""
         try:
             reader = _HashingReader(_decompress_file(self._open_member(name)))
-            with tarfile.open(fileobj=reader, mode="r|", bufsize=_BUFFER_BYTES) as layer:
+            with tarfile.open(fileobj=reader, mode="r|", bufsize=_ARCHIVE_BUFFER_BYTES) as layer:
                 for member in layer:
                     directory, _, base_name = (path := normalize_member_path(member.name)).rpartition("/")
                     is_whiteout, is_opaque = base_name.startswith(_WHITEOUT_PREFIX), base_name == _OPAQUE_WHITEOUT
@@ -160,7 +160,7 @@ class ImageArchive:
                         path = normalize_member_path(f"{directory}/{hidden_name}")
                     content = layer.extractfile(member) if member.isreg() else None
                     yield LayerEntry(path, member, content, is_whiteout, is_opaque)
-            while reader.read(_BUFFER_BYTES):
+            while reader.read(_ARCHIVE_BUFFER_BYTES):
                 pass
         except _FORMAT_ERRORS as error:
             raise ValueError(f"the layer {name!r} with digest {digest} is damaged: {error}") from None

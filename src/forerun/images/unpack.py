@@ -11,8 +11,8 @@ from msgspec import json
 from forerun.blocking import raise_if_cancelled
 
 DESCRIPTION_NAME = "image.json"
-_CANCELLATION_POLL_INTERVAL_S = 0.05
-_MAX_MESSAGE_BYTES = 1000
+_UNPACK_POLL_INTERVAL_S = 0.05
+_MAX_ERROR_MESSAGE_BYTES = 1000
 
 
 class Image(NamedTuple):
@@ -35,11 +35,11 @@ def unpack_image(archive_path: Path, directory: Path, configuration: dict[str, s
             while process.returncode is None:
                 raise_if_cancelled()
                 with suppress(subprocess.TimeoutExpired):
-                    _, stderr = process.communicate(timeout=_CANCELLATION_POLL_INTERVAL_S)
+                    _, stderr = process.communicate(timeout=_UNPACK_POLL_INTERVAL_S)
         finally:
             process.kill()
     if process.returncode:
-        reason = stderr[-_MAX_MESSAGE_BYTES:].decode(errors="replace").strip()
+        reason = stderr[-_MAX_ERROR_MESSAGE_BYTES:].decode(errors="replace").strip()
         raise ValueError(reason or f"its extraction exited with status {process.returncode}")
 
 

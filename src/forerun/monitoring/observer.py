@@ -9,7 +9,7 @@ from forerun.sink.protocol import STATUS_INTERVAL_S
 from forerun.sink.records import StoreStatus
 
 PAUSE_THRESHOLD_S = 3.0  # A longer time between two observations counts like a restart.
-SCHEDULER_TIMEOUT_S = 3 * STATUS_INTERVAL_S
+SCHEDULER_SILENCE_TIMEOUT_S = 3 * STATUS_INTERVAL_S
 RECONNECTION_TIMEOUT_S = 5.0  # For workers to connect to a scheduler that has started.
 LOST_WORKER_EXPIRY_S = 3600.0
 
@@ -40,7 +40,9 @@ class NodeObserver:
             self._seen_times = {name: time for name, time in self._seen_times.items() if time > expiry_time}
 
     def list_schedulers(self, now: float) -> list[SchedulerStatus]:
-        return [status for arrived_at, status in self._statuses.values() if now - arrived_at <= SCHEDULER_TIMEOUT_S]
+        return [
+            status for arrived_at, status in self._statuses.values() if now - arrived_at <= SCHEDULER_SILENCE_TIMEOUT_S
+        ]
 
     def list_forgotten_workers(self, now: float) -> list[Incident]:
         """Return the lost workers that no scheduler knows, because all have restarted since."""
@@ -56,10 +58,12 @@ class NodeObserver:
             self.observing_since, self._store_faults = now, set()
         self._observed_at = now
         schedulers = self.list_schedulers(now)
-        health = assess_health(stores, self._scheduler_names, schedulers, now, SCHEDULER_TIMEOUT_S)
+        health = assess_health(stores, self._scheduler_names, schedulers, now, SCHEDULER_SILENCE_TIMEOUT_S)
         confirmed = self._store_faults
         self._store_faults = {fault.node for fault in health.faults if fault.kind in ("outage", "store")}
         is_incomplete = len(schedulers) < len(self._scheduler_names)
-        if self._store_faults - confirmed or (is_incomplete and now - self.observing_since < SCHEDULER_TIMEOUT_S):
+        if self._store_faults - confirmed or (
+            is_incomplete and now - self.observing_since < SCHEDULER_SILENCE_TIMEOUT_S
+        ):
             return None
         return health._replace(faults=health.faults + self.list_forgotten_workers(now))

@@ -34,7 +34,7 @@ MIN_BASELINE_MISMATCHES = 4  # Fewer mismatches of the other workers do not show
 # Each step's baseline gains this many trials at its partition's rate, so mismatches in many steps are evidence
 # before other workers have run them. It is too little to quarantine a worker for the mismatches of a single step.
 PRIOR_TRIAL_COUNT = 1
-HISTORY_LENGTH = 48
+MISMATCH_HISTORY_LENGTH = 48
 MIN_USABLE_WORKERS = 2  # An attempt needs a primary and an auditor.
 MAX_QUARANTINED_SHARE = 0.25
 FIRST_QUARANTINE_S = 300.0  # Doubles with each repeated quarantine.
@@ -67,9 +67,9 @@ class _WorkerEvidence:
     verdict_count: int = 0
     blame_count: int = 0
     probation_verdict_count: int = 0
-    history: deque[_HistoryEntry] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
+    history: deque[_HistoryEntry] = field(default_factory=lambda: deque(maxlen=MISMATCH_HISTORY_LENGTH))
     # For each recent mismatch whose blame is assigned, whether that was this worker.
-    blames: deque[bool] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
+    blames: deque[bool] = field(default_factory=lambda: deque(maxlen=MISMATCH_HISTORY_LENGTH))
 
 
 class _Quarantine(NamedTuple):

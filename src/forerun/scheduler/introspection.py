@@ -145,5 +145,5 @@ def explain_tasks(scheduler: Scheduler, request: ExplainTasks) -> list[TaskExpla
                     if explanation.state == "running" and not _has_execution(scheduler.tables, attempt):
                         explanation = replace(explanation, state="ready")
                 explanations.append(explanation)
-                attempt_budget -= len(explanation.record) + len(explanation.remote_inputs)
+                attempt_budget -= len(explanation.tag) + len(explanation.remote_inputs)
     return explanations

@@ -51,7 +51,7 @@ P = ParamSpec("P")
 logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
-RETRY_INTERVAL_S = 0.2
+SINK_RETRY_INTERVAL_S = 0.2
 WATCH_PAUSE_PER_JOB_S = 50e-6  # Each reading of the assignments costs a store about a fifth of this for every job.
 
 _LOADER = ThreadPoolExecutor(1, "loader")  # One thread, so that the temporary arrays of loads do not add up.
@@ -166,7 +166,7 @@ class SchedulerServer:
                 assignments = await self._sink.watch_assignments(known.revision, known.generation)
             except ForerunError as error:
                 logger.warning("cannot read the assignments: %s", error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(SINK_RETRY_INTERVAL_S)
                 continue
             if not known.revision:
                 self._tasks.create_task(self._sink.blobs.open_connection())
@@ -271,7 +271,7 @@ class SchedulerServer:
                 self._core.partitions.record_load_error(claim, str(error))
                 if isinstance(error, InvalidInputError):
                     return  # Reading the same bytes again cannot help.
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(SINK_RETRY_INTERVAL_S)
         self._deliver_event(self._core.add_partition, partition)
 
     async def _build_partition(self, claim: Claim) -> Partition:
@@ -303,7 +303,7 @@ class SchedulerServer:
                 return self._deliver_event(self._core.confirm_pins, request, await self._sink.pin_tools(request))
             except ForerunError as error:
                 logger.warning("cannot pin the tools of job %s: %s", request.job.id, error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(SINK_RETRY_INTERVAL_S)
 
     async def _publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
         unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs)
@@ -340,6 +340,6 @@ async def run_scheduler(config: ClusterConfig, node: NodeConfig) -> None:
                 logger.critical("internal error; restarting", exc_info=errors)
             else:
                 logger.info("the stores have started another generation; restarting")
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            await asyncio.sleep(SINK_RETRY_INTERVAL_S)
         finally:
             await sink.close()

@@ -28,7 +28,7 @@ from forerun.sink.blob_protocol import (
     get_result_bucket,
     get_submission_bucket,
 )
-from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
+from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
 from forerun.sink.uploads import EarlyUploader
@@ -38,16 +38,16 @@ Publication = Mapping[bytes, tuple[int, Sequence[str]]]  # Digest -> size, and a
 # Up to this size, blobs travel inside the request to one store, which forwards them.
 MAX_INLINE_BLOB_BYTES = 2 << 20
 MAX_LISTED_UPLOADS = 16_384
-_MAX_PUBLICATION_BYTES = 256 << 20
+_MAX_PULL_REQUEST_BYTES = 256 << 20
 _STREAM_COUNT = 4  # A stream idles while its receiver hashes and flushes a blob.
-_STALL_TIMEOUT_S = 5.0
+_BLOB_STALL_TIMEOUT_S = 5.0
 
 
 class SinkBlobs:
     def __init__(self, credentials: Credentials, pool: StorePool, outage_timeout_s: float) -> None:
         self._pool = pool
         self._outage_timeout_s = outage_timeout_s
-        self._blob_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
+        self._blob_client = BlobClient(credentials, Role.STORE, _BLOB_STALL_TIMEOUT_S)
         self._chains = UploadChains(credentials)
 
     def close(self) -> None:
@@ -125,7 +125,7 @@ class SinkBlobs:
                 except BlobUnavailableError as error:
                     unavailable += error.digests
                     sources = {digest: sources[digest] for digest in sources.keys() - error.digests}
-                    await asyncio.sleep(0 if error.digests else RETRY_INTERVAL_S)
+                    await asyncio.sleep(0 if error.digests else STORE_RETRY_INTERVAL_S)
         return unavailable
 
     async def sync_checkpoints(self, store: str, request: SyncCheckpoints) -> HeldCheckpoints:
@@ -222,7 +222,7 @@ class SinkBlobs:
             try:
                 await link.call(PrepareUpload(bucket, []), list[bytes])
                 while link not in preferred_links and not all(each.is_suspected for each in preferred_links):
-                    await asyncio.sleep(RETRY_INTERVAL_S)
+                    await asyncio.sleep(STORE_RETRY_INTERVAL_S)
             finally:
                 if link in preferred_links:
                     preferred_links.remove(link)
@@ -255,7 +255,7 @@ def _split_publication(blobs: Publication) -> Iterator[dict[bytes, list[str]]]:
     batch: dict[bytes, list[str]] = {}
     byte_count = 0
     for digest, (size, addresses) in blobs.items():
-        if len(batch) == MAX_BATCH_BLOBS or byte_count >= _MAX_PUBLICATION_BYTES:
+        if len(batch) == MAX_BATCH_BLOBS or byte_count >= _MAX_PULL_REQUEST_BYTES:
             yield batch
             batch, byte_count = {}, 0
         batch[digest] = list(addresses)

@@ -24,7 +24,7 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 OUTAGE_TIMEOUT_S = 10.0
-RETRY_INTERVAL_S = 0.1
+STORE_RETRY_INTERVAL_S = 0.1
 _PROBE_INTERVAL_S = 0.2
 _MIN_SUSPICION_TIMEOUT_S = 0.3
 _MAX_SUSPICION_TIMEOUT_S = 2.0
@@ -69,7 +69,7 @@ class StoreLink:
     async def wait_for_suspicion_change(self) -> None:
         was_suspected = self.is_suspected
         while self.is_suspected == was_suspected:
-            await self.monitor_operation(asyncio.sleep(RETRY_INTERVAL_S))
+            await self.monitor_operation(asyncio.sleep(STORE_RETRY_INTERVAL_S))
 
     def close(self) -> None:
         if self._monitor is not None:
@@ -155,7 +155,7 @@ class StorePool:
                     link = min(unused, key=retry_times.__getitem__, default=None)
                     if link is not None and retry_times[link] <= now <= deadline:
                         attempts[asyncio.create_task(run_operation(link))] = link
-                for task in await _wait_for_first(attempts, RETRY_INTERVAL_S):
+                for task in await _wait_for_first(attempts, STORE_RETRY_INTERVAL_S):
                     link = attempts.pop(task)
                     error = task.exception()
                     if not is_transient(error):
@@ -163,7 +163,7 @@ class StorePool:
                     failures[link.name] = str(error)
                     self._preference.remove(link)
                     self._preference.append(link)
-                    retry_times[link] = time.monotonic() + RETRY_INTERVAL_S / 2
+                    retry_times[link] = time.monotonic() + STORE_RETRY_INTERVAL_S / 2
         finally:
             discard_tasks(attempts)
 
@@ -254,7 +254,7 @@ async def retry_write(timeout_s: float, operation: Callable[[], Awaitable[T]]) -
             return timeout_s == math.inf
         return is_transient(error) or isinstance(error, MissingUploadError)
 
-    return await retry_operation(operation, timeout_s, RETRY_INTERVAL_S, is_retryable)
+    return await retry_operation(operation, timeout_s, STORE_RETRY_INTERVAL_S, is_retryable)
 
 
 async def _wait_for_first(tasks: Collection[asyncio.Task[T]], timeout_s: float | None) -> set[asyncio.Task[T]]:

@@ -13,10 +13,16 @@ from forerun.concurrency import run_until_all
 from forerun.net.tls import Credentials
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
 from forerun.sink.pool import StoreLink
-from forerun.sink.upload_stream import BLOCK_BYTES, FILE_HEADER, STALL_TIMEOUT_S, TOKEN_BYTES, UploadStream
+from forerun.sink.upload_stream import (
+    FILE_HEADER,
+    STREAM_BLOCK_BYTES,
+    STREAM_STALL_TIMEOUT_S,
+    TOKEN_BYTES,
+    UploadStream,
+)
 
 _MAX_CHAINS = 4
-_IDLE_TIMEOUT_S = STALL_TIMEOUT_S / 10
+_IDLE_TIMEOUT_S = STREAM_STALL_TIMEOUT_S / 10
 
 
 @dataclass(eq=False)
@@ -68,7 +74,7 @@ async def _transfer_file(chain: _Chain, bucket: str, digest: bytes, path: Path) 
     request = InstallReceivedBlob(chain.token, bucket, digest)
 
     async def start_timeout_once_sent() -> None:
-        timeout_s = STALL_TIMEOUT_S + await asyncio.shield(sending) / MIN_DISK_BYTES_PER_S
+        timeout_s = STREAM_STALL_TIMEOUT_S + await asyncio.shield(sending) / MIN_DISK_BYTES_PER_S
         timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
 
     try:
@@ -82,7 +88,7 @@ async def _transfer_file(chain: _Chain, bucket: str, digest: bytes, path: Path) 
 
 def _send_file(stream: UploadStream, digest: bytes, path: Path) -> int:
     """Return the file's size."""
-    buffer = memoryview(bytearray(BLOCK_BYTES))
+    buffer = memoryview(bytearray(STREAM_BLOCK_BYTES))
     with open(path, "rb", buffering=0) as file:
         size = remaining_bytes = os.fstat(file.fileno()).st_size
         stream.send_bytes(FILE_HEADER.pack(digest, remaining_bytes))

@@ -14,8 +14,8 @@ from forerun.net.tls import Credentials, Role, create_context, get_peer_role
 STREAM_MARKER = b"\0"  # No TLS record starts with it.
 TOKEN_BYTES = 16
 FILE_HEADER = struct.Struct(">32sQ")  # The digest and the size.
-BLOCK_BYTES = 2 << 20
-STALL_TIMEOUT_S = 30.0
+STREAM_BLOCK_BYTES = 2 << 20
+STREAM_STALL_TIMEOUT_S = 30.0
 _CONNECT_TIMEOUT_S = 2.5
 
 
@@ -24,7 +24,7 @@ class UploadStream:
 
     def __init__(self, address: str, credentials: Credentials, token: bytes) -> None:
         with socket.create_connection(parse_address(address), _CONNECT_TIMEOUT_S) as connection:
-            connection.settimeout(STALL_TIMEOUT_S)
+            connection.settimeout(STREAM_STALL_TIMEOUT_S)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             connection.sendall(STREAM_MARKER + token)
             self._socket = create_context(credentials, False).wrap_socket(connection, do_handshake_on_connect=False)

@@ -13,7 +13,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.concurrency import run_until_all
 from forerun.errors import ForerunError
 from forerun.sink.blob_protocol import CheckSpace, CopyBlobs, HoldUploads, PrepareUpload, get_submission_bucket
-from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool
+from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool
 from forerun.sink.protocol import PrepareSubmission
 from forerun.sink.records import JobRecord
 from forerun.sink.upload_chains import UploadChains
@@ -31,7 +31,7 @@ async def hold_uploads(pool: StorePool, bucket: str) -> None:
         while True:
             with suppress(ForerunError):
                 await link.client.call(HoldUploads(bucket), None, None)
-            await asyncio.sleep(RETRY_INTERVAL_S)
+            await asyncio.sleep(STORE_RETRY_INTERVAL_S)
 
     await run_until_all(*map(hold_on_store, pool.links.values()))
 

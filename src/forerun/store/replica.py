@@ -31,7 +31,7 @@ Sources = Mapping[bytes, Sequence[str]]  # Digest -> the addresses of the worker
 
 BURST_BLOB_COUNT = 128  # The fetchers start once this many blobs are being pulled at the same time.
 MIN_SHARED_FILE_BYTES = 16 << 10  # Copying a smaller blob costs less than its file and its links would.
-_STALL_TIMEOUT_S = 3.0
+_PULL_STALL_TIMEOUT_S = 3.0
 _WRITE_BUFFER_BYTES = 2 << 20  # For each batch.
 _CONCURRENT_BATCHES = 4  # For each request.
 _CONCURRENT_WORKER_PULLS = 64  # For the whole store.
@@ -82,10 +82,10 @@ class Replica:
         self._storage = storage
         self._pool = pool
         create_client = partial(BlobClient, credentials, reserve_space=storage.space.admit_write)
-        self._store_client = create_client(Role.STORE, _STALL_TIMEOUT_S)
-        self._worker_client = create_client(Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._store_client = create_client(Role.STORE, _PULL_STALL_TIMEOUT_S)
+        self._worker_client = create_client(Role.WORKER, _PULL_STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
         self._fetchers = FetcherPool(
-            FetcherConfig(credentials, _STALL_TIMEOUT_S), storage, self._worker_client.demote_source
+            FetcherConfig(credentials, _PULL_STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )
         self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
         self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By bucket and digest. Set when the pull ends.

@@ -14,7 +14,7 @@ from forerun.store.tables import format_job_key
 from forerun.tools.names import PIN_KEY_BYTES, compute_pin_key, is_mount
 from forerun.tools.sets import pack_pins, unpack_pins
 
-_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
+_PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
 _OWN_SET_NAME = ""
 _LOST = b"lost"  # The id of a set that a backup lacks. Also the version that it gives every tool, and no worker has.
 
@@ -61,7 +61,7 @@ class JobPins:
 def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
     if not (set_ids := _get_set_ids(records, job_key)):
         return {}
-    buckets = (_read_pins(records, job_key, index).items() for index in range(_BUCKET_COUNT))
+    buckets = (_read_pins(records, job_key, index).items() for index in range(_PIN_BUCKET_COUNT))
     pins = dict(islice(chain.from_iterable(buckets), MAX_PIN_SET_SIZE + 1))
     is_complete = len(pins) <= MAX_PIN_SET_SIZE and _LOST not in set_ids.values()
     return {_OWN_SET_NAME: PinSet(pack_pins(pins) if is_complete else None)}
@@ -77,7 +77,7 @@ def delete_pin_sets(transaction: Transaction, job_key: int) -> None:
     for set_id in _get_set_ids(transaction, job_key).values():
         reference_count = (transaction.get_record(_REFERENCE_COUNTS, set_id.hex()) or 1) - 1
         transaction.put_record(_REFERENCE_COUNTS, set_id.hex(), reference_count or None)
-        for index in () if reference_count else range(_BUCKET_COUNT):
+        for index in () if reference_count else range(_PIN_BUCKET_COUNT):
             if transaction.get_record(_BUCKETS, bucket_key := _format_bucket_key(set_id, index)) is not None:
                 transaction.delete_records(bucket_key, _BUCKETS)
     transaction.delete_records(format_job_key(job_key), _JOB_PIN_SETS)

@@ -19,7 +19,7 @@ EXCERPT_HEADING = "differing content (diagnostics only, not verified):"
 MAX_EXCERPT_BYTES = 4096
 MAX_LINE_PAIR_COUNT = 5
 CONTEXT_BYTES = 100  # Shown on each side of a line's first difference.
-BLOCK_BYTES = 1 << 16
+COMPARISON_BYTES = 1 << 16
 MAX_CONTAINER_DEPTH = 3
 
 _GZIP_MAGIC, _ZIP_MAGIC = b"\x1f\x8b", b"PK\x03\x04"
@@ -63,7 +63,7 @@ def _skip_equal_bytes(left: IO[bytes], right: IO[bytes]) -> tuple[int, int, int,
     """Return the first differing offset, its line's number and offset, and whether the bytes read so far are text."""
     offset, line_number, line_offset, is_text = 0, 1, 0, True
     for first, second in zip_longest(
-        *(iter(partial(each.read, BLOCK_BYTES), b"") for each in (left, right)), fillvalue=b""
+        *(iter(partial(each.read, COMPARISON_BYTES), b"") for each in (left, right)), fillvalue=b""
     ):
         raise_if_cancelled()
         equal_length = len(first) if first == second else _count_equal_bytes(first, second)
@@ -115,13 +115,13 @@ def _compare_archives(archives: list[zipfile.ZipFile], location: str, depth: int
 
 
 def _compare_lines(files: list[IO[bytes]], location: str) -> list[str]:
-    """Return the first differing lines, as far as they start within BLOCK_BYTES of the first difference."""
+    """Return the first differing lines, as far as they start within COMPARISON_BYTES of the first difference."""
     for file in files:
         file.seek(0)
     offset, first_number, line_offset, _ = _skip_equal_bytes(*files)
     for file in files:
         file.seek(max(line_offset, offset - CONTEXT_BYTES - 1))
-    sides = [io.BytesIO(file.read(BLOCK_BYTES)).readlines() for file in files]
+    sides = [io.BytesIO(file.read(COMPARISON_BYTES)).readlines() for file in files]
     line_pairs = list(zip_longest(*sides, fillvalue=b""))
     if any(file.read(1) for file in files):  # The last lines are incomplete.
         del line_pairs[max(min(map(len, sides)) - 1, 1) :]

@@ -20,7 +20,7 @@ from typing import Any, NotRequired, Self, TypedDict
 
 import msgspec
 
-CHUNK_BYTES = 1 << 16
+LEDGER_CHUNK_BYTES = 1 << 16
 NOT_COMMITTED = "not committed"
 LAB_COMMAND = re.compile(r"sleep ([0-9.]+) .* head -qc ([0-9]+).* -xoflen ([0-9]+) ")
 LAB_LISTING_PREFIX = b"output\0\0"  # The path and the executable bit of a lab command's only file.
@@ -71,7 +71,7 @@ def read_json_lines(path: Path, record_type: Any = dict, skip_header: bool = Fal
         first_line = next(filter(None, (line.removeprefix(BOM_UTF8).strip() for line in file)), None)
         if first_line and not (skip_header and "job" in msgspec.json.decode(first_line)):
             yield decoder.decode(first_line)
-        while chunk := file.read(CHUNK_BYTES):
+        while chunk := file.read(LEDGER_CHUNK_BYTES):
             yield from decoder.decode_lines(chunk + file.readline())
 
 

@@ -32,7 +32,7 @@ MEAN_TASK_MS = 900.0
 MIN_AUDIT_MS = 120_000.0
 MAX_AUDIT_MS = 600_000.0
 REFERENCE_COUNT = 8
-REFERENCE_BYTES = 4096
+SYNTHETIC_REFERENCE_BYTES = 4096
 REPORT_BYTES = 1024
 SHARED_TASK_SIZE = 5.0
 BATCH_SIZE = 200
@@ -121,7 +121,7 @@ def generate_panel(factory: TaskFactory, reference: Task, sample_indices: range)
 
 def create_reference(factory: TaskFactory, name: str, inputs: list[str], fail_after_ms: float = 0) -> Task:
     """Create a reference task; with fail_after_ms (real time), its first audit fails after that delay."""
-    task = factory.create_task(f"ref/{name}", inputs, SHARED_TASK_SIZE, REFERENCE_BYTES)
+    task = factory.create_task(f"ref/{name}", inputs, SHARED_TASK_SIZE, SYNTHETIC_REFERENCE_BYTES)
     if fail_after_ms:
         task.update(corrupt_attempts=1, audit_delay_ms=fail_after_ms * factory.time_scale)
     return task

@@ -2,4 +2,4 @@
 
 from forerun.worker.command.launcher import trees
 
-trees.MIN_SHARED_BYTES = 1
+trees.MIN_LAYER_BYTES = 1

@@ -186,7 +186,7 @@ def test_damage_at_any_offset_of_the_log_loses_only_adjacent_lines(tmp_path):
 
 
 def test_log_is_compacted_and_released_holds_stay_released(harness, worker, monkeypatch):
-    monkeypatch.setattr(hold_log, "_MIN_COMPACTION_BYTES", 1000)
+    monkeypatch.setattr(hold_log, "_MIN_REWRITE_BYTES", 1000)
     for task in range(50):
         worker.run(create_request(SyntheticSpec(str(task), output_bytes=5000), task=task))
     first, *others = list_replicas(worker)
@@ -262,7 +262,7 @@ def test_recheck_finds_damaged_inputs_and_external_files(harness, peer):
 
 
 def test_background_hash_finds_damage_in_an_unused_blob(harness, monkeypatch):
-    monkeypatch.setattr(cache, "SCRUB_INTERVAL_S", 0.05)
+    monkeypatch.setattr(cache, "CACHE_SCRUB_INTERVAL_S", 0.05)
     worker = harness.start_worker()
     path = get_path(worker, worker.run_command(PRODUCER))
     corrupt_silently(path)

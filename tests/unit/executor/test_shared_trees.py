@@ -9,11 +9,11 @@ from forerun.job.format.directories import DIRECTORY_FORMAT, DirectoryManifest
 from forerun.job.format.spec import ExternalDirectory, OutputRule
 from forerun.messages.worker import ErrorKind
 from forerun.worker.command import shared_trees, staging
-from forerun.worker.command.launcher.trees import MIN_SHARED_BYTES
+from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES
 from forerun.worker.command.trial import METHOD_VARIABLE
 from tests.unit.executor.harness import JOB_KEY, create_command, create_inline_input
 
-LARGE_DATA = bytes(MIN_SHARED_BYTES)
+LARGE_DATA = bytes(MIN_LAYER_BYTES)
 
 
 @pytest.fixture
@@ -44,7 +44,7 @@ def test_concurrent_executions_read_the_cached_file_itself(harness, worker, is_e
 
 
 def test_file_returns_to_the_cache_when_its_tree_expires(harness, worker, monkeypatch):
-    monkeypatch.setattr(shared_trees, "IDLE_TIMEOUT_S", 0)
+    monkeypatch.setattr(shared_trees, "UNUSED_TREE_TIMEOUT_S", 0)
     source = worker.run_command("seq 800000 > out", task_id="source")
     for _ in range(2):
         assert worker.read_stdout("stat -c %h inputs/*/out; wc -l < inputs/*/out", inputs=[source]) == "1\n800000\n"

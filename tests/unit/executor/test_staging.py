@@ -12,7 +12,7 @@ from forerun.job.format.spec import ExternalFile, OutputRule
 from forerun.messages.worker import ErrorKind
 from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
 
-LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_SHARED_BYTES.
+LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_LAYER_BYTES.
 
 pytestmark = pytest.mark.usefixtures("method")
 

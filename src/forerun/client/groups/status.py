@@ -15,7 +15,7 @@ from forerun.client.status.release import read_release_state
 from forerun.client.status.report import Failure
 
 MAX_LISTED_TASKS = 50
-POLL_INTERVAL_S = 0.25
+GROUP_POLL_INTERVAL_S = 0.25
 
 GroupState = Literal["waiting", "released", "failed", "cancelled"]
 
@@ -73,10 +73,12 @@ async def wait_for_group(monitor: ClusterMonitor, index: JobIndex, group: str, t
     status, duration_s = await get_group_status(monitor, index, group), 0.0
     while status.state == "waiting" and (remaining_s := deadline - time.monotonic()) > 0:
         # A large ancestry is polled less often.
-        await asyncio.sleep(min(remaining_s, POLL_INTERVAL_S + 4 * duration_s))
+        await asyncio.sleep(min(remaining_s, GROUP_POLL_INTERVAL_S + 4 * duration_s))
         started_at = time.thread_time()
         try:
-            async with asyncio.timeout(None if timeout_s is None else deadline - time.monotonic() + POLL_INTERVAL_S):
+            async with asyncio.timeout(
+                None if timeout_s is None else deadline - time.monotonic() + GROUP_POLL_INTERVAL_S
+            ):
                 status = await retry_during_outage(get_group_status, monitor, index, group)
         except TimeoutError:
             break

@@ -28,7 +28,7 @@ from forerun.worker.synthetic.outputs import wrap_as_file
 
 T = TypeVar("T")
 
-MAX_THREAD_COUNT = 2  # Each needs temporary copies of one plan.
+MAX_ENCODER_COUNT = 2  # Each needs temporary copies of one plan.
 
 
 def attach_plans(
@@ -44,7 +44,7 @@ def attach_plans(
         blob = REUSE_PLAN_FORMAT.encode(_build_plan(job, partition, sources, tools, selection))
         return sha256(blob).digest(), blob
 
-    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
+    with ThreadPoolExecutor(MAX_ENCODER_COUNT) as executor:
         plans = list(executor.map(encode_plan, range(compiled.manifest.partition_count)))
     file_digests = set(compiled.manifest.file_digests)
     # The submission refers to the logs and published files, so that deleting their job at once does not take them away.

@@ -20,7 +20,7 @@ from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 
 TASKS_PER_PROCESS = 250_000  # Reading this many commit records takes as long as starting a process.
-MAX_PROCESS_COUNT = 8
+MAX_PLANNER_COUNT = 8
 
 
 def plan_reuse(
@@ -44,7 +44,7 @@ async def _load_source(sink: SinkClient, record: JobRecord) -> SourceJob:
     async def load_columns() -> list[LogColumns]:
         logs = await sink.read_logs(record, dict.fromkeys(range(record.partition_count), 0))
         digests = [digest for log in logs.values() for digest in log]
-        part_count = min(record.task_count // TASKS_PER_PROCESS + 1, get_core_count(), MAX_PROCESS_COUNT)
+        part_count = min(record.task_count // TASKS_PER_PROCESS + 1, get_core_count(), MAX_PLANNER_COUNT)
         read_part = read_columns_in_process if part_count > 1 else read_columns
         parts = [read_part(sink, record.id, digests[index::part_count]) for index in range(part_count)]
         return await asyncio.gather(*parts)

@@ -18,7 +18,7 @@ from forerun.tools.names import CHANGE, HOST_PROGRAMS, LIBRARY, PROGRAM, STAMP
 from forerun.tools.sets import decode_tool_set
 
 MAX_QUERY_COUNT = 10  # Workers reconnect to a restarted scheduler within a few of these.
-QUERY_INTERVAL_S = 0.5
+REQUERY_DELAY_S = 0.5
 
 
 async def query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[SourceJob]) -> ClusterTools:
@@ -87,7 +87,7 @@ async def _query_workers(monitor: ClusterMonitor, tools: list[str]) -> list[Work
         scheduler = await monitor.select_scheduler()
         if scheduler and (workers := await scheduler.call(GetFingerprints(tools), list[WorkerFingerprints], None)):
             return workers
-        await asyncio.sleep(QUERY_INTERVAL_S)
+        await asyncio.sleep(REQUERY_DELAY_S)
     raise ClusterUnavailableError(
         "no worker answers, so the programs and mounts cannot be compared with those of the earlier job; "
         "start the workers before you submit with --reuse"

@@ -9,7 +9,7 @@ from forerun.messages.status import Forecast, SchedulerStatus
 from forerun.monitoring.history import select_live_partitions
 from forerun.sink.records import JobRecord, PartitionSummary
 
-PRIOR_VERDICT_COUNT = 100  # Keeps one early failure from dominating the failure rate.
+ETA_PRIOR_VERDICT_COUNT = 100  # Keeps one early failure from dominating the failure rate.
 
 
 def estimate_time_left(
@@ -23,7 +23,7 @@ def estimate_time_left(
         return None, False
     failure_count = sum(status.counters.audit_failure_count for status in live.values())
     verdict_count = job.task_count - sum(each.unaudited_count for each in forecasts) + failure_count
-    remaining_s = _combine_forecasts(forecasts, failure_count / (verdict_count + PRIOR_VERDICT_COUNT))
+    remaining_s = _combine_forecasts(forecasts, failure_count / (verdict_count + ETA_PRIOR_VERDICT_COUNT))
     return max(remaining_s - fmean(each.age_s for each in forecasts), 0), any(each.is_uncertain for each in forecasts)
 
 

@@ -65,7 +65,7 @@ class StoredNames(Struct):
 GRAPH_FORMAT = StoredFormat("partition-graph", 4, StoredGraph, oldest_version=2)
 NAMES_FORMAT = StoredFormat("partition-names", 3, StoredNames, oldest_version=2)
 
-_SAMPLE_SIZE = 4096
+_COMPRESSION_SAMPLE_SIZE = 4096
 _MIN_COMPRESSION_RATIO = 3  # Below this, zlib takes longer than the upload that it saves.
 
 
@@ -73,8 +73,11 @@ def pack_column(values: Array) -> Column:
     """Store nonnegative integers in the narrowest type that holds them, compressed if they follow a pattern."""
     item_size = np.min_scalar_type(values.max(initial=0)).itemsize
     values = values.astype(f"<u{item_size}")
-    sample = values[len(values) // 2 :][:_SAMPLE_SIZE]
-    if len(sample) == _SAMPLE_SIZE and len(_compress_differences(sample)) * _MIN_COMPRESSION_RATIO <= sample.nbytes:
+    sample = values[len(values) // 2 :][:_COMPRESSION_SAMPLE_SIZE]
+    if (
+        len(sample) == _COMPRESSION_SAMPLE_SIZE
+        and len(_compress_differences(sample)) * _MIN_COMPRESSION_RATIO <= sample.nbytes
+    ):
         return Column(item_size, memoryview(_compress_differences(values)), True)
     return Column(item_size, values.view(np.uint8).data)
 

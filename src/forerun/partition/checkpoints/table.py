@@ -17,7 +17,7 @@ from forerun.partition.takeover.replay import ReplayedLog
 MAX_CHECKPOINT_BLOBS = 1024  # A request ends with the output that takes it above this or the next limit.
 MAX_CHECKPOINT_BYTES = 64 << 20
 SLOW_REPLY_S = 5.0  # A store whose reply takes longer counts as absent meanwhile.
-POLL_INTERVAL_S = 1.0  # Of every store that has had a request.
+LISTING_POLL_INTERVAL_S = 1.0  # Of every store that has had a request.
 
 
 @dataclass(eq=False)
@@ -103,7 +103,7 @@ class CheckpointTable:
             if added or now >= store.due_at:
                 dropped = list(map(self._tasks.get_task, store.dropped))
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
-                store.dropped, store.sent_at, store.due_at = [], now, now + POLL_INTERVAL_S
+                store.dropped, store.sent_at, store.due_at = [], now, now + LISTING_POLL_INTERVAL_S
                 request = SyncCheckpoints(self._job_key, list(added.values()), dropped)
                 self._instructions.sync_checkpoints(store.number - 1, request)
 
@@ -115,7 +115,7 @@ class CheckpointTable:
             for vertex in np.flatnonzero(self.store_numbers == store.number) if store.absent_since is None else ():
                 self.suspect_checkpoint(int(vertex))
             store.absent_since = now if store.absent_since is None else store.absent_since
-            store.due_at = now + POLL_INTERVAL_S
+            store.due_at = now + LISTING_POLL_INTERVAL_S
         else:
             vertices = np.frombuffer(reply.tasks, np.int32) - np.int32(self._tasks.first_task)
             self._apply_listing(store, vertices[(vertices >= 0) & (vertices < self._tasks.task_count)])

@@ -7,7 +7,7 @@ from forerun.costs.waiting import compute_max_wait_s
 from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tasks import TaskTable
 from forerun.partition.checkpoints.redo import RedoCost, RedoCosts
-from forerun.partition.checkpoints.table import POLL_INTERVAL_S, CheckpointTable
+from forerun.partition.checkpoints.table import LISTING_POLL_INTERVAL_S, CheckpointTable
 from forerun.partition.interfaces import Instructions, Replicas
 from forerun.partition.launch.policy import ReadyQueue
 from forerun.partition.state.outputs import OutputTable
@@ -80,7 +80,10 @@ class AbsentOutputs:
 
         A failed read suspends it until the store's next listing, and only that time counts as waiting.
         """
-        if self._suspension_counts[vertex] * POLL_INTERVAL_S > self._redo_costs.estimate_recomputation(vertex).path_s:
+        if (
+            self._suspension_counts[vertex] * LISTING_POLL_INTERVAL_S
+            > self._redo_costs.estimate_recomputation(vertex).path_s
+        ):
             del self._suspension_counts[vertex]
             self._checkpoints.drop_checkpoints([vertex])
         else:

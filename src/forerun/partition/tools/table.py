@@ -16,7 +16,7 @@ from forerun.text import join_names
 from forerun.tools.names import ABSENT, LIBRARY, describe_tool, get_requirement, is_mount
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
-MAX_REQUEST_BYTES = 256 << 10
+MAX_PIN_REQUEST_BYTES = 256 << 10
 _ENTRY_OVERHEAD_BYTES = 16
 _REMEDY = "Restore it, or run `forerun retry --accept-changed-mounts`."
 
@@ -92,7 +92,7 @@ class ToolTable:
         """Queue a proposal for protocol.PinTools, in parts if it exceeds one request."""
         byte_count: float = inf
         for tool, version in versions.items():
-            if byte_count > MAX_REQUEST_BYTES:
+            if byte_count > MAX_PIN_REQUEST_BYTES:
                 self._proposals.append({})
                 byte_count = 0
             self._proposals[-1][tool] = version
@@ -100,7 +100,7 @@ class ToolTable:
 
     def take_proposals(self) -> list[dict[str, bytes | None]]:
         count = byte_count = 0
-        while count < len(self._proposals) and byte_count < MAX_REQUEST_BYTES:
+        while count < len(self._proposals) and byte_count < MAX_PIN_REQUEST_BYTES:
             byte_count += _count_bytes(self._proposals[count])
             count += 1
         proposals, self._proposals = self._proposals[:count], self._proposals[count:]

@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 COLLECTION_INTERVAL_S = 2.0
 MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 4 MiB, and with it the tasks that a request drops.
-_CONCURRENT_WORKER_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
+_CONCURRENT_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
 
 
 class CheckpointService:
@@ -136,5 +136,5 @@ class CheckpointService:
             batches = defaultdict(list)
             for digest in fetchable:
                 batches[untried[digest].pop(0)].append(digest)
-            await run_for_each(fetch_from_worker, batches.items(), _CONCURRENT_WORKER_PULLS)
+            await run_for_each(fetch_from_worker, batches.items(), _CONCURRENT_PULLS)
         return missing

@@ -31,9 +31,9 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 DISK_ERRORS = (OSError, DiskFullError, ClusterUnavailableError)
-_PROBE_INTERVAL_S = 10.0
+_DISK_PROBE_INTERVAL_S = 10.0
 _CHECKED_BUCKETS_PER_S = 20  # On average.
-_POLL_INTERVAL_S = 1.0
+_DISK_POLL_INTERVAL_S = 1.0
 _MAX_COPY_BYTES = 8 << 20
 
 
@@ -81,17 +81,17 @@ class BlobStorage:
         while True:
             if (now := time.monotonic()) >= next_check_at or self.describe_problem():
                 await self.check_disk()
-                next_probe_at = now + _PROBE_INTERVAL_S
+                next_probe_at = now + _DISK_PROBE_INTERVAL_S
                 next_check_at = max(next_probe_at, now + self._indexer.bucket_count / _CHECKED_BUCKETS_PER_S)
             elif now >= next_probe_at:
                 await self._probe_disk()
-                next_probe_at = now + _PROBE_INTERVAL_S
+                next_probe_at = now + _DISK_PROBE_INTERVAL_S
             with suppress(*DISK_ERRORS):
                 await self.space.measure_disk()
             if list_hanging_paths(HANG_TIMEOUT_S):
                 with suppress(*DISK_ERRORS):
                     await self._run_reads(self._reader.discard_hanging_files)
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            await asyncio.sleep(_DISK_POLL_INTERVAL_S)
 
     async def check_disk(self) -> None:
         await asyncio.gather(self._update_index(), self._probe_disk())  # The probe reveals a disk that hangs.

@@ -9,7 +9,7 @@ from forerun.atomic import sync_path
 from forerun.blobs.files import DiskFullError
 
 _MEMBER_BYTES = 128_000_000  # etcd preallocates two WAL segments.
-MIN_FREE_BYTES = 160 << 20
+MIN_ETCD_FREE_BYTES = 160 << 20
 _MEMORY_ROOT = Path("/dev/shm")
 # Frees the memory when its stdin closes, which it does even if the store is killed.
 _REMOVER_COMMAND = "/bin/sh", "-c", 'read -r _; exec rm -rf -- "$0" 2>/dev/null'
@@ -34,18 +34,20 @@ class MemberDirectories:
         prefix = f"forerun-etcd-{status.st_dev}-{status.st_ino}-"
         for path in _MEMORY_ROOT.glob(f"{prefix}*"):  # A service manager may have killed the remover too.
             shutil.rmtree(path, ignore_errors=True)
-        if shutil.disk_usage(self._root.parent).free >= MIN_FREE_BYTES:
+        if shutil.disk_usage(self._root.parent).free >= MIN_ETCD_FREE_BYTES:
             self._root.mkdir(mode=0o700, exist_ok=True)
             return self._root / "current"
-        if shutil.disk_usage(_MEMORY_ROOT).free < MIN_FREE_BYTES:
-            raise DiskFullError(f"disk full: etcd needs {MIN_FREE_BYTES} free bytes in {self._root} or {_MEMORY_ROOT}")
+        if shutil.disk_usage(_MEMORY_ROOT).free < MIN_ETCD_FREE_BYTES:
+            raise DiskFullError(
+                f"disk full: etcd needs {MIN_ETCD_FREE_BYTES} free bytes in {self._root} or {_MEMORY_ROOT}"
+            )
         parent = tempfile.mkdtemp(prefix=prefix, dir=_MEMORY_ROOT)
         self._remover = subprocess.Popen([*_REMOVER_COMMAND, parent], stdin=subprocess.PIPE, start_new_session=True)
         return Path(parent, "current")
 
     def vacate_full_disk(self) -> None:
         """Call this before the store's first write, because its data directory may have no spare files yet."""
-        if shutil.disk_usage(self._root.parent).free < MIN_FREE_BYTES:
+        if shutil.disk_usage(self._root.parent).free < MIN_ETCD_FREE_BYTES:
             self._delete_directory()
 
     def _delete_directory(self) -> None:

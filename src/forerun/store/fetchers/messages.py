@@ -6,7 +6,7 @@ from forerun.blobs.protocol import CHUNK_BYTES
 from forerun.net.tls import Credentials
 from forerun.store.disk.packs import Extent
 
-HEARTBEAT_INTERVAL_S = 2.0  # An idle fetcher sends an empty FetchResult this often.
+FETCHER_HEARTBEAT_INTERVAL_S = 2.0  # An idle fetcher sends an empty FetchResult this often.
 FULL_RESULT_BYTES = 4 << 20
 MAX_RESULT_BYTES = FULL_RESULT_BYTES + 2 * CHUNK_BYTES  # With the blob that fills the result, and the padding.
 

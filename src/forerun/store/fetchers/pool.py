@@ -23,7 +23,7 @@ from forerun.net.framing import HEADER_BYTES, encode_frame
 from forerun.net.tls import get_current_credentials
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.fetchers.messages import (
-    HEARTBEAT_INTERVAL_S,
+    FETCHER_HEARTBEAT_INTERVAL_S,
     MAX_RESULT_BYTES,
     FetchBlobs,
     FetcherConfig,
@@ -32,7 +32,7 @@ from forerun.store.fetchers.messages import (
 
 logger = logging.getLogger(__name__)
 
-SILENCE_TIMEOUT_S = 5 * HEARTBEAT_INTERVAL_S
+SILENCE_TIMEOUT_S = 5 * FETCHER_HEARTBEAT_INTERVAL_S
 RESTART_DELAY_S = 10.0
 _MAX_FETCHERS = 4
 _CORES_PER_FETCHER = 2

@@ -20,8 +20,8 @@ from forerun.net.framing import FrameParser, encode_frame
 from forerun.net.tls import Role
 from forerun.store.disk.packs import ENTRY_HEADER_BYTES, encode_entries
 from forerun.store.fetchers.messages import (
+    FETCHER_HEARTBEAT_INTERVAL_S,
     FULL_RESULT_BYTES,
-    HEARTBEAT_INTERVAL_S,
     FetchBlobs,
     FetcherConfig,
     FetchResult,
@@ -73,7 +73,10 @@ class _ResultSender:
 
     async def send_results(self) -> NoReturn:
         while True:
-            for event, timeout_s in ((self._has_entries, HEARTBEAT_INTERVAL_S), (self._is_full, _RESULT_LINGER_S)):
+            for event, timeout_s in (
+                (self._has_entries, FETCHER_HEARTBEAT_INTERVAL_S),
+                (self._is_full, _RESULT_LINGER_S),
+            ):
                 with suppress(TimeoutError):
                     async with asyncio.timeout(timeout_s):
                         await event.wait()

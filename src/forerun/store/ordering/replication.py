@@ -11,7 +11,7 @@ from msgspec import msgpack
 
 from forerun.concurrency import run_until_first
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
-from forerun.sink.pool import RETRY_INTERVAL_S, StoreLink, StorePool
+from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool
 from forerun.store.etcd.client import MAX_VALUE_BYTES, EtcdClient, EtcdError
 from forerun.store.ordering import protocol
 from forerun.store.ordering.damage import RecordDamageLog
@@ -170,7 +170,7 @@ class ReplicatedRecords:
                     if str(error) != self.last_error:
                         logger.info("loading the records again: %s", error)
                     self.last_error = str(error)
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
         finally:
             self._copy = self._flushed_position = None
             self._copy_notifier.notify_all()
@@ -254,7 +254,7 @@ class ReplicatedRecords:
                     protocol.WatchFlushedPosition(known), Position | None, _MAJORITY_TIMEOUT_S
                 )
             except ForerunError:
-                await asyncio.sleep(RETRY_INTERVAL_S)
+                await asyncio.sleep(STORE_RETRY_INTERVAL_S)
                 continue
             if known and known.generation == copy.applied_head.position.generation:
                 self._damage_log.record_peer_revision(link.name, known.revision)

@@ -24,14 +24,14 @@ from forerun.store.ordering.watchdog import DiskWatchdog
 T = TypeVar("T")
 Service = Callable[[], Coroutine[Any, Any, NoReturn]]
 
-_PROBE_INTERVAL_S = 0.25
+_ETCD_PROBE_INTERVAL_S = 0.25
 _PROBE_TIMEOUT_S = 0.4
 _REPEATED_PROBE_TIMEOUT_S = 1.5
 _MAJORITY_PROBE_TIMEOUT_S = 3.0
 _MAX_RESTART_DELAY_S = 5.0
 _MIN_FAILURE_DELAY_S = 0.6  # Longer than the other stores' polls, so that one of them can become the learner.
 _JOIN_TIMEOUT_S = 60.0
-_STALL_TIMEOUT_S = 0.3
+_ETCD_STALL_TIMEOUT_S = 0.3
 
 
 class Supervisor:
@@ -87,7 +87,7 @@ class Supervisor:
                 # etcd serves once it has applied an entry of its own. If the leader's snapshot covers that entry, it
                 # waits for 6 s, which restarting its process avoids.
                 try:
-                    async with asyncio.timeout(_STALL_TIMEOUT_S):
+                    async with asyncio.timeout(_ETCD_STALL_TIMEOUT_S):
                         await self._retry_join_step(self._etcd.get_status, None)
                 except TimeoutError:
                     return None
@@ -174,7 +174,7 @@ class Supervisor:
                 if startup.should_stop(self._name, reports, exchange.excluded_stores, voters, stalled_s):
                     return "stopped the etcd member, which cannot regain a quorum"
                 exchange.set_wait_reason(startup.describe_stall(self._name, reports))
-            await asyncio.sleep(_PROBE_INTERVAL_S if majority_reached.is_set() else POLL_INTERVAL_S)
+            await asyncio.sleep(_ETCD_PROBE_INTERVAL_S if majority_reached.is_set() else POLL_INTERVAL_S)
             # The limit keeps a pause of this process from counting as a stall.
             stalled_s += min(time.monotonic() - probed_at, _MAJORITY_PROBE_TIMEOUT_S)
 

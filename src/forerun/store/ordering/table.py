@@ -19,7 +19,7 @@ T = TypeVar("T")
 Tables = dict[str, dict[str, bytes]]  # Table name -> key -> checksum and content.
 Changes = dict[tuple[str, str], bytes | None]  # (table name, key) -> the new value, or None for a deletion.
 
-_CHECKSUM_BYTES = 16
+_RECORD_CHECKSUM_BYTES = 16
 
 
 class DamagedRecordsError(ClusterUnavailableError):
@@ -111,7 +111,7 @@ class Transaction(RecordReader):
 
     @property
     def records_hash(self) -> bytes:
-        return self._records_hash.to_bytes(_CHECKSUM_BYTES)
+        return self._records_hash.to_bytes(_RECORD_CHECKSUM_BYTES)
 
     def put_record(self, table: Table[T], key: str, record: T | None) -> None:
         """Write record, or delete key if record is None."""
@@ -188,11 +188,11 @@ def apply_changes(tables: Tables, changes: Changes) -> None:
 
 
 def _compute_checksum(name: str, key: str, content: bytes) -> bytes:
-    return sha256(msgpack.encode((name, key, content))).digest()[:_CHECKSUM_BYTES]
+    return sha256(msgpack.encode((name, key, content))).digest()[:_RECORD_CHECKSUM_BYTES]
 
 
 def _get_checksum(value: bytes | None) -> int:
-    return int.from_bytes(value[:_CHECKSUM_BYTES]) if value else 0
+    return int.from_bytes(value[:_RECORD_CHECKSUM_BYTES]) if value else 0
 
 
 def verify_head(head: Head) -> None:
@@ -202,7 +202,7 @@ def verify_head(head: Head) -> None:
 
 def _verify_value(name: str, key: str, value: bytes) -> bytes:
     """Return the content of value."""
-    content = value[_CHECKSUM_BYTES:]
+    content = value[_RECORD_CHECKSUM_BYTES:]
     if not value.startswith(_compute_checksum(name, key, content)):
         raise DamagedRecordsError(f"record {key!r} of table {name!r} does not match its checksum")
     return content

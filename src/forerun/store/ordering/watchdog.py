@@ -11,7 +11,7 @@ from forerun.blocking import run_blocking
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
-STALL_TIMEOUT_S = 10.0
+DISK_STALL_TIMEOUT_S = 10.0
 
 
 class DiskWatchdog:
@@ -20,9 +20,9 @@ class DiskWatchdog:
         self._start_times: list[float] = []  # Of the operations in progress, ascending.
 
     def describe_stall(self) -> str:
-        """Return an empty string unless an operation has taken STALL_TIMEOUT_S so far."""
-        if self._start_times and time.monotonic() - self._start_times[0] > STALL_TIMEOUT_S:
-            return f"the disk has not completed an operation on {self._data_dir} for {STALL_TIMEOUT_S:g} s"
+        """Return an empty string unless an operation has taken DISK_STALL_TIMEOUT_S so far."""
+        if self._start_times and time.monotonic() - self._start_times[0] > DISK_STALL_TIMEOUT_S:
+            return f"the disk has not completed an operation on {self._data_dir} for {DISK_STALL_TIMEOUT_S:g} s"
         return ""
 
     @contextmanager

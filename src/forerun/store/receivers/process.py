@@ -20,7 +20,7 @@ from msgspec import json
 from forerun.blobs.files import check_digest, check_free_space
 from forerun.errors import ForerunError
 from forerun.net.tls import Role, create_context, get_peer_role
-from forerun.sink.upload_stream import BLOCK_BYTES, FILE_HEADER, STALL_TIMEOUT_S, UploadStream
+from forerun.sink.upload_stream import FILE_HEADER, STREAM_BLOCK_BYTES, STREAM_STALL_TIMEOUT_S, UploadStream
 from forerun.store.disk.packs import write_range
 from forerun.store.receivers.messages import ReceiverConfig, ReceiverReport
 
@@ -38,7 +38,9 @@ class _Receiver:
         if config.next_address:
             self._next_stream = UploadStream(config.next_address, config.credentials, config.token)
         # A mapping is aligned for direct I/O.
-        self._buffers = deque(memoryview(mmap.mmap(-1, BLOCK_BYTES, mmap.MAP_PRIVATE)) for _ in range(_BUFFER_COUNT))
+        self._buffers = deque(
+            memoryview(mmap.mmap(-1, STREAM_BLOCK_BYTES, mmap.MAP_PRIVATE)) for _ in range(_BUFFER_COUNT)
+        )
         self._threads = [ThreadPoolExecutor(1, name) for name in ("hash", "write", "send")]
 
     def receive_file(self) -> bytes:
@@ -60,10 +62,10 @@ class _Receiver:
 
     def _run_stages(self, stages: Sequence[Stage], size: int) -> None:
         futures: deque[Future[object]] = deque()
-        for offset in range(0, size, BLOCK_BYTES):
+        for offset in range(0, size, STREAM_BLOCK_BYTES):
             while len(futures) > (_BUFFER_COUNT - 1) * len(stages):
                 futures.popleft().result()
-            block = self._receive_block(min(size - offset, BLOCK_BYTES))
+            block = self._receive_block(min(size - offset, STREAM_BLOCK_BYTES))
             for thread, stage in zip(self._threads, stages, strict=False):
                 futures.append(thread.submit(stage, block, offset))
         for future in futures:
@@ -87,7 +89,7 @@ def _send_report(report: ReceiverReport) -> None:
 def serve_stream(config: ReceiverConfig) -> None:
     try:
         connection = socket.socket(fileno=config.descriptor)
-        connection.settimeout(STALL_TIMEOUT_S)
+        connection.settimeout(STREAM_STALL_TIMEOUT_S)
         connection = create_context(config.credentials, True).wrap_socket(connection, server_side=True)
         if (role := get_peer_role(connection)) not in (Role.CLIENT, Role.STORE):
             raise ConnectionError(f"role {role} may not upload")

@@ -17,7 +17,7 @@ from forerun.errors import ClusterUnavailableError
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Credentials, Role, get_current_credentials
 from forerun.sink.blob_protocol import InstallReceivedBlob, OpenReceiver
-from forerun.sink.upload_stream import STALL_TIMEOUT_S, STREAM_MARKER, TOKEN_BYTES
+from forerun.sink.upload_stream import STREAM_MARKER, STREAM_STALL_TIMEOUT_S, TOKEN_BYTES
 from forerun.store.etcd.process import set_parent_death_signal
 from forerun.store.receivers.messages import ReceiverConfig, ReceiverReport
 
@@ -89,7 +89,7 @@ class _Receiver:
     async def run_process(self, credentials: Credentials, token: bytes, next_address: str | None) -> None:
         process = None
         try:
-            with await asyncio.wait_for(self._connection, STALL_TIMEOUT_S) as connection:
+            with await asyncio.wait_for(self._connection, STREAM_STALL_TIMEOUT_S) as connection:
                 await asyncio.to_thread(self.directory.mkdir)
                 config = ReceiverConfig(credentials, connection.fileno(), str(self.directory), token, next_address)
                 process = await asyncio.create_subprocess_exec(

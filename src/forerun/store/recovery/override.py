@@ -8,7 +8,7 @@ from forerun.sink.pool import StoreLink, StorePool
 from forerun.store.ordering import startup
 from forerun.store.ordering.branches import find_branch
 from forerun.store.ordering.position import Head
-from forerun.store.ordering.watchdog import STALL_TIMEOUT_S
+from forerun.store.ordering.watchdog import DISK_STALL_TIMEOUT_S
 from forerun.store.recovery.protocol import CopySummary, DescribeCopy, OverrideStart
 
 _Summaries = Mapping[str, CopySummary]  # Of the stores that are not excluded.
@@ -46,7 +46,7 @@ async def send_override(pool: StorePool, request: OverrideStart) -> None:
 async def _collect_summaries(pool: StorePool, excluded: Collection[str]) -> _Summaries:
     async def fetch_summary(link: StoreLink) -> CopySummary | ClusterUnavailableError:
         try:
-            return await link.client.call(DescribeCopy(), CopySummary, STALL_TIMEOUT_S)
+            return await link.client.call(DescribeCopy(), CopySummary, DISK_STALL_TIMEOUT_S)
         except ClusterUnavailableError as error:
             return error
 

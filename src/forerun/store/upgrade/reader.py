@@ -21,7 +21,7 @@ from forerun.store.upgrade.wal import commit_all_entries
 
 logger = logging.getLogger(__name__)
 
-_POLL_INTERVAL_S = 0.1
+_ETCD_POLL_INTERVAL_S = 0.1
 _START_TIMEOUT_S = 60.0
 _READ_ERRORS = (EtcdError, InvalidInputError, UnicodeDecodeError, OSError)
 
@@ -60,7 +60,7 @@ async def _read_directory(
 
 async def _wait_for_revision(etcd: EtcdClient) -> int:
     """Return the member's revision once it has applied its log."""
-    return await retry_operation(etcd.probe_quorum, _START_TIMEOUT_S, _POLL_INTERVAL_S)
+    return await retry_operation(etcd.probe_quorum, _START_TIMEOUT_S, _ETCD_POLL_INTERVAL_S)
 
 
 async def _read_snapshot(etcd: EtcdClient, term: int) -> Snapshot:

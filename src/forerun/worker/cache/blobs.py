@@ -15,7 +15,7 @@ from forerun.worker.cache.local_blobs import LocalBlobs
 from forerun.worker.cache.packs import PackStore
 
 MAX_FILES_ON_LOOP = 32  # Inspecting this many files takes about as long as the switch to a thread.
-SCRUB_INTERVAL_S = 3600.0
+CACHE_SCRUB_INTERVAL_S = 3600.0
 
 _SCRUB_TIME_SHARE = 0.05  # Of one thread.
 _SCRUB_POLLS_PER_INTERVAL = 10
@@ -223,9 +223,9 @@ class BlobCache:
         return compare_files() if len(copies) <= MAX_FILES_ON_LOOP else await run_blocking(compare_files)
 
     async def scrub_blobs(self) -> None:
-        """Hash the blobs that survived a restart or were last hashed SCRUB_INTERVAL_S ago, until cancelled."""
+        """Hash the blobs that survived a restart or were last hashed CACHE_SCRUB_INTERVAL_S ago, until cancelled."""
         while True:
-            cutoff = time.monotonic() - SCRUB_INTERVAL_S
+            cutoff = time.monotonic() - CACHE_SCRUB_INTERVAL_S
             for digest in self.directory.list_hashed_before(cutoff):
                 if digest not in self._reference_counts:
                     self.suspect_blobs([digest])
@@ -234,7 +234,7 @@ class BlobCache:
                 async with self.hold_blobs([digest]):
                     await self._hash_blobs({digest: cutoff})
                 await asyncio.sleep((time.monotonic() - started_at) / _SCRUB_TIME_SHARE)
-            await asyncio.sleep(SCRUB_INTERVAL_S / _SCRUB_POLLS_PER_INTERVAL)
+            await asyncio.sleep(CACHE_SCRUB_INTERVAL_S / _SCRUB_POLLS_PER_INTERVAL)
 
     async def wait_for_deletions(self) -> None:
         if self._deletions:

@@ -19,9 +19,9 @@ from forerun.concurrency import split_batches
 
 logger = logging.getLogger(__name__)
 
-_FORMAT_VERSION = 2
+_HOLD_LOG_VERSION = 2
 _ENTRIES_PER_LINE = 32  # About one sector.
-_MIN_COMPACTION_BYTES = 1 << 20
+_MIN_REWRITE_BYTES = 1 << 20
 _MAX_UNWRITTEN_ENTRIES = 100_000  # While the disk is full.
 
 
@@ -46,7 +46,7 @@ class HoldLog:
     def __init__(self, path: Path, cluster_id: str) -> None:
         self.path = path
         # The entries of another cluster or format version fail their checksums. Existing files fix the prefix.
-        self._checksum_seed = zlib.crc32(f"worker-pins {_FORMAT_VERSION} {cluster_id}".encode())
+        self._checksum_seed = zlib.crc32(f"worker-pins {_HOLD_LOG_VERSION} {cluster_id}".encode())
         # A list replaces everything before it.
         self._unwritten: deque[HoldEntry | list[HoldEntry]] = deque(maxlen=_MAX_UNWRITTEN_ENTRIES)
         self._lock = threading.Lock()
@@ -55,7 +55,7 @@ class HoldLog:
 
     @property
     def needs_compaction(self) -> bool:
-        return self._appended_bytes > max(self._compacted_bytes, _MIN_COMPACTION_BYTES)
+        return self._appended_bytes > max(self._compacted_bytes, _MIN_REWRITE_BYTES)
 
     def append_entry(self, entry: HoldEntry) -> None:
         self._unwritten.append(entry)

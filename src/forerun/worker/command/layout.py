@@ -13,7 +13,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
 from forerun.tools.words import may_be_script
 from forerun.worker.command.launcher.protocol import Entry
-from forerun.worker.command.launcher.trees import MIN_SHARED_BYTES
+from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 DIRECTORY_MODE = stat.S_IFDIR | 0o755
@@ -39,7 +39,7 @@ class StagedFile(NamedTuple):
 
     @property
     def is_large(self) -> bool:
-        return self.size >= MIN_SHARED_BYTES
+        return self.size >= MIN_LAYER_BYTES
 
 
 class DirectoryLayout:
@@ -56,9 +56,9 @@ class DirectoryLayout:
         parent_names = {name for file in self.large_files for name in iterate_ancestors(file.name)}
         self.large_parents = [file for file in files if file.name in parent_names]
         self.other_files = [file for file in files if not file.is_large]
-        self.has_many_files = sum(file.size + _INODE_COST_BYTES for file in self.other_files) >= MIN_SHARED_BYTES
-        self.large_sources = [file for file in manifest.files if file.size >= MIN_SHARED_BYTES]
-        self.small_sources = [file for file in manifest.files if file.size < MIN_SHARED_BYTES and not file.is_directory]
+        self.has_many_files = sum(file.size + _INODE_COST_BYTES for file in self.other_files) >= MIN_LAYER_BYTES
+        self.large_sources = [file for file in manifest.files if file.size >= MIN_LAYER_BYTES]
+        self.small_sources = [file for file in manifest.files if file.size < MIN_LAYER_BYTES and not file.is_directory]
         self.scripts = select_scripts(self.small_sources)
 
 

@@ -14,8 +14,8 @@ from forerun.concurrency import cancel_tasks
 from forerun.worker.cache.blob_files import BlobCopy, BlobFiles
 from forerun.worker.command.directory import remove_tree
 
-IDLE_TIMEOUT_S = 30.0
-MAX_AGE_S = 12 * 3600.0  # Reads through an overlay update no access time, by which sites purge scratch space.
+UNUSED_TREE_TIMEOUT_S = 30.0
+MAX_TREE_AGE_S = 12 * 3600.0  # Reads through an overlay update no access time, by which sites purge scratch space.
 
 _EXPIRY_INTERVAL_S = 0.25
 
@@ -60,7 +60,7 @@ class SharedTrees:
         if key in self._trees and not self._is_valid(self._trees[key]):
             self._retired_trees.append(self._trees.pop(key))
         if (tree := self._trees.get(key)) is None:
-            path, timeout_s = self._root / f"tree-{next(self._numbers)}", math.inf if is_kept else IDLE_TIMEOUT_S
+            path, timeout_s = self._root / f"tree-{next(self._numbers)}", math.inf if is_kept else UNUSED_TREE_TIMEOUT_S
             tree = self._trees[key] = SharedTree(path, self._blobs.get_copies(digests), timeout_s)
             self._expiry_task = self._expiry_task or asyncio.create_task(self._expire_trees())
         tree.user_count += 1
@@ -108,7 +108,7 @@ class SharedTrees:
 
     def _is_valid(self, tree: SharedTree) -> bool:
         """The cache hashes its own files, but no copy of one, so suspecting a blob must replace its copies."""
-        if time.monotonic() - tree.created_at > MAX_AGE_S or self._blobs.get_copies(tree.sources) != tree.sources:
+        if time.monotonic() - tree.created_at > MAX_TREE_AGE_S or self._blobs.get_copies(tree.sources) != tree.sources:
             return False
         return all(
             copy.suspected_at < tree.created_at or digest in tree.lent_paths for digest, copy in tree.sources.items()

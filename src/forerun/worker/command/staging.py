@@ -22,7 +22,7 @@ from forerun.outputs import FileSet
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
 from forerun.worker.command.launcher.protocol import Entry
-from forerun.worker.command.launcher.trees import MIN_SHARED_BYTES, create_tree, date_entries, write_file
+from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES, create_tree, date_entries, write_file
 from forerun.worker.command.layout import (
     DIRECTORY_MODE,
     DirectoryLayout,
@@ -116,7 +116,7 @@ class Stager:
         return replace(file_set, files=[replace(file, size=get_size(file.digest)) for file in file_set.files])
 
     async def _make_room(self, copied_files: list[StagedFile]) -> None:
-        if (size := sum(file.size for file in copied_files)) >= MIN_SHARED_BYTES:
+        if (size := sum(file.size for file in copied_files)) >= MIN_LAYER_BYTES:
             async with self._cache.reserve_space(size):  # Once they are copied, the budget follows the free space.
                 await self._cache.disk.wait_for_space(size)
                 self._cache.disk.check_space(f"copies of the task's files ({MOUNT_REMEDY})", size)

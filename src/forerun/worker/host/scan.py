@@ -51,7 +51,7 @@ _FILE_LINE = re.compile(rb"([^\0]*)\0(\d+) \d+ -?\d+\.(\d+)\n")
 
 # The smallest files are identified by content up to this total, each counting a block more; the rest by mtime.
 _CONTENT_BUDGET_BYTES = 64 << 20
-_BLOCK_BYTES = 16 << 10
+_CONTENT_BLOCK_BYTES = 16 << 10
 # With cold caches, a listing mostly waits for the disk. So the subtrees at this depth are listed concurrently.
 _SPLIT_DEPTH = 4
 _CONCURRENCY = 16
@@ -182,7 +182,7 @@ class HostScanner:
                 listing += line
         remaining_bytes, hashed_paths = _CONTENT_BUDGET_BYTES, []
         for _, size, path, line in sorted(candidates):
-            if (remaining_bytes := remaining_bytes - size - _BLOCK_BYTES) >= 0:
+            if (remaining_bytes := remaining_bytes - size - _CONTENT_BLOCK_BYTES) >= 0:
                 hashed_paths.append(path)
             else:
                 listing += line

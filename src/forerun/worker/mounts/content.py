@@ -24,8 +24,8 @@ DATA_BUDGET_BYTES = 2 << 30
 
 _PROGRAM_NAME_PATTERN = re.compile(rb"\.(so[.0-9]*|jar|class|py|pl|pm|R|rdb|rb|sh|awk|js|jl|lua|sif)\Z")
 _UNREADABLE_DIGEST = sha256(b"unreadable").digest()
-_BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.
-_CACHE_FILE_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
+_DIGEST_BLOCK_BYTES = 1 << 20  # Part of the definition of the digests that the sink has pinned.
+_CACHED_DIGEST_COUNT = 16_384  # Each holds one digest. A collision only causes another hash.
 _MIN_READ_BYTES_PER_S = 50 << 20
 _DIGEST_FORMAT = StoredFormat("file-digest", 3, tuple[str, bytes])  # The version, and its digest.
 
@@ -84,7 +84,7 @@ def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool) -> bytes:
 
     with suppress(FileNotFoundError, PermissionError):  # The fingerprint covers that no command can read it.
         status = read_status(path)
-        name = f"digest-{hash((status.st_dev, status.st_ino)) % _CACHE_FILE_COUNT}"
+        name = f"digest-{hash((status.st_dev, status.st_ino)) % _CACHED_DIGEST_COUNT}"
         lock_timeout_s = LOCK_TIMEOUT_S + status.st_blocks * 512 / _MIN_READ_BYTES_PER_S
         return update_cached_value(name, _DIGEST_FORMAT, update_entry, lock_timeout_s, report_progress)[1]
     return ABSENT
@@ -92,15 +92,15 @@ def hash_large_file(path: bytes, image_id: bytes, is_rehash: bool) -> bytes:
 
 def _hash_blocks(path: bytes) -> bytes:
     """Blocks of zeros are left out, so that holes need no reading and a copy without them has the same digest."""
-    hasher, zeros, offset = sha256(), bytes(_BLOCK_BYTES), 0
+    hasher, zeros, offset = sha256(), bytes(_DIGEST_BLOCK_BYTES), 0
     try:
         with _open_file(path) as file:
             while True:
-                offset = file.seek(offset, os.SEEK_DATA) // _BLOCK_BYTES * _BLOCK_BYTES
-                if not zeros.startswith(block := os.pread(file.fileno(), _BLOCK_BYTES, offset)):
+                offset = file.seek(offset, os.SEEK_DATA) // _DIGEST_BLOCK_BYTES * _DIGEST_BLOCK_BYTES
+                if not zeros.startswith(block := os.pread(file.fileno(), _DIGEST_BLOCK_BYTES, offset)):
                     hasher.update(b"%d\0" % offset)
                     hasher.update(block)
-                offset += _BLOCK_BYTES
+                offset += _DIGEST_BLOCK_BYTES
                 report_progress()
     except OSError as error:
         if error.errno != errno.ENXIO:  # No data follows offset.

@@ -26,7 +26,7 @@ from forerun.worker.request import MountLinks
 
 # A commit or a tag changes one of these, and so what `git describe` prints.
 _GIT_ENTRIES = (b"HEAD", b"logs/HEAD", b"packed-refs", b"refs/heads", b"refs/tags")
-_CACHE_FILE_COUNT = 1024  # A collision only causes another hash.
+_SCAN_FILE_COUNT = 1024  # A collision only causes another hash.
 
 
 class MountSnapshot(Struct, eq=False):
@@ -122,7 +122,7 @@ def build_snapshot(
             digests[key.digest()] = digest
         return digest
 
-    update_cached_value(f"mount-{crc32(root, os.stat(root).st_ino) % _CACHE_FILE_COUNT}", _SCAN_FORMAT, update_scan)
+    update_cached_value(f"mount-{crc32(root, os.stat(root).st_ino) % _SCAN_FILE_COUNT}", _SCAN_FORMAT, update_scan)
     snapshot.fingerprint, snapshot.versions = hasher.digest(), array("q", sorted(versions))
     snapshot.large_files = dict(sorted(snapshot.large_files.items(), key=lambda item: -item[1]))
     listing += image_id if snapshot.large_files else b""

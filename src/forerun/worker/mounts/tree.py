@@ -19,7 +19,7 @@ CACHE_MARKER = ".forerun-cache"
 # command opened here. Only a file that takes many reads can be overwritten unnoticed while it is open.
 MIN_REVALIDATED_BYTES = 1 << 20
 
-_MAX_BATCH_FILES = 64  # Part of the definition of the fingerprints that the sink has pinned.
+_MAX_FILES_PER_BATCH = 64  # Part of the definition of the fingerprints that the sink has pinned.
 # These differ between equal installations, or come and go while a tool is merely used.
 _IGNORED_NAME_PATTERN = re.compile(
     rb"__pycache__|conda-meta|\.git|lost\+found|\.snapshots?|\.zfs|\.DS_Store"
@@ -99,7 +99,7 @@ def walk_mount(
             else:
                 (pending if entries[name] else paths).append(path)
         yield FileBatch(root, [], (root + directory, status, ignored_names))
-        yield from (_read_batch(root, batch_paths) for batch_paths in split_batches(paths, _MAX_BATCH_FILES))
+        yield from (_read_batch(root, batch_paths) for batch_paths in split_batches(paths, _MAX_FILES_PER_BATCH))
 
 
 def _read_batch(root: bytes, paths: Sequence[bytes]) -> FileBatch:

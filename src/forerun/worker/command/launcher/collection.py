@@ -11,7 +11,7 @@ from forerun.worker.command.launcher.protocol import ROOT_NAME, CollectedFile, L
 from forerun.worker.command.launcher.trees import StagedVersion, get_staged_version, write_file
 
 _EMPTY_DIGEST = sha256().digest()  # This also initializes OpenSSL, before the forks.
-_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
+_HASH_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
 
 
 class OutputCollector:
@@ -93,7 +93,7 @@ class OutputCollector:
     def _hash_file(self, path: str) -> bytes:
         hasher = sha256()
         with open(path, "rb", buffering=0) as file:
-            while chunk := file.read(_CHUNK_BYTES):
+            while chunk := file.read(_HASH_CHUNK_BYTES):
                 self._check_cancellation()
                 hasher.update(chunk)
         return hasher.digest()

@@ -15,7 +15,7 @@ from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessRes
 
 _TAIL_BYTES = 4096
 _MAX_PIPE_BYTES = 1 << 20
-_POLL_INTERVAL_S = 0.1
+_SAMPLE_INTERVAL_S = 0.1
 # After a failure, lets `exec 2> >(tee log >&2)` pass the error message on.
 _FAILURE_GRACE_PERIOD_S = 0.5
 _IGNORED_SIGNALS = [int(each) for each in signal.valid_signals() if signal.getsignal(each) == signal.SIG_IGN]
@@ -99,7 +99,7 @@ class Supervisor:
                 return "exited"
             if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
                 return "timeout"
-            if now - measured_at >= _POLL_INTERVAL_S:
+            if now - measured_at >= _SAMPLE_INTERVAL_S:
                 measured_at = now
                 self._tree.sample_memory(limit_kb)
                 if self._tree.peak_memory_kb > limit_kb:
@@ -110,7 +110,7 @@ class Supervisor:
                     detector.add_sample(self._tree.measure_usage(), now)
                     if detector.is_idle:
                         return "idle"
-            if not self._handle_events(_POLL_INTERVAL_S):
+            if not self._handle_events(_SAMPLE_INTERVAL_S):
                 return "cancelled"
         return "exited"
 
@@ -149,5 +149,5 @@ class Supervisor:
             for pid in {-1} if os.getpid() == 1 else ProcessTree().list_descendants():
                 with suppress(ProcessLookupError, PermissionError):
                     os.kill(pid, signal.SIGKILL)
-            if select.select([self._wakeup_fd], [], [], _POLL_INTERVAL_S)[0]:
+            if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
                 os.read(self._wakeup_fd, _TAIL_BYTES)

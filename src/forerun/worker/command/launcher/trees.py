@@ -10,7 +10,7 @@ from contextlib import suppress
 from forerun.worker.command.launcher.protocol import Entry
 
 # A smaller file is always copied. That costs less than an overlay's layer, or than the flush that a reflink needs.
-MIN_SHARED_BYTES = 4 << 20
+MIN_LAYER_BYTES = 4 << 20
 
 _COPY_CHUNK_BYTES = 64 << 20
 _FICLONE = 0x4004_9409
@@ -68,7 +68,7 @@ def write_file(
 
 
 def _copy_content(source_fd: int, destination_fd: int, check_cancellation: Callable[[], None]) -> None:
-    if os.fstat(source_fd).st_size >= MIN_SHARED_BYTES and clone_file(source_fd, destination_fd):
+    if os.fstat(source_fd).st_size >= MIN_LAYER_BYTES and clone_file(source_fd, destination_fd):
         return
     while os.sendfile(destination_fd, source_fd, None, _COPY_CHUNK_BYTES):
         check_cancellation()
