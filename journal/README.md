@@ -1,6 +1,7 @@
 # Journal
 
-One entry for each design decision: the problem, the options with their numbers, and what failed.
+One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
+describes the code of its time; [architecture.md](../docs/architecture.md) describes today's.
 
 ## Method and measurements
 
@@ -43,6 +44,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Keeping progress when workers leave](checkpoints.md)
 - [How long to wait for absent holders](absent-holders.md)
 - [A worker cache that survives restarts](worker-cache.md)
+- [Which outputs a worker flushes](power-loss.md)
 - [Files on a worker](worker-files.md)
 - [Outputs just above the inline limit](small-outputs.md)
 - [Blob transfer](blob-transfer.md)
@@ -111,3 +113,23 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Independent check of the sink](promise-check-sink.md)
 - [Independent check of command tasks](promise-check-commands.md)
 - [The promise check of grants, preemption, adoption and checkpoints](promise-check-scheduler.md)
+
+## Invariants
+
+Entries cite the [promises](../docs/guarantees.md#promises) as P1 to P5, and these rules by number.
+
+1. No clock, lease or revocation is needed for safety.
+2. A superseded result, verdict or error is counted, and has no effect.
+3. The input digests of both executions are checked before a commit, without the tags.
+4. Content is checked against its digest after every transfer.
+5. A failure on an unverified input uses no retry.
+6. Apart from labelled diagnostics, stores and clients receive only verified bytes.
+7. No throttle or budget stops a whole job that fits the cluster.
+8. A lost message only delays, because each reconnection reconciles state.
+9. An audit runs in another failure domain than its primary.
+10. One worker's report alone never changes a result or fails a task.
+11. A script starts once, and leaves what plain bash would leave in a rootless container.
+12. Messages and queues are bounded in bytes and in count.
+13. Only its owner writes a piece of state.
+14. Absent work is given up only once the wait has cost as much as redoing it.
+15. A store sets aside any flushed record that the continuing history lacks.

@@ -147,7 +147,7 @@ node logged a traceback or a `critical` line, and no worker was quarantined.
 With `--cluster`, jobs have no mounts and no backup is restored. The checker does not know the outages' times, so of P4 it checks
 only that acknowledged jobs survive. Every node returned after its fault.
 
-T13 was repeated at 2038830 with `benchmarks/interruptions.py --task-s 60 --cluster FILE`, on 60 workers and 16 schedulers, one
+The interruptions were repeated at 2038830 with `benchmarks/interruptions.py --task-s 60 --cluster FILE`, on 60 workers and 16 schedulers, one
 run each. Every ledger was correct, and no attempt was replaced or recomputed.
 
 | Fault | Time beyond 60 s | Extra executions |
@@ -224,8 +224,8 @@ No run released a wrong result.
 | 16 | Invariant 10 | A recomputed output took its file sizes from one worker. Found by reading only. | The digest does not cover sizes, and the simulator's faulty worker skipped this case. | Fixed; tested in 22da0e9 |
 | 17 | Invariant 12 | A rolling restart stalled `lab` for 45 s, and drains took up to 60 s. | A 100 MB output was requested on one more worker at every check while its copy was in flight. | Fixed in 39db134; see [below](#separate-machines) |
 | 18 | Work kept | A batch system terminates an audit and then its replacement. The finished primary was discarded. | Two such errors superseded the attempt. | Fixed; passes at 5335a60 |
-| 19 | T13 | After a 60 s outage of all workers, a worker that returned late had its outputs declared lost. | The timeout ran from the start of the outage. | Fixed; none in 20 runs at 5335a60, against 1 |
-| 20 | T13 | After a failover, healthy executions of a minute were preempted, 11 times in 20 runs. | A new owner knew no durations, so 5 s without a result was a stall. | Fixed; none in 20 runs at 5335a60 |
+| 19 | Invariant 14 | After a 60 s outage of all workers, a worker that returned late had its outputs declared lost. | The timeout ran from the start of the outage. | Fixed; none in 20 runs at 5335a60, against 1 |
+| 20 | Invariant 14 | After a failover, healthy executions of a minute were preempted, 11 times in 20 runs. | A new owner knew no durations, so 5 s without a result was a stall. | Fixed; none in 20 runs at 5335a60 |
 
 Still open:
 
@@ -271,7 +271,7 @@ Not checked: clock changes and torn sectors.
 These used 60 one-core workers, and three stores and three schedulers with two cores each, all on virtual machines whose
 network traffic costs CPU time. Tasks sleep. Each figure is from one run, and every ledger was correct.
 
-T13, at d4b876f, with `benchmarks/interruptions.py --task-s 60 --cluster FILE`. No attempt was replaced or recomputed.
+Interruptions, at d4b876f, with `benchmarks/interruptions.py --task-s 60 --cluster FILE`. No attempt was replaced or recomputed.
 
 | Fault | Time beyond 60 s | Extra executions |
 | --- | --- | --- |
@@ -282,7 +282,7 @@ T13, at d4b876f, with `benchmarks/interruptions.py --task-s 60 --cluster FILE`. 
 | Every scheduler loses power during a 33 s partition from the workers | 0.16 s | 0 |
 | Every worker killed at 15 s and started at 19 s | 19.7 s | The killed ones |
 
-T10, at d4b876f, with `benchmarks/run.py nightly --samples 4000 --seed 7 --cluster FILE`. The machines were cut off at 37 s,
+Lost nodes, at d4b876f, with `benchmarks/run.py nightly --samples 4000 --seed 7 --cluster FILE`. The machines were cut off at 37 s,
 with no connection closed, and did not return before the job ended.
 
 | Lost | Makespan | Longest commit gap |

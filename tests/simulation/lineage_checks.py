@@ -400,7 +400,7 @@ class LineageChecker:
                 require(
                     not self.has_released_inputs(attempt) or self._is_left_by_drain(attempt),
                     "release missed",
-                    "{} has an empty record",
+                    "{} has an empty tag",
                     attempt,
                 )
 
@@ -444,13 +444,13 @@ class LineageChecker:
             return
         request = ExplainTasks(self._claim.job.key, [attempt.task.index for attempt in attempts])
         for attempt, explanation in zip(attempts, explain_tasks(self._scheduler.core, request), strict=True):
-            record = {make_attempt_id(task, number) for task, number, _ in explanation.tag}
-            record.update(self._live[task].id for task in explanation.remote_inputs)
+            tag = {make_attempt_id(task, number) for task, number, _ in explanation.tag}
+            tag.update(self._live[task].id for task in explanation.remote_inputs)
             expected = {key for key, each in attempt.local_ancestors.items() if each.task.index not in self._released}
             for (
                 each
             ) in attempt.local_ancestors.values():  # A new owner may not know yet that a remote one is committed.
                 if each.task.index in self._released and self._is_own(each.task):
-                    expected -= each.ancestors.keys() - record
+                    expected -= each.ancestors.keys() - tag
             expected.add(attempt.id)
-            require(record == expected, "record", "the record of {} is {}; expected {}", attempt, record, expected)
+            require(tag == expected, "record", "the tag of {} is {}; expected {}", attempt, tag, expected)
