@@ -1,6 +1,7 @@
 """How many supervisors a launcher starts, and what a command can see of an earlier one of its supervisor."""
 
 import asyncio
+from contextlib import contextmanager
 
 import psutil
 import pytest
@@ -18,9 +19,11 @@ def wait_for_supervisors(harness, worker):
     harness.wait_until(lambda: not get_launcher(worker)._end_tasks)
 
 
-def test_no_command_is_prepared_while_too_many_are_aborting(harness, worker, monkeypatch):
+@contextmanager
+def abort_stopped_command(harness, worker, monkeypatch, timeout_s):
+    """Reach the limit of aborts with a cancelled execution whose supervisor is stopped. Yields its task and that."""
     monkeypatch.setattr(process, "MAX_ABORTING_COUNT", 1)
-    monkeypatch.setattr(process, "_EXIT_TIMEOUT_S", 600)
+    monkeypatch.setattr(process, "_EXIT_TIMEOUT_S", timeout_s)
     aborted = harness.start_task(worker.executor.run_request(create_command(command := create_sleep_command())))
     harness.wait_until(lambda: count_processes(command))
     (launcher,) = psutil.Process(get_launcher(worker)._process._process.pid).children()
@@ -29,15 +32,29 @@ def test_no_command_is_prepared_while_too_many_are_aborting(harness, worker, mon
     try:
         harness.wait_until(lambda: all(psutil.Process(each.id).status() == "stopped" for each in supervisor.threads()))
         aborted.cancel()
+        yield aborted, supervisor
+    finally:
+        supervisor.resume()
+
+
+def test_no_command_is_prepared_while_too_many_are_aborting(harness, worker, monkeypatch):
+    with abort_stopped_command(harness, worker, monkeypatch, timeout_s=600) as (aborted, supervisor):
         harness.wait_until(lambda: get_launcher(worker)._aborts)
+        cancelled = harness.start_task(worker.executor.run_request(create_command("touch out")))
+        harness.wait_until(get_launcher(worker)._lock.locked)
+        cancelled.cancel()
+        harness.wait_until(cancelled.cancelled)
         delayed = harness.start_task(worker.executor.run_request(create_command("touch out")))
         harness.wait_until(get_launcher(worker)._lock.locked)
         harness.runner.run(asyncio.sleep(0.1))
-        assert launcher.children() == [supervisor]
-    finally:
-        supervisor.resume()
+        assert supervisor.parent().children() == [supervisor]
     harness.wait_until(lambda: aborted.cancelled() and delayed.done())
     assert [file.path for file in delayed.result().output.files] == ["out"]
+
+
+def test_stopped_supervisor_delays_the_next_command_only_until_the_timeout(harness, worker, monkeypatch):
+    with abort_stopped_command(harness, worker, monkeypatch, timeout_s=0.05):
+        assert worker.read_stdout("echo next") == "next\n"
 
 
 PRINT_SUPERVISOR = "cut -d ' ' -f 22 /proc/1/stat; readlink /proc/self/ns/pid"
