@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter, defaultdict
+from contextlib import suppress
 from itertools import islice
 
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from forerun.client.reuse.tools import ClusterTools
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.errors import ClusterUnavailableError
 from forerun.messages.fingerprints import GetFingerprints, WorkerFingerprints
+from forerun.net.rpc import PeerUnreachableError
 from forerun.text import MAX_NAME_COUNT, join_names
 from forerun.tools.names import CHANGE, HOST_PROGRAMS, LIBRARY, PROGRAM, STAMP
 from forerun.tools.sets import decode_tool_set
@@ -85,8 +87,9 @@ async def _describe_changes(
 async def _query_workers(monitor: ClusterMonitor, tools: list[str]) -> list[WorkerFingerprints]:
     for _ in range(MAX_QUERY_COUNT):
         scheduler = await monitor.select_scheduler()
-        if scheduler and (workers := await scheduler.call(GetFingerprints(tools), list[WorkerFingerprints], None)):
-            return workers
+        with suppress(PeerUnreachableError):
+            if scheduler and (workers := await scheduler.call(GetFingerprints(tools), list[WorkerFingerprints], None)):
+                return workers
         await asyncio.sleep(REQUERY_DELAY_S)
     raise ClusterUnavailableError(
         "no worker answers, so the programs and mounts cannot be compared with those of the earlier job; "

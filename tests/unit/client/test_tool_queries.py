@@ -1,0 +1,17 @@
+"""A submission with reuse asks the workers for their tools through any scheduler."""
+
+import asyncio
+from unittest.mock import AsyncMock
+
+from forerun.client.reuse import tool_queries
+from forerun.messages.fingerprints import WorkerFingerprints
+from forerun.net.rpc import PeerUnreachableError
+
+
+def test_query_is_repeated_if_its_scheduler_dies(monkeypatch):
+    monkeypatch.setattr(tool_queries, "REQUERY_DELAY_S", 0)
+    expected, dying, surviving, monitor = [WorkerFingerprints("worker", "domain", {})], *(AsyncMock() for _ in range(3))
+    dying.call.side_effect, surviving.call.return_value = PeerUnreachableError("closed by the peer"), expected
+    monitor.select_scheduler.side_effect = [dying, surviving]
+
+    assert asyncio.run(tool_queries._query_workers(monitor, [])) == expected
