@@ -79,16 +79,19 @@ retries of lost attempts stopped going to other partitions' workers. Only the se
 `CheckpointPolicy.run_tick`. With it, the mean was 87.6 s and the median 88.3 s (82.4-91.9); without, 86.8 s and 86.1 s (84.4-90.9). Each side won five pairs,
 and the second run of a pair won nine. An eleventh pair was cut off after its run without the call had taken 100.1 s.
 
+`lab` ran in one pair on each of three clusters of 60 VMs, at 2db9759. With that call and the workers' flushes it took 97.9, 101.8 and 103.6 s, and without both
+98.3, 104.3 and 100.2 s. The means differ by 0.2%, and the pairs by up to 3.4% either way. The order was not balanced within a cluster, and the run of 103.6 s was on fresh VMs.
+
 ### References, fetched again
 
 `run.py lab --samples 400 --seed 32` at 2db9759 on three clusters of 60 one-core VMs, with `fleet.py` on each and 4 schedulers. One run each, and every finished run's ledger
-was correct. Each VM restarts a drained worker as soon as it has exited.
+was correct. Against its own cluster's quiet night, the chosen design takes 1.8x drained, 1.46x killed in turn and 1.9x killed at once. Each VM restarts a drained worker as soon as it has exited.
 
 | Design | Quiet | Drained | Killed in turn | Killed at once |
 | --- | --- | --- | --- | --- |
-| An attempt takes any worker after 5.6 s | 104 s | 55% after 221 s; stopped | 154 s, 87 GB | 68% after 173 s; stopped |
+| An attempt takes any worker after 5.6 s | 98-104 s | 55% after 221 s; stopped | 154 s, 87 GB | 68% after 173 s; stopped |
 | That, with two partitions per scheduler | 101 s, 24 GB | | 133 s, 57 GB | |
-| **It then takes only idle workers of other partitions** | Not run | 181 s, 96 GB, 0 recomputed | 143 s, 69 GB, 265 | 197 s, 124 GB, 2,523 |
+| **It then takes only idle workers of other partitions** | 102 s, 29 GB | 181 s, 96 GB, 0 recomputed | 143 s, 69 GB, 265 | 197 s, 124 GB, 2,523 |
 | Both | | 168 s, 81 GB, 0 | | 168 s, 75 GB, 1,982 |
 
 `experiments.locality.account` showed where a slot's time went in the first row.

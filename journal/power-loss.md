@@ -48,4 +48,4 @@ We expected a loss from the added journal commits. There is none, and the appare
 | | Recomputed | Time |
 | --- | --- | --- |
 | be67c78 | 10,417 of 10,484 committed | 164 s |
-| 2db9759 | 43 of 9,337, with a correct ledger | 125 s, against 104 s without the fault |
+| 2db9759 | 43 of 9,337, with a correct ledger | 125 s, against 98 s without the fault |

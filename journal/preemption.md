@@ -28,6 +28,7 @@ A request now carries the longest wait for each priority and worker.
 The duplicate of a straggler had floors of 0.5, 10 and 120 s. It now starts after four times the partner's or the step's duration, plus
 the horizon of a worker's queue, for which the duplicate may wait.
 
-When both executions are slow, the evidence points to a long task. The primary is duplicated after 16 times the longest of its step, and
-never for a step without samples: at 120 s, a first night gave every long task a third execution while slots were idle. Dropping the floor
+When both executions are slow, the evidence points to a long task. The primary is duplicated after 16 times the longest of its step.
+For a step without samples, 120 s would give every long task of a first night a third execution while slots are idle. Never duplicating it was
+tried, and let two hanging executions block a job for ever, so it waits an hour. Dropping the floor
 altogether would duplicate 10 ms tasks whenever two workers pause together, so the longest timeout for a silent worker is added.
