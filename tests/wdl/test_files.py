@@ -51,6 +51,13 @@ CASES = {
         1,
         {"stdout.txt"},
     ),
+    "file_with_the_name_of_its_pattern": (
+        """task make { command <<< touch '*.x' a.x >>> output { Array[File] files = glob("*.x") } }
+        task list { input { File file } command <<< ls "$(dirname '~{file}')" >>> output { File names = stdout() } }
+        workflow main { call make call list { input: file = make.files[0] } output { File names = list.names } }""",
+        2,
+        {"stdout.txt"},
+    ),
     "given_index_replaces_that_of_the_producer": (
         """task make { input { String text } command <<< touch a.bam; echo ~{text} > a.bam.bai >>>
           output { Array[File] files = ["a.bam", "a.bam.bai"] }

@@ -37,7 +37,7 @@ class RunFiles:
         self._results = results
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
         self._expected_outputs: set[CallOutput] = set()
-        self._kept_paths: dict[str, list[str]] = {}  # By task id. They include patterns.
+        self._kept_outputs: dict[str, Collection[CallOutput]] = {}  # By task id.
         self._source_ids: dict[str, None] = {}
         self._hidden_task_id: str | None = None
         self._stored_paths: dict[bytes, str] = {}  # By digest.
@@ -82,11 +82,11 @@ class RunFiles:
         self._expected_outputs.add(output)
 
     def declare_outputs(self, task_id: str, outputs: Collection[CallOutput]) -> None:
-        self._kept_paths[task_id] = [output.format_path() for output in outputs]
+        self._kept_outputs[task_id] = outputs
 
     def has_other_outputs(self, task_id: str, paths: Collection[str]) -> bool:
         """Return whether the task can have an output that is not among paths."""
-        return not all(path in paths for path in self._kept_paths.get(task_id, ()))
+        return any(each.is_pattern or each.format_path() not in paths for each in self._kept_outputs.get(task_id, ()))
 
     def list_entries(self, output: CallOutput) -> list[OutputFile]:
         """Return the file at a path, or the files and empty directories below it."""
