@@ -117,8 +117,8 @@ In the simulator, 600 workers ran tasks of seconds to an hour (`python -m experi
 4,078.1 s without a fault, after a restart of both schedulers with the workers reconnecting over 5 minutes, and with a successor that
 reached two workers for 5 minutes. No execution older than 5 s was stopped, and nothing was recomputed.
 
-With the later rules for duplicates and waiting, those two faults were repeated with outages of 4 s and 5 minutes, and half or all of the workers were cut off for 4 s.
-Every night took 4,078.1 s and stopped no long execution. Three outputs were recomputed when the successor reached two workers for 5 minutes.
+With the later rules for duplicates and waiting, those two faults were repeated with outages of 4 s and 5 minutes, and half or all of the workers were cut off for as long.
+Every night took 4,078.1 s and stopped no long execution. Three outputs were recomputed when the successor reached two workers for 5 minutes. With half of the workers away that long, 34 were, and 48 attempts were repeated.
 
 On real processes, 60 workers with 10 slots each ran 285 tasks of 20 s on a busy 32-core machine. The only scheduler was restarted while
 all but two workers were paused for 6 s (`interruptions.py --fault restart-without-workers`). It adopted all 285 attempts, and the job
