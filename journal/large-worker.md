@@ -83,7 +83,7 @@ executions are being aborted. It was run on Linux 7.3 only, as root and as `nobo
 | CPU per command, ms; 48 slots on the shared machine | Launcher | Supervisor and command |
 | --- | --- | --- |
 | A fork each, 3 runs | 2.7-3.3 | 22.8-28.4 |
-| Reused, 5 runs | 0.1-0.2 | 19.7-21.4 |
+| Reused, 4 runs | 0.1-0.2 | 19.7-21.4 |
 | Plain bash, 1 run | | 9.8 |
 
 On 60 one-core VMs, an execution of `lab` then took 60 ms of the machine instead of 65.5, in one run each on different VMs.
