@@ -103,6 +103,18 @@ That is 73-75%, no better than 7132b1f, so both designs miss the target. The mai
 About 100 slots are busy while as many supervisors wait. Meanwhile the process has gained work, a parser for scripts and the flushing of outputs, whose
 own cost was not measured there. The profile is flat: tools 17%, slots and grants 14%, messages to supervisors 12%, inputs 8%, the output 6%.
 
+With 64 slots, each worker on its own 8-core VM, and four schedulers, `xargs` runs 200-204 a second:
+
+| Commit | `--rounds` | Each worker, per s | Share of `xargs` |
+| --- | --- | --- | --- |
+| 690eeed | 50 | 156, 173 | 77-85% |
+| b3979c2 | 50 | 180, 179, 182 | 88-89% |
+| b3979c2 | 30 | 176, 170, 174 | 84-87% |
+| b3979c2 | 150 | 172 | 85% |
+
+The runs were not alternated. That is a narrow miss with another cause: in one sample the main processes used 32% and 55% of a core, and
+the machines were at least half idle. Where the slots' time goes there, and why the long run was slower, was not traced.
+
 ## Not built
 
 - Installing outputs and writing their holds in batches. Each system call of a thread passes the GIL there and back.

@@ -18,7 +18,7 @@ CHUNK_BYTES = 1 << 20
 
 
 class ThreadPool:
-    """Daemon threads that start on demand. A call costs far less CPU time than with ThreadPoolExecutor's futures."""
+    """Daemon threads that start on demand. A call has one future, where ThreadPoolExecutor would chain two."""
 
     def __init__(self, name: str, max_thread_count: float = math.inf) -> None:
         self._name = name

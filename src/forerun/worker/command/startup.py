@@ -13,7 +13,7 @@ class StartupWindow:
     """One event starts a command, the collection of the previous one and the preparation of a later one.
 
     Only the first of these occupies a slot, so the other two wait until the window has passed. Further commands do not
-    extend it, so a worker with many slots does that work in batches, which take less CPU time.
+    extend it, so a worker with many slots does that work in batches, with one timer.
     """
 
     def __init__(self) -> None:
