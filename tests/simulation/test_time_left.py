@@ -91,3 +91,11 @@ def test_time_left_is_unknown_before_the_first_output(cluster):
     job = cluster.submit_job([make_synthetic("a", sleep_ms=9000)])
     cluster.run_for(5)
     assert read_time_left(cluster, job) == (None, False)
+
+
+@pytest.mark.parametrize("size", [{"cpus": 2}, {"memory_mb": 1 << 30}])
+def test_time_left_is_unknown_while_a_task_fits_no_worker(cluster, size):
+    job = cluster.submit_job([make_synthetic("small", sleep_ms=100), make_synthetic("large") | size])
+    cluster.run_for(5)
+    assert job.summaries[0].committed_count == 1
+    assert read_time_left(cluster, job) == (None, False)

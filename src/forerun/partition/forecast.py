@@ -35,12 +35,18 @@ class Forecaster:
             self._offered_slot_s += slot_s
 
     def build_forecast(self, worker_sizes: WorkerSizes, progress_s: dict[int, float], now: float) -> Forecast | None:
-        """progress_s has the elapsed time of long primary executions by vertex. Returns None if no step is known."""
+        """progress_s has the elapsed time of long primary executions by vertex.
+
+        Returns None if no step is known, or if a remaining task is larger than all workers or all but one.
+        """
         parts, costs = self._parts, self._parts.costs
         if (step_durations_s := costs.presume_step_durations_s()) is None:
             return None
         states = np.frombuffer(parts.tasks.states, np.uint8, parts.tasks.task_count)
         is_due = (states == WAITING) | (states == SUPERSEDED) | (states == RUNNING)
+        slots, memory_mb = np.sort(worker_sizes, axis=0)[-EXECUTIONS_PER_TASK:][0]
+        if (is_due & ((costs.cpus > slots) | (parts.attempts.get_memory_sizes() > memory_mb))).any():
+            return None
         durations_s = step_durations_s.astype(np.float32)[costs.row_indices] * costs.group_scales[costs.groups] * is_due
         running = list(progress_s)
         elapsed_s = np.fmin(list(progress_s.values()), durations_s[running]).clip(0)
@@ -54,7 +60,7 @@ class Forecaster:
         else:
             paths_s = parts.queue.paths.compute_lengths(durations_s + (latency_s or 0), 0, 0) - (latency_s or 0)
         used_slot_s = self._used_slot_s + EXECUTIONS_PER_TASK * float((elapsed_s * costs.cpus[running]).sum())
-        slot_count = sum(slots for slots, _ in worker_sizes)
+        slot_count = sum(size[0] for size in worker_sizes)
         idle_s = 0 if is_due.any() else now - self._produced_at
         work_s = EXECUTIONS_PER_TASK * float((durations_s * costs.cpus).sum()) / slot_count
         path_s = float(paths_s[is_due if self._speculation else is_due | (states <= AUDITED)].max(initial=0))
