@@ -9,7 +9,7 @@ from forerun.scheduler.core import Scheduler
 from forerun.worker.slots.grants import MAX_BYPASS_COUNT
 from tests.simulation.jobs import make_synthetic
 from tests.simulation.scenarios import make_tasks, make_workers, start_cluster
-from tests.simulation.worker import WorkerOptions
+from tests.simulation.worker import WorkerOptions, WorkerProcess
 
 
 def time_job(cluster, lines, **options):
@@ -193,3 +193,18 @@ def test_reservation_leaves_a_worker_whose_task_outlasts_its_step():
     cluster.run_for(0.3)
 
     assert time_job(cluster, [make_synthetic("wide", cpus=4)], priority=1) < 10
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+def test_demands_that_full_disks_keep_from_launching_starve_no_audit(scheduler_count, monkeypatch):
+    """Offering a grant to each guest in turn takes longer than a tick, at which their demands are renewed."""
+    workers = [WorkerOptions("host-0", 8), WorkerOptions("host-1", 1)]
+    cluster = start_cluster(workers, scheduler_count=scheduler_count, network_delay_s=0.02, tick_interval_s=0.1)
+    cluster.submit_job(make_tasks("night", 8, sleep_ms=3000))
+    cluster.run_for(0.5)
+    monkeypatch.setattr(WorkerProcess, "get_disk_usage", lambda _: 0.9)
+    cluster.run_for(6)
+    for _ in range(16):
+        cluster.submit_job(make_tasks("guest", 2, sleep_ms=10), priority=1)
+
+    cluster.finish_jobs()

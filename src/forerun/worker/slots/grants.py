@@ -1,7 +1,8 @@
 """Decides whom the worker's free capacity serves (journal/slot-grants.md).
 
 The first demand that fits gets all of it, until its scheduler has filled it or omits the demand. Capacity that no
-demand fits is offered to every scheduler, so that an idle cluster needs no round trip.
+demand fits is offered to every scheduler, so that an idle cluster needs no round trip. A demand that keeps declining
+its grants goes behind the others until the worker makes progress, because its scheduler renews it at every tick.
 """
 
 from collections.abc import Callable, Collection, Iterable
@@ -89,6 +90,7 @@ class GrantTable:
         self._get_time = get_time
         self._has_changed = False
         self._bypass_count = 0
+        self._lapse_counts: dict[DemandKey, int] = {}  # Since the last Dispatch, or the end of a long execution.
         self._is_settled = False  # Only the grantee has a fillable grant, so a check has nothing to correct.
         # Start-time fair queueing among jobs, in slot-seconds. A job without an entry is at the virtual time.
         self._service_s: dict[int, float] = {}
@@ -115,6 +117,7 @@ class GrantTable:
             keys = {each.key.partition_key.job_key for each in self._iterate_demands() if each.reserves}
             self._reserved_since = {key: since for key, since in self._reserved_since.items() if key in keys}
         if account.grant.demand and all(each.key != account.grant.demand for each in demands):
+            self._lapse_counts[account.grant.demand] = self._lapse_counts.get(account.grant.demand, 0) + 1
             account.grant.mark_lapsed()
 
     def record_dispatch(self, scheduler: str, dispatch: Dispatch) -> None:
@@ -122,6 +125,7 @@ class GrantTable:
         account.grant.deduct_executions(count * dispatch.cpus, count * dispatch.memory_mb, dispatch.weight)
         account.grant.dispatch_count += 1
         account.served_at = self._get_time()
+        self._lapse_counts.clear()
         self._bypass_count = self._bypass_count + 1 if account.grant.is_exclusive else 0
         is_exhausted = self._slots == 1 and account.grant.demand is not None and account.grant.slot_credit <= 0
         account.answer_due_at, self._has_changed = inf, self._has_changed or not is_exhausted
@@ -138,6 +142,7 @@ class GrantTable:
         """Charge its job for the time beyond the estimate."""
         job_key, excess_s = dispatch.partition_key.job_key, duration_s - _get_charged_s(dispatch)
         self._service_s[job_key] = self._get_service_s(job_key) + dispatch.cpus * excess_s
+        self._lapse_counts.clear()
         self._has_changed = True
 
     def hold_capacity(self, dispatch: Dispatch, now: float) -> None:
@@ -161,6 +166,10 @@ class GrantTable:
 
     def release_hold(self, job_key: int) -> None:
         self._has_changed |= bool(self._holds.pop(job_key, None))
+
+    def _count_declines(self, key: DemandKey) -> int:
+        """The first lapse does not count, because it ends every backlog."""
+        return self._lapse_counts.get(key, 1) - 1 if self._lapse_counts else 0
 
     def _get_service_s(self, job_key: int) -> float:
         return max(self._service_s.get(job_key, 0.0), self._virtual_time_s)
@@ -207,6 +216,7 @@ class GrantTable:
             if now < account.answer_due_at
             for key, *_ in account.demands
             if key.urgent and (-key.rank.negated_priority, True) > (dispatch.priority, dispatch.urgent)
+            if not self._count_declines(key)
         ]
         is_withheld = any(map(is_displaced, holds)) or (
             any(map(is_displaced, keys)) and self._choose_grantee(self.measure_space(now), now)[0] is not None
@@ -305,8 +315,17 @@ class GrantTable:
 
     def _choose_grantee(self, space: Grant, now: float) -> tuple[str | None, Grant, Grant]:
         """Return the scheduler whose demand is served next, if any, its Grant, and that of the other schedulers."""
+        count_declines, get_service_s = self._count_declines, self._get_service_s
         ranked = sorted(
-            (key.rank, self._get_service_s(key.partition_key.job_key), lead, account.served_at, name, index)
+            (
+                count_declines(key),
+                key.rank,
+                get_service_s(key.partition_key.job_key),
+                lead,
+                account.served_at,
+                name,
+                index,
+            )
             for name, account in self.accounts.items()
             if now < account.answer_due_at
             for index, (key, lead, *_) in enumerate(account.demands)
@@ -338,7 +357,7 @@ class GrantTable:
                 waiting_priority = max(waiting_priority, priority)
         common = self._deduct_queued(space, _LAST_LEVEL)
         if ranked:
-            self._deduct_holds(common, -ranked[-1][0].negated_priority)
+            self._deduct_holds(common, -max([rank for _, rank, *_ in ranked]).negated_priority)
         common = _restrict_grant(common, reservation, 1, 0)
         is_barred = common.max_duration_s < inf or (waiting_priority > -inf and common.idle_slots < 1)
         common.is_fillable = grantee is None and common.can_admit(1, 0) and not is_barred
