@@ -60,7 +60,7 @@ def format_command(task_id: str, log_bytes: int) -> str:
 def write_job_file(path: Path, sample_count: int, log_bytes: int) -> None:
     with path.open("wb") as file:
         for task in Workload("nightly", sample_count).generate_tasks():
-            line = {name: task[name] for name in ("id", "inputs", "group", "publish") if name in task}
+            line = {name: task[name] for name in ("id", "inputs", "group", "publish", "audit_delay_ms") if name in task}
             file.write(json.encode(line | {"command": format_command(task["id"], log_bytes), "outputs": ["output"]}))
             file.write(b"\n")
 
