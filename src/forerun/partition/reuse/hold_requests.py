@@ -84,9 +84,8 @@ class HoldRequests:
             # One that has been verified meanwhile still gets its second holder.
             if (blob := parts.outputs.find_blob(attempt.vertex)) and blob.digest == attempt.digest:
                 blobs[attempt] = blob
-                outputs.append(
-                    replace(blob.decode_files(), sources=parts.replicas.list_sources(blob.task, blob.digest))
-                )
+                sources = parts.replicas.list_sources(blob.task, blob.digest)
+                outputs.append(replace(blob.decode_files(), sources=sources))
                 file_count += len(outputs[-1].files)
         if not queue:
             del self._queues[worker]
@@ -98,11 +97,9 @@ class HoldRequests:
 
     def end_request(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> list[Attempt]:
         """Apply Replicated.replicas. Returns the live attempts that have got their first holder."""
-        request = self._requests.get(worker)
-        if not request or [each[:2] for each in replicas] != [
-            (blob.task, blob.digest) for blob in request.blobs.values()
-        ]:
-            return []
+        blobs = self._requests[worker].blobs if worker in self._requests else {}
+        if not blobs or [each[:2] for each in replicas] != [(blob.task, blob.digest) for blob in blobs.values()]:
+            return []  # The reply is late, or answers the Replicator.
         held = []
         for attempt, (*_, is_complete) in zip(self._requests.pop(worker).blobs, replicas, strict=True):
             if not is_complete:
