@@ -71,6 +71,21 @@ and `results --group` 2.3-2.5 s (`benchmarks/export.py`). `explain` went from 1.
 a ledger line. Commit batches also hold logs and small files, so the first scan of a job with 2M talkative commands will be
 several times slower. That was not measured.
 
+## An index of the log
+
+With logs in their own blobs, a partition of a night of commands still has 75 MB of batches in 6,000 entries.
+
+| Option | Outcome |
+| --- | --- |
+| Each entry lists its tasks | Rejected unbuilt: entries pass through etcd, and stay in every store's memory until they are sealed. |
+| A list blob for each entry | Rejected unbuilt: a lookup would still read thousands of blobs. |
+| The stores build an index when they seal | Rejected unbuilt: they would decode every batch, and a running job has 1,023 unsealed entries. |
+| The owner adds an index of its last entries after 64 of them or 4,096 tasks | Chosen. A reader scans what no index covers, so a takeover and an old log need no case of their own. |
+
+A job of reused commands then had entries of 8,192 records, and `results --group` took 3.4 s. Decoding only the requested records
+cut the decoding from 0.9 s to 0.2 s, and an entry now has at most 2,048 commands. With 2M commands on a loaded machine, `logs`,
+`explain` and `results --group` took 1.0 to 1.5 s as commands, apart from two of 2.4 and 2.5 s just after the schedulers had restarted.
+
 ## Telling a follower that a sample is complete
 
 A flag on a group's last line fails, because partitions interleave differently in each export and a line must never change.

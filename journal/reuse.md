@@ -147,6 +147,45 @@ Jobs of commands had two further costs in the client. CPU seconds for 200,000 co
 | Comparing identical jobs | 0.8 | 0.3 | Mounts are compared once for each batch |
 | Comparing jobs whose files have moved | 4.8 | 2.0 | Fields are compared as tuples |
 
+## A night of commands with logs
+
+Each commit record held up to 8 kB of logs. Reuse carried them through the client, the plan, the schedulers and the new log.
+
+| Option | Outcome |
+| --- | --- |
+| Refer to the earlier job, and refuse or delay its deletion | Rejected unbuilt: one reused index would keep a whole night, and a backup of one job would be incomplete. |
+| Copy the logs when the earlier job is deleted | Rejected unbuilt: a deletion could then fail for space, or be interrupted. |
+| A blob for each command | Rejected unbuilt: 2M blobs to index, and packed blobs are copied between jobs. |
+| A compressed blob for each entry, which the new job's manifest lists | Chosen. Collection, repair and backup follow the manifest already. From 16 KiB the blob has its own file, so the stores link it. |
+
+The submission hashes every linked blob, and a linked blob keeps the logs of its entry's other commands.
+
+`benchmarks/large_log.py --samples 2000` has 100,049 commands with 8 kB of random digits each. Three alternating runs on an idle
+32-core machine, with 8 schedulers:
+
+| | Before | After | A first submission |
+| --- | --- | --- | --- |
+| Client | 2,146-2,164 MB | 564-570 MB | 518-597 MB |
+| Schedulers | 2,443-2,446 MB | 552-553 MB | 460-472 MB in its first 10 s |
+| Added to each store | 1,686 MB | 45 MB | 866 MB before, 460 MB after |
+| Until the job has succeeded | 20.9-28.2 s | 5.8-6.6 s | |
+
+Without the logs, objects were the next cost, so outputs stay encoded until their commit, and the fields that a step's commands
+share are stored once. The client's peak for 2M commands, in single runs on a loaded machine, against 1.5 to 1.6 GB for a first submission:
+
+| Version | Peak |
+| --- | --- |
+| No logs, encoded outputs | 3.15 GB |
+| Logs read after the compilation, specs decompressed on demand, two encoding threads | 2.26 GB |
+| A fixed mmap threshold. The compiler's threads kept 0.9 GB of which 29 MB was live, and `malloc_trim` freed only a quarter. | 1.46 GB |
+| The earlier job's specs compared one partition at a time | 1.17 GB; 1.30 GB with the upload |
+
+This costs time where memory was no problem: reusing 400,000 instant synthetic tasks went from 2.3-2.8 s to 3.3-4.0 s. Reader
+processes now start from 100,000 records each instead of 250,000; with 50,000, planning went from 1.6 s to 1.2-1.4 s.
+
+The schedulers still hold their plans: 1.69 GB for 2M commands, against 1.0 GB ten seconds into a first night. Against a whole
+first night of 100,000 commands on 20 slots, it was 311 MB against 288 MB. Reading plans from the stores in pages is untried.
+
 ## Checks
 
 Half of the simulator's seeds continue with up to three edited jobs that reuse the earlier ones, with commands whose

@@ -19,7 +19,7 @@ from forerun.machine import get_core_count
 from forerun.sink.client import SinkClient
 from forerun.sink.records import JobRecord
 
-TASKS_PER_PROCESS = 250_000  # Reading this many commit records takes as long as starting a process.
+TASKS_PER_PROCESS = 100_000  # Reading this many commit records takes as long as starting a process.
 MAX_PLANNER_COUNT = 8
 
 
