@@ -38,6 +38,7 @@ Names are evaluated on first use, so nothing is sorted, and an unknown that noth
 ## Files
 
 - An output has one path everywhere: the one at which its consumers see it. A required `File` is therefore known before its task runs.
+- A worker stages all outputs of a producer, so the script deletes those that the call was not given ([why](promise-check-commands.md#second-check-shared-supervisors-and-wdl)).
 - miniwdl puts all inputs of a task in one directory, and pipelines rely on that to find `a.bam.bai`. Moving them there copies every large
   file on an overlay. Symbolic links for all of them make `tar` and `gzip -d` behave differently. We pass the real paths, and link only
   files with one name prefix beside each other.

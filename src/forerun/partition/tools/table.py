@@ -212,6 +212,12 @@ class ToolTable:
         for (tool, is_absent), workers in sorted(names.items()):
             if is_absent and (requirements is not None or not tool.startswith(LIBRARY)):
                 yield f"The {describe_tool(tool)} is missing on {join_names(workers)}; its tasks run elsewhere."
+            elif not is_absent and self.pins[tool] == ABSENT:
+                yield (
+                    f"The {describe_tool(tool)} is on {join_names(workers)}, but the job has pinned its absence, so "
+                    "its tasks do not run there. Install it on every worker, and run "
+                    "`forerun retry --accept-changed-mounts`."
+                )
             elif not is_absent:
                 yield (
                     f"The {describe_tool(tool)} differs from the job's pinned version on {join_names(workers)}, so "
