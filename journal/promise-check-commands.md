@@ -67,7 +67,7 @@ Another model read the supervisor that serves many commands, the lookup of progr
 | Pinned absence | Three small workers without a program and two large ones with it, on this release and 903259a | 3 jobs each | One job fails now; see below. |
 | The digest cache in `~/.cache` | A mount of the workers' home directory, on both releases | 1 job each | Every task failed; fixed. |
 | WDL against miniwdl | Small workflows. Some follow constructs of wdl-conformance-tests and biowdl, of which 13 files were read. | 52 | The first six rows below. The others were equal, failed on both runners, or are listed under what remains. |
-| A series of four WDL jobs | 37 kills of the client, 30 of two of the three workers (16 with the loss of their blobs), 12 of a scheduler, 16 attempts to delete a job, and 18 edits of the input between repetitions | 30 runs | All ended with miniwdl's outputs and a valid ledger. Three had to be repeated: two after a scheduler's death, and one after a deletion during a submission. |
+| A series of four WDL jobs | 37 kills of the client, 30 of two of the three workers (16 with the loss of their blobs), 12 of a scheduler, 16 attempts to delete a job, and 18 edits of the input between repetitions | 30 runs | All ended with miniwdl's outputs and a valid ledger. Three runs stopped by themselves and were repeated: two after a scheduler's death, and one after a deletion during a submission. |
 | A WDL run's own local cluster | Five kills of the client | 1 run | It continued, and left no process. |
 
 Each of these has a test that failed first.

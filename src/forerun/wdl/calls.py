@@ -68,7 +68,8 @@ class TaskCall:
         evaluator.files.declare_outputs(task_id, kept)
         outputs = format_outputs(kept)
         required = (*self._discarded.values(), *(output for output in kept if kept[output]))
-        checked_paths = [output.path for output in required if output.path not in outputs]
+        declared_paths = {each for each in outputs if isinstance(each, str)}
+        checked_paths = [output.path for output in required if output.path not in declared_paths]
         inputs_by_task: dict[str, list[str]] = {}
         for output in filter(None, map(parse_output_path, input_paths)):
             inputs_by_task.setdefault(output.task_id, []).append(output.format_path())
