@@ -74,6 +74,8 @@ Failures are off because the model's audits fail for other tasks: one failed ali
 | `whole-machine`: one step needs all 16 slots | 72.3, 70.8 | **82.8, 79.8** | 76.2, 74.1 |
 
 Six of them were also run with 1 and 16 schedulers, and differed by at most 3%. Jobs of this size get at most four partitions.
+`storm --samples 2000` on 200 slots took 41.4 s against 41.1 s. This model is too slow for `mesh`. None of these has been timed on
+real processes of a quiet machine.
 
 Both gaps had one cause, and it was not the order of launches. A worker idled its slots one by one for a wide execution, ran it, and
 then gave the slots to narrow audits, which rank first. So it drained again for the next one.

@@ -86,6 +86,10 @@ three each on a dedicated 32-core machine.
 | Batches of at least 20 ms of work instead of 0.5 ms | 123,000 to 128,000 | 370 to 374 |
 | No grant for instant executions, up to 8,192 assigned | 159,000 to 170,000 | 427 to 439 |
 
+The last row was a prototype. The rule that was kept stops at 3,072 assigned primaries, and has not been timed on a dedicated machine.
+The lower limit was meant to save memory, and did not: at a load average of 60 to 80 it peaked at 445 to 453 B per task, against 361 to
+385 at 903259a, and its makespans were 6.7, 10.1 and 9.3 s against 6.0, 6.3 and 8.3 s in alternating runs.
+
 ## CPU time and memory of the main job
 
 No single function explains the CPU time. These were the avoidable parts, in simulated time or by sampling one scheduler.
@@ -103,7 +107,9 @@ that a grant is filled by 2.8 `Dispatch` messages instead of 1.8, because a laun
 
 We expected the loops over 375 partitions to be the cause. With a step that visits only what has changed, the urgent job ran in 0.6 s
 once it was loaded, but still waited 1 to 3 s for that. A store spent half of its time decoding all 1,500 jobs for each scheduler after
-each change, and each of a load's requests waited behind those of 64 other loads.
+each change, and each of a load's requests waited behind those of 64 other loads. The store now sends the jobs
+without decoding them, and a scheduler has 4 loads in flight. On a loaded machine, the urgent job then took 1.5 to 2.6 s, against
+1.4 to 4.3 s at first and 0.5 s when idle. The stores' histories still visit every running job, which is about half of their loop's time.
 
 The cap of 32 demands per scheduler also let 32 jobs that waited for large workers hide every later demand. It now applies per worker.
 
