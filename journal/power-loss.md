@@ -43,6 +43,9 @@ flush loses over 300 of 400 commits.
 
 We expected a loss from the added journal commits. There is none, and the apparent gain is within the drift of the series.
 
+Packs are flushed too. `run.py nightly --samples 10000 --output-bytes 16384 --workers 24 --slots 25 --seed 4` took 54.3, 56.0 and 51.0 s with flushes, and 53.0 and
+52.6 s without; a third run without them was the first in its checkout, and timed out after 100 s. The medians differ by 2.9%, which these runs do not resolve.
+
 `run.py lab --samples 400 --seed 32` on 60 one-core VMs, with every node's power cut after 58 s and the workers returning over 30 s. One run each:
 
 | | Recomputed | Time |
