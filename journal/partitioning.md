@@ -58,3 +58,9 @@ divided, the main job has the 417 expected hubs: 9 references, 400 batch steps a
 
 When more tasks qualify than the cap allows, only those with twice the reach of the first excluded one stay. A long chain and
 `mesh` get none.
+
+## References follow their readers
+
+An edge from the genome to a panel's reference has a fan of 8, and one from that reference to a sample has hundreds. All eight references therefore
+clustered with the genome and went to one partition, which cost little in edges and much in transfers ([locality.md](locality.md#after-grants)). A task with
+at least 64 consumers per input now moves to a partition that reads it. That takes 23 ms for 2M tasks, and moves seven.
