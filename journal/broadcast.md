@@ -87,3 +87,10 @@ the swarm hardly matters, because the one core is the limit. Every receiver must
 that core, which alone is about two raw copies. The worker's 1.0 s of CPU for TLS in both directions, the hash and the file
 comes on top, and the raw copy has none of those. In `lab`, system time and steal took three times as much as user time during
 a broadcast, so faster Python code would gain little.
+
+## Near and distant sources
+
+With two racks joined by 400 Mbit/s, some references took 15 to 25 s to arrive. Every holder competed equally for a download's four requests, so by
+reading, the distant ones occupied them. A holder is now not asked for the pieces of one whose latest request was four times faster. In a test with one
+slow and one fast source, the slow one sends at most 3 of 40 pieces instead of 20. [locality.md](locality.md#after-grants) has the runs, in which this
+change was not isolated.

@@ -169,6 +169,18 @@ Freshly booted machines take about 4 s longer, all of it before the references h
 | 2 | The delay counted from the start of the backlog, which never ends in a saturated cluster. On 8 workers with 8 slots, each fetched 5 references. | A backlog may use only idle workers of other partitions, and only if it outlasts the transfer. |
 | 3 | All eight references followed the genome into one partition. The other partitions knew one source of theirs, and the builders fetched another reference while they served their own. | The compiler moves a reference to its readers, whose workers build it. |
 
+Change 3 and the preference for fast sources ([broadcast.md](broadcast.md#near-and-distant-sources)) were measured together, on one set of machines in this order:
+
+| Code | 60 workers; model 78.0 s | 8 workers with 8 slots in two racks, joined by 400 Mbit/s and 20 ms; model 78.4 s | A quarter on 150 workers; model 76.6 s |
+| --- | --- | --- | --- |
+| With both, on fresh machines | 99.1 s | 95.4 s | 107.2 s |
+| Without | 96.7 s | 99.8 s | 102.3 s |
+| With both | 96.8 s | 91.2 s | 103.6 s |
+
+They gain only across the slow link. On other machines, with two partitions per scheduler and without them, the two racks took 105.0 and 107.9 s, and one
+rack took 86.9 s. The quarter misses 1.25 times its model. In its first run, work began after 19 s, and the slots idled for 2.4 s at the joins: the QC
+chains had ended, so nothing filled the wait for a joint call's 200 inputs and for the broadcast of its recalibrated output.
+
 **Two partitions per scheduler** gave each reference its own workers, and saved a quarter of the bytes, but no time that the runs could
 show: the second reference had partly overlapped the wait for the first. In simulated time, `mixed` then sent 26% more frames. It was dropped.
 
