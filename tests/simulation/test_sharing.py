@@ -5,6 +5,8 @@ from random import Random
 import pytest
 
 from forerun.partition.reactor import PartitionReactor
+from forerun.placement.loads import MAX_INSTANT_S
+from forerun.placement.selection import WorkerSelector
 from forerun.scheduler.core import Scheduler
 from forerun.worker.slots.grants import MAX_BYPASS_COUNT
 from tests.simulation.jobs import make_synthetic
@@ -208,3 +210,36 @@ def test_demands_that_full_disks_keep_from_launching_starve_no_audit(scheduler_c
         cluster.submit_job(make_tasks("guest", 2, sleep_ms=10), priority=1)
 
     cluster.finish_jobs()
+
+
+@pytest.mark.parametrize(("duration_s", "is_instant"), [(MAX_INSTANT_S / 2, True), (MAX_INSTANT_S * 1.5, False)])
+def test_only_instant_executions_are_sent_without_a_grant(duration_s, is_instant, monkeypatch):
+    choose_worker, ungranted_demands = WorkerSelector.choose_worker, []
+
+    def record_choice(selector, demand, *arguments):
+        load = choose_worker(selector, demand, *arguments)
+        if load and not load.grant.is_fillable:
+            ungranted_demands.append(demand)
+        return load
+
+    monkeypatch.setattr(WorkerSelector, "choose_worker", record_choice)
+    cluster = start_cluster(make_workers(2, slots=1), scheduler_count=2)
+    jobs = [cluster.submit_job(make_tasks(name, 2000, sleep_ms=1000 * duration_s)) for name in ("first", "second")]
+    cluster.run_until(lambda: not any(job.is_running for job in jobs))
+
+    assert [job.record.state for job in jobs] == ["succeeded"] * 2
+    assert bool(ungranted_demands) == is_instant
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+@pytest.mark.parametrize(
+    "lines", [make_chain([1] * 10, 20), make_tasks("flat", 20, sleep_ms=10)], ids=["chain", "flat"]
+)
+def test_instant_executions_do_not_delay_an_urgent_job(scheduler_count, lines):
+    cluster = start_cluster(make_workers(2, slots=1), scheduler_count=scheduler_count)
+    idle_s = time_job(cluster, lines, priority=1)
+    night = cluster.submit_job(make_tasks("instant", 4000, sleep_ms=1000 * MAX_INSTANT_S * 0.75))
+    cluster.run_until(lambda: len(night.attempts) > 1500)
+
+    assert time_job(cluster, lines, priority=1) < 1.1 * idle_s
+    assert night.is_running
