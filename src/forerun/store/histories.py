@@ -3,12 +3,18 @@
 import asyncio
 import logging
 import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
 from contextlib import suppress
+from itertools import islice
+from operator import attrgetter
 from typing import NoReturn
+
+from msgspec.structs import replace
 
 from forerun.config import ClusterConfig
 from forerun.errors import ForerunError
-from forerun.messages.status import GetForgottenWorkers
+from forerun.messages.status import GetForgottenWorkers, SchedulerStatus
 from forerun.monitoring.history import encode_history, observe_job
 from forerun.monitoring.incidents import Incident
 from forerun.monitoring.observer import NodeObserver
@@ -23,6 +29,7 @@ from forerun.store.ordering.replication import ReplicatedRecords
 logger = logging.getLogger(__name__)
 
 MAX_WRITES_PER_INTERVAL = 8
+MAX_JOBS_PER_STEP = 200
 
 
 class HistoryService:
@@ -49,47 +56,73 @@ class HistoryService:
             while True:
                 await asyncio.sleep(STATUS_INTERVAL_S)
                 with suppress(ForerunError):
-                    self._read_jobs()
+                    await self._read_jobs()
                 if self._progress:
-                    self._observe_jobs(await sink.get_store_statuses())
+                    await self._observe_jobs(await sink.get_store_statuses())
 
     async def write_continuously(self) -> NoReturn:
         while True:
             await asyncio.sleep(STATUS_INTERVAL_S / 2)
             try:
-                if self._list_due_recorders():
-                    await self._records.read_records()  # Another store may have written while this one was cut off.
-                    self._read_jobs()
-                    for recorder in self._list_due_recorders()[:MAX_WRITES_PER_INTERVAL]:
-                        data = encode_history(recorder.build_history())
-                        await self._records.run_command(PutHistory.create(recorder.job, recorder.stored_data, data))
-                    self._read_jobs()
+                await self._write_due_histories()
             except ForerunError as error:
                 logger.info("writing a job's history will be retried: %s", error)
 
-    def _list_due_recorders(self) -> list[JobRecorder]:
-        due = [
-            recorder for recorder in self._recorders.values() if recorder.is_write_due(self._store_index, time.time())
-        ]
-        return sorted(due, key=lambda recorder: recorder.recorded_at)
+    async def _write_due_histories(self) -> None:
+        """Write up to MAX_WRITES_PER_INTERVAL histories, the least recent first."""
+        if not any(map(self._is_write_due, self._recorders.values())):
+            return
+        await self._records.read_records()  # Another store may have written while this one was cut off.
+        recorders = sorted(self._recorders.values(), key=attrgetter("recorded_at"))
+        refreshed = map(self._refresh_recorder, filter(self._is_write_due, recorders))
+        for recorder in list(islice(filter(self._is_write_due, refreshed), MAX_WRITES_PER_INTERVAL)):
+            data = encode_history(recorder.build_history())
+            await self._records.run_command(PutHistory.create(recorder.job, recorder.stored_data, data))
+            self._refresh_recorder(recorder)
 
-    def _read_jobs(self) -> None:
+    def _is_write_due(self, recorder: JobRecorder) -> bool:
+        return recorder.is_write_due(self._store_index, time.time())
+
+    def _refresh_recorder(self, recorder: JobRecorder) -> JobRecorder:
+        recorder.apply_stored_history(tables.get_history(self._records.get_records(), recorder.job.key))
+        return recorder
+
+    async def _read_jobs(self) -> None:
         """Follow the running jobs, and each other job until its last observation is stored."""
-        reader, recorders, progress = self._records.get_records(), {}, {}
+        recorders, progress = {}, {}
+        running_keys = tables.list_job_keys(self._records.get_records(), tables.RUNNING_JOBS)
         unfinished_keys = [key for key, recorder in self._recorders.items() if not recorder.is_finished]
-        for key in {*tables.list_job_keys(reader, tables.RUNNING_JOBS), *unfinished_keys}:
+        async for key in _iterate_cooperatively({*running_keys, *unfinished_keys}):
+            reader = self._records.get_records()
             if assignment := tables.get_assignment(reader, key):
                 job = assignment.job
-                recorder = recorders[key] = self._recorders.get(key) or JobRecorder(job)
-                recorder.apply_stored_history(tables.get_history(reader, key))
+                recorder = recorders[key] = self._refresh_recorder(self._recorders.get(key) or JobRecorder(job))
                 if "running" in (job.state, recorder.job.state):
                     progress[key] = job, [log.summary for log in tables.list_log_states(reader, job)]
         self._recorders, self._progress = recorders, progress
 
-    def _observe_jobs(self, stores: list[StoreStatus]) -> None:
+    async def _observe_jobs(self, stores: list[StoreStatus]) -> None:
         now, observer = round(time.time(), 1), self._observer
         if health := observer.assess_health(stores, now):
-            schedulers = observer.list_schedulers(now)
-            for key, (job, summaries) in self._progress.items():
-                observation = observe_job(job, summaries, schedulers, health, observer.observing_since)
+            statuses = _split_statuses_by_job(observer.list_schedulers(now))
+            async for key in _iterate_cooperatively(self._progress):
+                job, summaries = self._progress[key]
+                observation = observe_job(job, summaries, statuses[key], health, observer.observing_since)
                 self._recorders[key].add_observation(job, observation)
+
+
+def _split_statuses_by_job(schedulers: list[SchedulerStatus]) -> defaultdict[int, list[SchedulerStatus]]:
+    """Return a status for each partition, by job key, so that observe_job does not search those of other jobs."""
+    statuses = defaultdict(list)
+    for scheduler in schedulers:
+        for partition in scheduler.partitions:
+            statuses[partition.job_key].append(replace(scheduler, partitions=[partition]))
+    return statuses
+
+
+async def _iterate_cooperatively(job_keys: Iterable[int]) -> AsyncIterator[int]:
+    """Let the event loop serve requests after every MAX_JOBS_PER_STEP keys."""
+    for count, key in enumerate(job_keys, 1):
+        yield key
+        if count % MAX_JOBS_PER_STEP == 0:
+            await asyncio.sleep(0)
