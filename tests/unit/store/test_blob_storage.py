@@ -198,6 +198,30 @@ async def test_bucket_adopts_only_intact_blobs_and_keeps_them_when_their_origin_
 
 
 @run_async
+async def test_power_loss_after_a_deletion_is_not_reported_as_damage(tmp_path, monkeypatch):
+    """The directory's removal survives, and the index's log survives as of its last flush."""
+    data_dir, restarted_dir, fsync = tmp_path / "running", tmp_path / "restarted", os.fsync
+    async with open_storage(data_dir) as storage:
+        await storage.write_blobs(BUCKET, BLOBS)
+        (log_path,) = (data_dir / "blobs").glob("*-wal")
+        flushed_logs = [log_path.read_bytes()]
+
+        def record_flush(descriptor):
+            fsync(descriptor)
+            if os.path.samestat(os.fstat(descriptor), log_path.stat()):
+                flushed_logs.append(log_path.read_bytes())
+
+        monkeypatch.setattr(os, "fsync", record_flush)
+        await storage.delete_bucket(BUCKET)
+        monkeypatch.undo()
+        shutil.copytree(data_dir, restarted_dir)
+    (restarted_dir / log_path.relative_to(data_dir)).write_bytes(flushed_logs[-1])
+
+    async with open_storage(restarted_dir) as storage:
+        assert storage.damage.report_count == 0
+
+
+@run_async
 async def test_root_files_are_served_and_deleted_only_once_a_bucket_has_them(tmp_path):
     (tmp_path / "blobs").mkdir()
     unreferenced = create_blobs(77)

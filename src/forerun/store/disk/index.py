@@ -10,7 +10,7 @@ from typing import Annotated, Any, ParamSpec, TypeVar
 
 from msgspec import Meta, ValidationError, convert
 
-from forerun.atomic import open_atomically
+from forerun.atomic import open_atomically, sync_existing_paths
 from forerun.concurrency import split_batches
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Location
@@ -199,10 +199,12 @@ class BlobIndex:
 
     @_repeat_in_memory
     def remove_bucket(self, bucket: str) -> None:
+        """Flushes the log. An index that listed a deleted bucket after a power loss would report it as damage."""
         for pack in (*self.list_packs(bucket), NO_PACK):  # Separate transactions let other jobs' writes proceed.
             self.remove_pack(bucket, pack)
         with self._open_transaction() as connection:
             connection.execute("DELETE FROM groups WHERE name = ?", (bucket,))
+        sync_existing_paths([Path(f"{self._path}-wal")])
 
     def _reset_database(self, reason: str) -> None:
         with self._lock:
