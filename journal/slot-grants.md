@@ -109,7 +109,22 @@ We expected the loops over 375 partitions to be the cause. With a step that visi
 once it was loaded, but still waited 1 to 3 s for that. A store spent half of its time decoding all 1,500 jobs for each scheduler after
 each change, and each of a load's requests waited behind those of 64 other loads. The store now sends the jobs
 without decoding them, and a scheduler has 4 loads in flight. On a loaded machine, the urgent job then took 1.5 to 2.6 s, against
-1.4 to 4.3 s at first and 0.5 s when idle. The stores' histories still visit every running job, which is about half of their loop's time.
+1.4 to 4.3 s at first and 0.5 s when idle.
+
+We then expected the stores' histories to be the cause. They took 24% of the stores' event loops in a py-spy profile, because each round
+of eight writes decoded every job twice. A round now reads only the due jobs, and the scan of each second yields after 200 jobs. That
+leaves 5%, but the urgent job's gain is within the noise. The runs alternate, at load averages of 54 to 186; the first pair was profiled.
+
+| `sharing.py small-jobs`, median | Pair 1 | Pair 2 | Pair 3 |
+| --- | --- | --- | --- |
+| Each round reads every job | 1.58 s | 2.06 s | 1.73 s |
+| Each round reads the due jobs | 1.69 s | 1.84 s | 1.54 s |
+
+A trace of five urgent jobs shows what remains: 0.3 to 0.6 s until the load starts, 0.6 to 1.1 s for the load, and 0.1 to 0.3 s for each
+append. A load reads the manifest and then the graph, and a store serves one blob read per connection at a time (`bulk_lock`), so
+each probably waits behind those of the four other loads. Starting no load of a lower priority meanwhile shortened the median load
+from 0.95 s to 0.73 s, in 5 and 10 samples. That was not kept, because one slow load would delay every job of a lower priority. Not tried:
+a second connection for the reads of the highest priority, and a cache of small blobs in the store.
 
 The cap of 32 demands per scheduler also let 32 jobs that waited for large workers hide every later demand. It now applies per worker.
 
