@@ -5,12 +5,14 @@ import json
 import os
 import subprocess
 import sys
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import pytest
 
+from forerun.machine import get_core_count
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE
 from tests.differential.cases import MODES, load_cases
@@ -55,22 +57,18 @@ def job_directory(tmp_path_factory):
 
 
 def run_jobs(directory):
-    """The jobs run concurrently, because two of them spend most of their time waiting for idle processes."""
+    """Run at most one cluster per core: with more, starved stores can fail a submission by missing its timeout."""
     cases = [case for case in load_cases() if not find_missing_programs(case.list_programs())]
-    with ExitStack() as stack:
-        processes = {}
-        for mode in MODES:
-            (directory / mode).mkdir()
-            tasks = {task["id"]: task for case in cases if mode in case.modes for task in case.tasks}
-            lines = [{"job": {"confined": mode != "unconfined"}}, *tasks.values()]
-            (directory / f"{mode}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
-            processes[mode] = stack.enter_context(start_job(directory, mode))
-            stack.callback(processes[mode].kill)
-        for process in processes.values():
-            process.wait(TIMEOUT_S)
+    for mode in MODES:
+        (directory / mode).mkdir()
+        tasks = {task["id"]: task for case in cases if mode in case.modes for task in case.tasks}
+        lines = [{"job": {"confined": mode != "unconfined"}}, *tasks.values()]
+        (directory / f"{mode}.jsonl").write_text("".join(f"{json.dumps(line)}\n" for line in lines))
+    with ThreadPoolExecutor(get_core_count()) as executor:
+        list(executor.map(partial(run_job, directory), MODES))
 
 
-def start_job(directory, mode):
+def run_job(directory, mode):
     # Under root, two of the clusters run without capabilities, so that both kinds of worker are tested.
     arguments = [
         *(WITHOUT_CAPABILITIES if mode in ("unconfined", "overlay") else []),
@@ -89,4 +87,4 @@ def start_job(directory, mode):
     if mode == "overlay":
         environment["PYTHONPATH"] = str(Path(__file__).with_name("every_file_shared"))
     with open(directory / mode / "log", "w") as log:
-        return subprocess.Popen(arguments, cwd=directory / mode, env=environment, stdout=log, stderr=log)
+        subprocess.run(arguments, cwd=directory / mode, env=environment, stdout=log, stderr=log, timeout=TIMEOUT_S)
