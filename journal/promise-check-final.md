@@ -90,6 +90,8 @@ Commands start with `python -m`. All but the last two rows ran on one shared 32-
 | `experiments.contention`: 400 seeds from 9200000, 600 from 9201000 | 2db9759, 4ce5390 | 11,039 faults, 175 preemptions | No violation |
 | `experiments.promise_check --damage-files`, seeds 2101, 2102 and 2105 (five stores) | 2db9759 to 4ce5390 | 83 jobs, 92,963 commits, 18 replacements of every worker, 63 other faults | No violation |
 | Seed 2104 with two schedulers, beside `tests.faults.load --clients 20 --samples 3` | 2140390 | 157 jobs, 4,301 commits, 18 faults | The first checker flagged 21 checkpoints. All were committed outputs of the second load. |
+| `tests.simulation 9110000 --count 1500` | e714070, after every fix | 14,842 faults, 41,166 commits | No violation |
+| `experiments.promise_check --damage-files --seed 2106` | e714070 | 18 jobs, 26,391 commits, 8 replacements, 15 other faults | No violation |
 | `experiments.promise_check --cluster ... --seed 2110 --clients 6`, on 17 virtual machines | c9e170d | 83 jobs, of which 21 were deleted; 88,906 commits in the others, 34,600 of them reused; 372 lookups of logs; a restore | No violation |
 | `tests.faults.load --samples 20`, at the same time | c9e170d | 243 jobs, 22,995 commits, 6,921 files | No violation |
 
