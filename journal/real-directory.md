@@ -68,6 +68,22 @@ On Debian's Linux 6.1 in QEMU, the 84 cases that stage in-place files agree with
 `overlay` and `copy`, and on XFS with `reflink` and `overlay`. The trial chose the first of each pair. Nested KVM did not boot, and
 the suite itself was too slow under emulation, so those cases went straight to an executor, without the checks of the host's programs.
 
+[Reused supervisors](large-worker.md) were then run at ada80ef on Debian's 6.1.0-59, again under emulation, and showed no difference
+from the recent kernel. The trial passes with each method, and chooses `overlay` on ext4 and `reflink` on XFS.
+
+| Tests | Filesystem and user | Result |
+| --- | --- | --- |
+| `test_sandbox_launcher.py`, `test_confinement.py`, `test_processes.py` | XFS as root, and ext4 as `nobody` | All 109 pass in each |
+| Every second differential case, confined, with the chosen method | ext4 as root, on two virtual processors except for the last cases | 210 of 214 agree |
+| The other cases, likewise | XFS as `nobody` | 213 of 214 agree |
+
+Three cases with Java were not reached. The cases went straight to an executor, so the two that need an audit or the export's
+modification times differ, as they do on the recent kernel that way. A constant replaced the scan of the host's programs, which
+is too slow over 9p. With `/usr` on 9p and two virtual processors, starting `sleep` took 0.8 s of CPU time, and a polling loop was never
+found idle. With the common programs on the guest's disk it took under 0.1 s, and that case agrees.
+
+No kernel before 6.1 was run. The newest system call without a fallback is still `mount_setattr`, from 5.12.
+
 ## What it costs `lab`
 
 Three alternating runs on a dedicated 32-core machine. The first run of 903259a had a contended host.
