@@ -101,7 +101,7 @@ def write_workflow(path: Path, tasks: list[generate.Task]) -> dict[str, Any]:
         f"{{ input: work = sample.steps[{index}], inputs = [{', '.join(map(format_input, task['inputs']))}] }}"
         for index, task in enumerate(next(iter(by_group.values())))
     )
-    path.write_text(SOURCE.replace("READ_BYTES", str(lab.FASTQ_BYTES)).replace("SAMPLE_CALLS", "\n".join(calls)))
+    path.write_text(SOURCE.replace("READ_BYTES", str(lab.HEAD_BYTES)).replace("SAMPLE_CALLS", "\n".join(calls)))
     return inputs
 
 
