@@ -7,6 +7,7 @@ describes the code of its time; [architecture.md](../docs/architecture.md) descr
 
 - [Prior art: what the design takes and what it rejects](prior-art.md)
 - [The baseline](baseline.md)
+- [The figures of 8b1ddf2 on separate machines](final-figures.md)
 - [The roofline, and the way to it](roofline.md)
 - [Peers: a fair comparison with Ray and Dask](peers.md)
 - [Looking for cliffs](cliffs.md)
@@ -113,6 +114,7 @@ describes the code of its time; [architecture.md](../docs/architecture.md) descr
 - [Independent check of the sink](promise-check-sink.md)
 - [Independent check of command tasks](promise-check-commands.md)
 - [The promise check of grants, preemption, adoption and checkpoints](promise-check-scheduler.md)
+- [The promise check of reuse, shared logs, flushes and power losses](promise-check-final.md)
 
 ## Invariants
 
