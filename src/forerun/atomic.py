@@ -1,12 +1,14 @@
 """Atomic and durable replacement of a file."""
 
-import ctypes
 import errno
 import os
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
+
+SYNC_THREAD_COUNT = 16
 
 
 @contextmanager
@@ -45,11 +47,9 @@ def sync_existing_paths(paths: Iterable[Path]) -> None:
             sync_path(path)
 
 
-def sync_file_system(path: Path) -> None:
-    """Flush the file system of path. Unlike os.sync, this reports write errors and waits for no other disk."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
-    finally:
-        os.close(descriptor)
+def sync_paths(paths: Iterable[Path]) -> None:
+    """Flush each of paths. Concurrent calls share journal commits; syncfs is no substitute, because FUSE ignores it."""
+    with ThreadPoolExecutor(SYNC_THREAD_COUNT) as pool:
+        all_paths = list(paths)
+        shares = (all_paths[index::SYNC_THREAD_COUNT] for index in range(min(SYNC_THREAD_COUNT, len(all_paths))))
+        list(pool.map(lambda share: list(map(sync_path, share)), shares))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from platformdirs import user_cache_path
 
-from forerun.atomic import sync_file_system
+from forerun.atomic import sync_paths
 from forerun.errors import ForerunError
 
 logger = logging.getLogger(__name__)
@@ -64,7 +64,8 @@ def _install_program(program: str, package: str, prefix: Path) -> None:
         )
         if not (prefix / "bin" / program).exists():
             raise FileNotFoundError(f"the package has no bin/{program}")
-        sync_file_system(prefix)  # The marker must not reach the disk before the files.
+        # The marker must not reach the disk before the files.
+        sync_paths(path for path in (prefix, *prefix.rglob("*")) if not path.is_symlink())
         (prefix / ".installed").touch()
 
 

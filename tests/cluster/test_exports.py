@@ -159,3 +159,20 @@ def test_one_result_never_overwrites_another_through_a_link(client, output):
     for _ in range(2):
         with pytest.raises(InvalidInputError, match="overwrite another result"):
             client.export_results(job_id, output_directory=output)
+
+
+def test_followed_ledger_is_flushed_before_a_group_is_reported(client, tmp_path, monkeypatch):
+    job, ledger, flushed_sizes, observed = Job(), tmp_path / "ledger", {}, []
+    job.create_group("s1").add_synthetic("call")
+    fsync = os.fsync
+
+    def record_fsync(descriptor):
+        fsync(descriptor)
+        flushed_sizes[os.fstat(descriptor).st_ino] = os.fstat(descriptor).st_size
+
+    def record_release(_):
+        observed.append(flushed_sizes.get(ledger.stat().st_ino))
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    client.export_results(client.submit(job), ledger=ledger, follow=True, on_group_released=record_release)
+    assert observed == [ledger.stat().st_size]

@@ -162,7 +162,8 @@ def test_group_export_removes_what_names_a_sample_that_is_no_ancestor(client, tm
         *(create_task(name, "touch out", group=name) for name in ("qc", "2")),
         create_task("carol/align", "cat > out <<EOF\nBob\nborn 1970\nEOF", files=files),
         create_task("carol/split", "touch $(cat control).bam", files=files, outputs=[{"pattern": "*.bam"}]),
-        create_task("carol/qc", "ls inputs/*/ | head -n 2 > qc; mv qc out", "carol/align", "carol/split"),
+        create_task("carol/qc", "ls inputs/*/ | head -n 3 > qc; mv qc out", "carol/align", "carol/split"),
+        create_task("carol/family", r"printf 'father\t2\taffected\n' > out"),
     ]
     job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
     entries = {each.id: each for each in client.export_group(job_id, "carol", ro_crate="crate").entries}
@@ -175,6 +176,7 @@ def test_group_export_removes_what_names_a_sample_that_is_no_ancestor(client, tm
         ("carol.fq", sha256(b"carol").hexdigest()),
     ]
     assert entries["carol/qc"].redacted is None
+    assert entries["carol/family"].redacted == ["command"]
     assert verify_ledger("crate/ledger.jsonl", "crate/results").passed
     altered = [each | {"command_digest": "00" * 32} for each in read_ledger(Path("crate/ledger.jsonl"))]
     assert verify_records(altered) == {"altered record"}

@@ -71,7 +71,9 @@ def _export_group(
 ) -> None:
     if follow:
         print_lines(format_group_status(client.wait_for_group(job_id, group)), sys.stderr)
-    content = client.export_group(job_id, group, ledger=ledger, output_directory=output_directory, ro_crate=ro_crate)
+    content = client.export_group(
+        job_id, group, ledger=ledger, output_directory=output_directory, ro_crate=ro_crate, resume=follow
+    )
     _print_counts(len(content.entries), content.uncommitted_count)
     if follow and content.uncommitted_count:
         raise typer.Exit(1)

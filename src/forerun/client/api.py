@@ -14,7 +14,7 @@ from forerun.client.export.exporter import export_results
 from forerun.client.export.files import check_inline_data, open_file_exporter
 from forerun.client.export.ledger import LedgerEntry
 from forerun.client.groups.ancestry import GroupLedger, read_group_ledger
-from forerun.client.groups.export import write_crate, write_group
+from forerun.client.groups.export import is_ledger_of, write_crate, write_group
 from forerun.client.groups.status import GroupStatus, get_group_status, wait_for_group
 from forerun.client.loop_thread import LoopThread, call_outside_loop
 from forerun.client.reading.catalog import JobCatalog
@@ -352,15 +352,21 @@ class Client:
         ledger: StrPath | BinaryIO | None = None,
         output_directory: StrPath | None = None,
         ro_crate: StrPath | None = None,
+        resume: bool = False,
     ) -> GroupLedger:
         """Write a group's published files and the ledger of its ancestry, as far as they are committed.
 
         Other groups appear only as digests. ro_crate is a directory that receives both as a Workflow Run RO-Crate;
-        for that, the group must be released.
+        for that, the group must be released. With resume, a ledger file that holds anything else is refused.
         """
         index = self._open_index(job_id)
         job, content = index.catalog.job, self._loop.run(read_group_ledger(index, group))
-        self._loop.run(write_group(self._sink, job, content, *_convert_paths(ledger, output_directory)))
+        target, directory = _convert_paths(ledger, output_directory)
+        if resume and isinstance(target, Path) and target.is_file() and not is_ledger_of(target, job.id, content):
+            raise InvalidInputError(
+                f"cannot resume {str(target)!r}: it has lines that are not from group {group!r} of job {job.id!r}"
+            )
+        self._loop.run(write_group(self._sink, job, content, target, directory))
         if ro_crate is not None:
             self._loop.run(write_crate(self._sink, job, content, Path(ro_crate)))
         return content

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from forerun.atomic import open_atomically, sync_file_system
+from forerun.atomic import open_atomically, sync_paths
 from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.job.format.manifest import MANIFEST_FORMAT
@@ -39,6 +39,7 @@ _INDEX_FORMAT = StoredFormat("backup-index", 1, Index)
 class BackupDirectory:
     def __init__(self, root: Path) -> None:
         self.root = root
+        self._checked_digests: set[bytes] = set()  # A backup checks every blob that its index will refer to.
 
     @contextmanager
     def lock_for_writing(self) -> Iterator[None]:
@@ -64,7 +65,9 @@ class BackupDirectory:
         return _INDEX_FORMAT.decode(data[_CHECKSUM_BYTES:])
 
     def write_index(self, number: int, index: Index) -> None:
-        sync_file_system(self.root)  # The blobs must precede the index, and are too many to flush one by one.
+        # The blobs must precede the index, including those that a killed backup left unflushed.
+        paths = list(filter(Path.is_file, map(self.get_path, self._checked_digests)))
+        sync_paths({*paths, *(path.parent for path in paths), self.root / "blobs", self.root})
         data = _INDEX_FORMAT.encode(index)
         with open_atomically(self.root / "indexes" / str(number)) as file:
             file.write(sha256(data).digest() + data)
@@ -73,6 +76,7 @@ class BackupDirectory:
         return self.root / "blobs" / digest[:1].hex() / digest.hex()
 
     def is_blob_intact(self, digest: bytes) -> bool:
+        self._checked_digests.add(digest)
         try:
             with open(self.get_path(digest), "rb") as file:
                 return file_digest(file, sha256).digest() == digest

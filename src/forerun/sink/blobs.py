@@ -1,6 +1,7 @@
 """Reads blobs from the stores and makes blobs durable on a majority of them."""
 
 import asyncio
+import errno
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -11,7 +12,7 @@ from pathlib import Path
 from typing import TypeGuard
 
 from forerun.blobs.client import BlobClient
-from forerun.blobs.files import DigestMismatchError
+from forerun.blobs.files import DigestMismatchError, DiskFullError
 from forerun.blobs.protocol import MAX_BATCH_BLOBS, ProbeServer, compute_copy_timeout_s
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import BlobUnavailableError, ForerunError, InvalidInputError
@@ -73,7 +74,10 @@ class SinkBlobs:
             paths[digest].append(path)
 
         async def download_batch(batch: list[bytes]) -> None:
-            await self._blob_client.download_blobs({digest: paths[digest] for digest in batch}, self._list_sources())
+            try:
+                await self._blob_client.download_blobs({each: paths[each] for each in batch}, self._list_sources())
+            except DiskFullError as error:  # The client's own disk.
+                raise OSError(errno.ENOSPC, str(error)) from error
 
         await run_for_each(download_batch, _split_streams(list(paths)), _STREAM_COUNT)
 

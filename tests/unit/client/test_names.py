@@ -20,3 +20,19 @@ def test_other_groups_are_recognized_as_whole_words(text, expected):
     names = OtherNames(["samples/P1-tumor"], NameTable(["samples/P1", "samples/O'Neil 2", "samples/NA 12878"]))
     assert names.mask_text(text) == expected
     assert names.occur_in(text) == (text != expected)
+
+
+@pytest.mark.parametrize("name", ["NA12878", "alice", "1234", "7", "B", "NA 12878"])
+@pytest.mark.parametrize("prefix", [" ", r"\t", r"\n", r"\011", r"\x09", r"\u0009", "%s", "%2F"])
+def test_name_after_an_escape_sequence_is_recognized(name, prefix):
+    names = OtherNames(["own"], NameTable(["own", name]))
+    assert names.may_occur_in(f"printf 'F1{prefix}{name}{prefix}0'")
+    assert not names.may_occur_in(f"printf 'F1{prefix}own{prefix}0'")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("view -sS2", True), ("S2R1.fq", True), ("S10.fq", True), ("S1.fq", False), ("S20.fq python3", False)],
+)
+def test_name_inside_a_word_is_recognized(text, expected):
+    assert OtherNames(["S1"], NameTable(["S1", "S2", "S10", "3"])).may_occur_in(text) == expected

@@ -7,6 +7,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
+from forerun.blocking import run_blocking
 from forerun.client.export.files import open_file_exporter
 from forerun.client.export.ledger import LINE_PREFIX, LedgerEntry, encode_entries
 from forerun.client.export.ledger_file import LedgerAppender, append_to_ledger, replace_ledger
@@ -69,6 +70,8 @@ async def export_results(
                 writer.flush()
                 chunks, buffered_bytes = [], 0
             if released_groups and is_due and not is_atomic:
+                if isinstance(writer, LedgerAppender):
+                    await run_blocking(writer.sync)
                 yield ExportProgress(record_count, released_groups)
                 released_groups = []
     yield ExportProgress(record_count, released_groups)

@@ -2,13 +2,13 @@
 
 import os
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection, Mapping
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from forerun.atomic import sync_file_system, sync_path
+from forerun.atomic import sync_paths
 from forerun.blocking import run_blocking
 from forerun.client.export.staging import StagingArea, open_staging_area
 from forerun.client.export.verify import has_digest
@@ -21,7 +21,6 @@ from forerun.sink.records import JobRecord
 
 MAX_STAGED_FILES = 10_000
 MAX_STAGED_BYTES = 1 << 30
-MAX_FSYNC_COUNT = 200
 
 
 class _StagedFile(NamedTuple):
@@ -44,6 +43,7 @@ class FileExporter:
         self._downloads: dict[Path, bytes] = {}  # Staging path -> digest.
         self._staged: defaultdict[Path, list[_StagedFile]] = defaultdict(list)  # By staging directory.
         self._staged_count = self._staged_bytes = 0
+        self._unsynced_paths: set[str] = set()  # Relative to output_directory.
         self._digests_by_inode: dict[tuple[int, int], bytes] = {}  # Of the files that this export wrote or kept.
 
     async def add_files(self, files_by_task: Mapping[str, list[OutputFile]]) -> None:
@@ -60,11 +60,15 @@ class FileExporter:
             self._downloads = {}
         while self._staged:
             await run_blocking(self._install_files, *self._staged.popitem())
+        await run_blocking(sync_paths, [self._output_directory / path for path in self._unsynced_paths])
+        self._unsynced_paths.clear()
         self._staged_count = self._staged_bytes = 0
 
     async def _stage_file(self, relative_path: str, file: OutputFile) -> None:
         path = self._output_directory / relative_path
+        self._unsynced_paths.update(".", iterate_ancestors(relative_path))
         if path.exists() and await run_blocking(self._keep_existing_file, file, path):
+            self._unsynced_paths.add(relative_path)  # Its writer may not have flushed it.
             return
         directory, name = self._staging_area.get_directory(relative_path.rpartition("/")[0]), str(self._staged_count)
         if file.data is None:
@@ -97,15 +101,13 @@ class FileExporter:
             staging_path = os.path.join(staging_directory, name)
             os.chmod(staging_path, status.st_mode & (0o777 if file.executable else 0o666))
             os.utime(staging_path, (status.st_mtime, self._mtime))
-        _sync_paths(staging_directory, [entry.name for entry in files], staging_directory)
-        directories = {"."}
-        for name, relative_path, file in entries:
+        sync_paths(staging_directory / entry.name for entry in files)
+        # In sorted order, a parent precedes its children. os.makedirs would recurse once for each segment.
+        for directory in sorted({each for entry in entries for each in iterate_ancestors(entry.relative_path)}):
+            (self._output_directory / directory).mkdir(exist_ok=True)
+        for name, relative_path, file in files:
             path = os.path.join(self._output_directory, relative_path)
-            os.makedirs(os.path.dirname(path), exist_ok=True)
-            if not file.is_directory:
-                self._replace_file(os.path.join(staging_directory, name), path, file.digest)
-            directories.update(iterate_ancestors(relative_path))
-        _sync_paths(self._output_directory, directories, staging_directory)
+            self._replace_file(os.path.join(staging_directory, name), path, file.digest)
 
     def _replace_file(self, staging_path: str, path: str, digest: bytes) -> None:
         with suppress(FileNotFoundError):
@@ -135,15 +137,6 @@ def check_inline_data(file: OutputFile, data: bytes) -> bytes:
     if sha256(data).digest() != file.digest:
         raise ForerunError(f"the inline content of {file.path!r} does not match its digest {file.digest.hex()}")
     return data
-
-
-def _sync_paths(directory: Path, relative_paths: Collection[str], filesystem_path: Path) -> None:
-    """One syncfs is faster than many fsyncs, but it also waits for the writes of other programs."""
-    if len(relative_paths) <= MAX_FSYNC_COUNT:
-        for path in relative_paths:
-            sync_path(directory / path)
-    else:
-        sync_file_system(filesystem_path)
 
 
 def _join_export_path(task_id: str, file_path: str) -> str:

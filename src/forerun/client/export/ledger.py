@@ -25,7 +25,7 @@ class ListedFile(NamedTuple):
     executable: bool
 
 
-class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
+class Tools(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     """What a command saw besides its inputs."""
 
     image: str | None = None  # SHA-256 of the image archive.
@@ -40,21 +40,21 @@ class Tools(Struct, frozen=True, omit_defaults=True, gc=False):
     entrypoint: list[str] = []  # The image's, if the script was passed through it.
 
 
-class ExternalSource(Struct, frozen=True, gc=False):
+class ExternalSource(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
     """One entry of a task's "files"."""
 
     path: str | None  # As submitted. None if the job was compiled without it.
     digest: str  # Of the file, or of a directory's manifest.
 
 
-class Scope(Struct, frozen=True, gc=False):
+class Scope(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
     """Marks each line of one group's ledger."""
 
     group: str
     task_count: int  # The lines that the ledger has once the group is released.
 
 
-class LedgerEntry(Struct, omit_defaults=True, gc=False):
+class LedgerEntry(Struct, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     """One commit record. Digests are hexadecimal. Every export of a record produces the same line."""
 
     id: str

@@ -30,42 +30,40 @@ class StagingArea:
 
     A subdirectory of the output directory may be a link to another filesystem, or have its own group or default ACL.
     Its files are staged inside it, and a link in the main staging directory lets the next export remove them.
+    No other files are staged there, because it may belong to one recipient.
     """
 
     def __init__(self, output_directory: Path) -> None:
         self._output_directory = output_directory
         # Even where the lock has no effect, as on NFS mounted with nolock, two exports never share a temporary file.
         self._name = os.urandom(8).hex()
-        self._by_inheritance: dict[_Inheritance, Path] = {}
-        self._by_destination = {"": self._create_directory(output_directory)}
+        self._by_destination = {"": (self._create_directory(output_directory), _read_inheritance(output_directory))}
 
     def get_directory(self, destination: str) -> Path:
         """Return the temporary directory for destination, a directory relative to the output directory."""
-        missing = []
+        descendants = []
         while destination not in self._by_destination:
-            path = os.path.join(self._output_directory, destination)
-            if os.path.lexists(path):
-                self._by_destination[destination] = self._create_directory(Path(path))
-            else:
-                missing.append(destination)
-                destination = destination.rpartition("/")[0]
-        directory = self._by_destination[destination]
-        self._by_destination.update(dict.fromkeys(missing, directory))
+            descendants.append(destination)
+            destination = destination.rpartition("/")[0]
+        directory, inheritance = self._by_destination[destination]
+        for descendant in reversed(descendants):
+            if os.path.lexists(path := self._output_directory / descendant):
+                if not os.path.exists(path):
+                    raise InvalidInputError(f"cannot export into {str(path)!r}: {describe_broken_link(path)}")
+                parent_inheritance, inheritance = inheritance, _read_inheritance(path)
+                if inheritance != parent_inheritance:
+                    directory = self._create_directory(path)
+            self._by_destination[descendant] = directory, inheritance
         return directory
 
     def _create_directory(self, destination: Path) -> Path:
-        """Create the temporary directory for an existing destination, unless an equivalent one exists."""
-        if not os.path.exists(destination):
-            raise InvalidInputError(f"cannot export into {str(destination)!r}: {describe_broken_link(destination)}")
-        inheritance = _read_inheritance(destination)
-        if inheritance not in self._by_inheritance:
-            directory = destination / STAGING_DIRECTORY_NAME / self._name
-            if self._by_inheritance:
-                link = self._output_directory / STAGING_DIRECTORY_NAME / f"{self._name}-{len(self._by_inheritance)}"
-                link.symlink_to(".." / directory.relative_to(self._output_directory))
-            directory.mkdir(parents=True)
-            self._by_inheritance[inheritance] = directory
-        return self._by_inheritance[inheritance]
+        directory = destination / STAGING_DIRECTORY_NAME / self._name
+        if destination != self._output_directory:
+            link = self._output_directory / STAGING_DIRECTORY_NAME / f"{self._name}-{len(self._by_destination)}"
+            directory = directory.with_name(link.name)  # Two destinations may be links to one directory.
+            link.symlink_to(".." / directory.relative_to(self._output_directory))
+        directory.mkdir(parents=True)
+        return directory
 
 
 @contextmanager

@@ -1,6 +1,5 @@
 """Checks a ledger and its exported files without a cluster."""
 
-import gzip
 import hashlib
 import os
 import re
@@ -22,14 +21,13 @@ from forerun.client.export.ledger import (
     compute_record_digest,
     decode_entry,
 )
-from forerun.client.export.ledger_file import get_lock_path
+from forerun.client.export.ledger_file import get_lock_path, open_ledger
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import STAGING_DIRECTORY_NAME, iterate_ancestors
 from forerun.outputs import OMITTED_DIGEST, combine_input_digests, compute_listing_digest
 
 MAX_EXAMPLES_PER_KIND = 20
 
-_BUFFER_BYTES = 1 << 20
 _DIGEST_INPUT = re.compile(DIGEST_INPUT_PREFIX + "([0-9a-f]{64})")
 
 
@@ -67,7 +65,7 @@ def verify_ledger(
     """
     checker = _LedgerChecker()
     try:
-        with gzip.open(ledger) if Path(ledger).suffix.lower() == ".gz" else open(ledger, "rb", _BUFFER_BYTES) as lines:
+        with open_ledger(Path(ledger)) as lines:
             checker.check_lines(chain([lines.readline().removeprefix(BOM_UTF8)], lines))
         checker.check_completeness(partial)
         if output_directory is not None:
@@ -218,13 +216,15 @@ def _check_files(
             verification.add_difference("extra file", repr(path))
 
 
-def _list_files(directory: str | Path, expected_directories: set[str], prefix: str = "") -> Iterator[str]:
+def _list_files(directory: Path, expected_directories: set[str]) -> Iterator[str]:
     """Yield the relative path of everything under directory, with a final "/" for a directory.
 
     As in an export, a symbolic link is followed if it stands for one of expected_directories, so no loop is entered.
     """
-    with os.scandir(directory) as entries:
-        for entry in entries:
+    prefixes = [""]
+    while prefixes:
+        prefix = prefixes.pop()
+        for entry in list(os.scandir(directory / prefix)):
             path = prefix + entry.name
             is_expected = path in expected_directories
             if not (
@@ -233,7 +233,7 @@ def _list_files(directory: str | Path, expected_directories: set[str], prefix: s
                 yield path
             elif is_expected or entry.name != STAGING_DIRECTORY_NAME:
                 yield f"{path}/"
-                yield from _list_files(entry.path, expected_directories, f"{path}/")
+                prefixes.append(f"{path}/")
 
 
 def has_digest(path: str | Path, hex_digest: str) -> bool:

@@ -56,7 +56,7 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         }
         shown = _hide_inputs(entry, aliases)
         _mask_tools(shown, other_names)
-        if shown.step and shown.step not in shown.id and unrelated_names.occur_in(shown.step):
+        if shown.step and shown.step not in shown.id and unrelated_names.may_occur_in(shown.step):
             shown.step = None
         if entry.group != group:
             _redact_shared_task(shown, other_names, task in mixed_tasks)
@@ -103,21 +103,21 @@ def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: b
     if entry.command is None:
         return
     texts = [entry.command, *(f"{name} {file.path}" for name, file in (entry.external_files or {}).items())]
-    if is_mixed or any(map(other_names.occur_in, texts)):
+    if is_mixed or any(map(other_names.may_occur_in, texts)):
         entry.command = entry.external_files = None
 
 
 def _redact_own_task(entry: LedgerEntry, other_names: OtherNames) -> None:
     """Remove what still names another group. A script goes entirely, because it may hold that group's data too."""
-    if entry.command and other_names.identify_group_in(entry.command):
+    if entry.command and other_names.may_occur_in(entry.command):
         entry.command = None
     sources = {}
     for index, (name, file) in enumerate((entry.external_files or {}).items()):
-        is_foreign = any(map(other_names.identify_group_in, (name, file.path or "")))
+        is_foreign = any(map(other_names.may_occur_in, (name, file.path or "")))
         sources[f"{MASK}/{index}" if is_foreign else name] = replace(file, path=None) if is_foreign else file
     entry.external_files = entry.external_files and sources
     paths = chain(entry.files or (), entry.directories or ())
-    if not entry.published and any(map(other_names.identify_group_in, paths)):
+    if not entry.published and any(map(other_names.may_occur_in, paths)):
         entry.files = entry.executables = entry.directories = None
 
 
@@ -128,11 +128,15 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
     mounts = enumerate(entry.tools.mounts.items())
     entry.tools = replace(
         entry.tools,
-        mounts={f"{MASK}/{index}" if other_names.occur_in(path) else path: value for index, (path, value) in mounts},
-        large_files={path: each for path, each in entry.tools.large_files.items() if not other_names.occur_in(path)},
-        programs={word: each for word, each in entry.tools.programs.items() if not other_names.occur_in(each.path)},
-        image_tag=None if other_names.occur_in(entry.tools.image_tag or "") else entry.tools.image_tag,
-        environment=[name for name in entry.tools.environment if not other_names.occur_in(name)],
+        mounts={
+            f"{MASK}/{index}" if other_names.may_occur_in(path) else path: value for index, (path, value) in mounts
+        },
+        large_files={
+            path: each for path, each in entry.tools.large_files.items() if not other_names.may_occur_in(path)
+        },
+        programs={word: each for word, each in entry.tools.programs.items() if not other_names.may_occur_in(each.path)},
+        image_tag=None if other_names.may_occur_in(entry.tools.image_tag or "") else entry.tools.image_tag,
+        environment=[name for name in entry.tools.environment if not other_names.may_occur_in(name)],
     )
 
 

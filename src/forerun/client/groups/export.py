@@ -1,5 +1,6 @@
 """Writes one group's files, ledger and RO-Crate."""
 
+import zlib
 from contextlib import ExitStack
 from pathlib import Path
 from typing import BinaryIO
@@ -8,7 +9,7 @@ from forerun.atomic import open_atomically
 from forerun.client.export.destinations import create_output_directory
 from forerun.client.export.files import open_file_exporter
 from forerun.client.export.ledger import decode_entry, encode_entries
-from forerun.client.export.ledger_file import get_lock_path, replace_ledger
+from forerun.client.export.ledger_file import get_lock_path, open_ledger, replace_ledger
 from forerun.client.groups import crate
 from forerun.client.groups.ancestry import GroupLedger
 from forerun.errors import ForerunError, InvalidInputError
@@ -47,7 +48,7 @@ async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, di
     ledger = directory / crate.LEDGER_NAME
     with replace_ledger(ledger) as writer:
         is_empty = {path.name for path in directory.iterdir()} <= {get_lock_path(ledger).name}
-        if not (is_empty or _is_ledger_of(ledger, job, content.group)):
+        if not (is_empty or (ledger.is_file() and ledger.stat().st_size and is_ledger_of(ledger, job.id, content))):
             raise InvalidInputError(
                 f"cannot write an RO-Crate to {str(directory)!r}: it is neither empty nor the crate of group "
                 f"{content.group!r} of job {job.id!r}"
@@ -60,10 +61,18 @@ async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, di
             file.write(data)
 
 
-def _is_ledger_of(path: Path, job: JobRecord, group: str) -> bool:
+def is_ledger_of(path: Path, job_id: str, content: GroupLedger) -> bool:
+    """Return whether every line at path is from an export of this group. A deleted job may have had the same id."""
+    commits = {entry.id: (entry.digest, entry.committed_at) for entry in content.entries}
     try:
-        with path.open("rb") as lines:
-            entry = decode_entry(lines.readline())
-    except (OSError, ValueError):
+        with open_ledger(path) as lines:
+            for entry in map(decode_entry, lines):
+                if entry.job_id != job_id or entry.scope is None or entry.scope.group != content.group:
+                    return False
+                # A shared task leaves the ledger if its only descendant there is omitted.
+                is_required = entry.group == content.group or entry.id in commits
+                if is_required and commits.get(entry.id) != (entry.digest, entry.committed_at):
+                    return False
+    except (OSError, EOFError, ValueError, zlib.error):
         return False
-    return entry.job_id == job.id and entry.scope is not None and entry.scope.group == group
+    return True

@@ -1,7 +1,8 @@
 """Recognizes the names of other groups in ids, paths and commands.
 
 A name is any segment of a group that the exported group does not have: "008" for "samples/008", if "samples/007" is
-exported. It matches whole words, whatever their case and the punctuation or shell quoting between them.
+exported. It matches whole words, whatever their case and the punctuation or shell quoting between them. For
+redaction, a part of a word is enough, as in "-sNA12878".
 """
 
 import re
@@ -11,6 +12,7 @@ MASK = "<other>"
 
 _WORD = re.compile(r"[^\W_]+")
 _GENERIC_NAME = re.compile(r"[a-zA-Z]|\d{1,2}")
+_ESCAPE = re.compile(r"\\(?:x[0-9a-fA-F]{2}|u[0-9a-fA-F]{4}|[0-7]{1,3}|[a-zA-Z])|%(?:[0-7][0-9A-F]|[a-z])")
 
 
 class NameTable:
@@ -19,20 +21,34 @@ class NameTable:
     def __init__(self, groups: Iterable[str]) -> None:
         self.names = set(map(_split_words, set("/".join(groups).split("/")))) - {()}
         self.lengths = set(map(len, self.names))
+        self.texts = set(map(" ".join, self.names))
+        self.text_lengths = set(map(len, self.texts))
 
 
 class OtherNames:
     def __init__(self, own_names: Iterable[str], table: NameTable) -> None:
         own_table = NameTable(own_names)
+        self._table, self._own_texts = table, own_table.texts
         self._names, self._own_names = table.names, own_table.names
         self._lengths = sorted(table.lengths | own_table.lengths, reverse=True)
 
     def occur_in(self, text: str) -> bool:
         return any(self._find_spans(text))
 
-    def identify_group_in(self, text: str) -> bool:
-        """Like occur_in, but without names such as "2" or "A", which any script contains and which identify nobody."""
-        return any(not _GENERIC_NAME.fullmatch(text, start, end) for start, end in self._find_spans(text))
+    def may_occur_in(self, text: str) -> bool:
+        """Like occur_in, but also inside a word, and both with and without reading escape sequences as separators."""
+        return any(self._contains_name(" ".join(_split_words(each))) for each in {text, _ESCAPE.sub(" ", text)})
+
+    def _contains_name(self, text: str) -> bool:
+        return any(
+            _is_separable(text, start, start + length) and not self._is_in_own_name(text, start, start + length)
+            for length in self._table.text_lengths
+            for start in range(len(text) - length + 1)
+            if text[start : start + length] in self._table.texts
+        )
+
+    def _is_in_own_name(self, text: str, start: int, end: int) -> bool:
+        return any(name in text[max(0, end - len(name)) : start + len(name)] for name in self._own_texts)
 
     def mask_text(self, text: str) -> str:
         parts: list[str] = []
@@ -52,6 +68,14 @@ class OtherNames:
                     end = start + len(name)
                     if name not in self._own_names:
                         yield matches[start].start(), matches[end - 1].end()
+
+
+def _is_separable(text: str, start: int, end: int) -> bool:
+    """Part of a number is no name. Nor is a letter or a short number inside a word, since every word has those."""
+    before, name, after = text[max(0, start - 1) : start], text[start:end], text[end : end + 1]
+    if _GENERIC_NAME.fullmatch(name):
+        return not (before + after).strip()
+    return not (before.isdigit() and name[0].isdigit()) and not (after.isdigit() and name[-1].isdigit())
 
 
 def _split_words(text: str) -> tuple[str, ...]:
