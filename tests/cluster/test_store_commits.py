@@ -201,3 +201,21 @@ async def test_roles_heartbeats_and_metrics(tmp_path):
         url = f"https://{cluster.metrics_addresses['store-0']}/metrics"
         async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
             assert "forerun_store_lost_blobs 0.0" in await response.text()
+
+
+@run_async
+async def test_cancellation_stops_the_run_of_a_concurrent_retry(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await cluster.submit_job("job")
+        await cluster.client.cancel_job("job")
+        get_job = cluster.client.get_job
+
+        async def get_job_and_retry(job_id):
+            cluster.client.get_job = get_job
+            progress = await get_job(job_id)
+            await cluster.client.retry_job(job_id)
+            return progress
+
+        cluster.client.get_job = get_job_and_retry
+        job = await cluster.client.cancel_job("job")
+        assert (job.state, job.run) == ("cancelled", 2)

@@ -1,11 +1,15 @@
 """Restoring into stores that already hold jobs."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from forerun.blobs.client import BlobClient
+from forerun.client.status import lookup
 from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.restore import restore_sink
+from tests.harness.blob_files import corrupt_blobs
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import LogWriter, run_stores
 
@@ -138,3 +142,75 @@ async def test_restore_sends_each_blob_once(tmp_path, monkeypatch):
 
         assert [sent_digests.count(digest) for digest in digests] == [1, 1, 1]
         assert await read_job(cluster) == ("cancelled", 1, writer.batches)
+
+
+@run_async
+async def test_restore_uploads_a_blob_that_every_store_has_lost(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batch(settled=True)
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        (digest,) = await writer.read_digests()
+        await wait_until(lambda: all(digest in cluster.list_blobs(name) for name in cluster.stores))
+        with cluster.keep_paused(*cluster.stores):
+            for name in cluster.stores:
+                corrupt_blobs(cluster.get_data_dir(name), [digest])
+        assert (await restore_sink(cluster.client, tmp_path / "backup")).unchanged_count == 0
+        await writer.check_log()
+
+
+@run_async
+async def test_backup_includes_a_job_that_a_restore_replaces_meanwhile(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        for is_last in (False, True):
+            await writer.append_batch(settled=is_last)
+            await back_up_sink(cluster.client, tmp_path / "old")
+        await cluster.client.delete_job("job")
+        await restore_sink(cluster.client, tmp_path / "old", 1)
+        get_job_image = cluster.client.get_job_image
+
+        async def restore_and_get_image(job_id):
+            await restore_sink(cluster.client, tmp_path / "old")
+            return await get_job_image(job_id)
+
+        cluster.client.get_job_image = restore_and_get_image
+        assert (await back_up_sink(cluster.client, tmp_path / "new")).job_count == 1
+
+
+@run_async
+async def test_restore_of_one_job_skips_and_names_a_damaged_index(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await cluster.submit_job("job")
+        for _ in range(2):
+            await back_up_sink(cluster.client, tmp_path / "backup")
+        (tmp_path / "backup/indexes/2").write_bytes(b"")
+        summary = await restore_sink(cluster.client, tmp_path / "backup", job_ids=["job"])
+        assert (summary.numbers, summary.skipped_numbers) == ([1], [2])
+        with pytest.raises(InvalidInputError, match="indexes/2 does not match"):
+            await restore_sink(cluster.client, tmp_path / "backup", 2, ["job"])
+
+
+@run_async
+async def test_backup_deletes_the_partial_files_of_a_killed_one(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        (path := tmp_path / "backup/blobs/00/.partial-0123").touch()
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        assert not path.exists()
+
+
+@run_async
+async def test_restored_job_keeps_its_age_in_a_search(tmp_path, monkeypatch):
+    async def match_every_job(sink, jobs, *arguments):
+        return [SimpleNamespace(job=job, has_exact_match=True, groups=[]) for job in jobs]
+
+    monkeypatch.setattr(lookup, "search_groups", match_every_job)
+    async with run_stores(tmp_path) as cluster:
+        for job_id in ("old", "new"):
+            await (await cluster.claim_partition(await cluster.submit_job(job_id))).append_batch(settled=True)
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        await cluster.client.delete_job("old")
+        await restore_sink(cluster.client, tmp_path / "backup", job_ids=["old"])
+        search = await lookup.search_samples(SimpleNamespace(sink=cluster.client), None, "sample")
+        assert [job.job_id for job in search.jobs] == ["new", "old"]

@@ -14,6 +14,9 @@ from pathlib import Path
 import psutil
 import pytest
 
+from forerun.errors import ClusterUnavailableError
+from forerun.net.tls import Role
+from forerun.sink.blob_protocol import CopyBlobs, PublishBlobs
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stalled_store import build_stalled_module, get_blocked_path
 from tests.harness.stores import run_load, run_stores, wait_for_appends
@@ -53,6 +56,19 @@ async def test_stores_that_never_restarted_resume_without_a_crashed_minority(tmp
             await wait_for_appends(writers)
             cluster.start_nodes(*victims)
             await cluster.wait_until_ready()
+
+
+@run_async
+async def test_blob_requests_in_progress_fail_once_the_disk_of_the_records_hangs(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_paths = await start_stores(cluster)
+        stall_paths["store-0"].touch()
+        digest = (await cluster.submit_job("job")).manifest_digest
+        for request in (CopyBlobs("0" * 32, [digest]), PublishBlobs("1" * 32, {digest: []})):
+            with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
+                await cluster.call_store(Role.SCHEDULER, request, list[bytes])
+        stall_paths["store-0"].unlink()
+        await cluster.wait_until_ready()
 
 
 @run_async

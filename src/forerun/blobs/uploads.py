@@ -2,9 +2,11 @@
 
 import asyncio
 import hashlib
+import operator
 import os
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 from forerun.blobs.files import BlobTarget, check_digest, run_disk_io
@@ -21,13 +23,18 @@ _MAX_REORDERED_CHUNKS = 64  # Further ones are hashed at the end.
 
 
 def register_upload_handlers(
-    server: RpcServer, temporary_directory: Path, open_bucket: BucketOpener, roles: Collection[Role]
+    server: RpcServer,
+    temporary_directory: Path,
+    open_bucket: BucketOpener,
+    roles: Collection[Role],
+    run_handler: Callable[..., object] = operator.call,
 ) -> None:
+    """run_handler is called with each handler that writes to the disk, and its request."""
     handlers = _UploadHandlers(temporary_directory, open_bucket)
-    server.register(WriteBlobs, handlers.write_blobs, roles)
+    server.register(WriteBlobs, partial(run_handler, handlers.write_blobs), roles)
     server.register(OpenUpload, handlers.open_upload, roles)
-    server.register(WriteChunk, handlers.write_chunk, roles)
-    server.register(FinishUpload, handlers.finish_upload, roles)
+    server.register(WriteChunk, partial(run_handler, handlers.write_chunk), roles)
+    server.register(FinishUpload, partial(run_handler, handlers.finish_upload), roles)
 
 
 class _Upload:

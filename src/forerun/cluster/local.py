@@ -18,7 +18,7 @@ from forerun.cluster.node import LaunchRequest
 from forerun.cluster.options import ClusterOptions, ClusterSize, list_worker_names
 from forerun.cluster.ports import LOOPBACK_HOST, is_port_free, reserve_ports
 from forerun.cluster.processes import STOP_TIMEOUT_S, is_node_running, spawn_module, stop_nodes
-from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files
+from forerun.cluster.provision import PORTS_PER_STORE, create_cluster_files, is_directory_unused
 from forerun.cluster.readiness import wait_for_schedulers, wait_for_stores
 from forerun.cluster.state import STATE_FILE_NAME, ClusterState, NodeEntry, get_node_paths, lock_directory, read_state
 from forerun.config import NodeConfig, encode_json, load_cluster_config
@@ -35,6 +35,7 @@ READY_TIMEOUT_S = 300.0  # The first start may have to install etcd.
 # A node that was just sent SIGKILL needs a moment to exit and to release its port.
 _NODE_EXIT_TIMEOUT_S = 2.0
 _STDERR_TAIL_BYTES = 2000
+_CREATION_MARKER_NAME = "cluster.incomplete"  # Exists from before the first file is written until after the last.
 
 
 class LocalCluster:
@@ -60,7 +61,10 @@ class LocalCluster:
             raise InvalidInputError(f"cannot create the directory {self.directory}: {error.strerror}") from error
         with lock_directory(self.directory):
             if not (self.directory / STATE_FILE_NAME).exists():
+                if is_directory_unused(self.directory):
+                    (self.directory / _CREATION_MARKER_NAME).touch()
                 self._write_state(ClusterState(size=size, nodes=self._define_nodes(size)))
+            (self.directory / _CREATION_MARKER_NAME).unlink(missing_ok=True)
             size = read_state(self.directory).size
             for name in ("data", "logs"):
                 (self.directory / name).mkdir(mode=0o700, exist_ok=True)
@@ -152,7 +156,10 @@ class LocalCluster:
         ports = reserve_ports(self.directory, store_port_count + size.schedulers + size.workers)
         addresses = [format_address(LOOPBACK_HOST, port) for port in ports]
         create_cluster_files(
-            self.directory, addresses[:store_port_count:PORTS_PER_STORE], addresses[store_port_count : -size.workers]
+            self.directory,
+            addresses[:store_port_count:PORTS_PER_STORE],
+            addresses[store_port_count : -size.workers],
+            may_overwrite=(self.directory / _CREATION_MARKER_NAME).exists(),
         )
         config = load_cluster_config(self.directory)
         workers = zip(list_worker_names(size.workers), addresses[-size.workers :], strict=True)

@@ -12,11 +12,11 @@ from pkgutil import resolve_name
 import uvloop
 from msgspec import Struct
 
+from forerun.cluster.data_lock import lock_data_directory
 from forerun.cluster.logs import create_log_handler
 from forerun.cluster.renewal import follow_renewals
 from forerun.config import ClusterConfig, NodeConfig, decode_json, load_cluster_config
 from forerun.errors import ForerunError, InvalidInputError
-from forerun.locks import hold_lock_file
 from forerun.machine import limit_malloc_arenas, raise_descriptor_limit
 from forerun.net.tls import Role
 
@@ -48,8 +48,7 @@ def run_node(config: ClusterConfig, node: NodeConfig, log_file: Path | None) -> 
     with ExitStack() as stack:
         try:
             node.data_dir.mkdir(parents=True, exist_ok=True)
-            conflict_message = f"data directory {node.data_dir} is in use by another node"
-            stack.enter_context(hold_lock_file(node.data_dir / "node.lock", conflict_message, keeps_file=True))
+            stack.enter_context(lock_data_directory(node.data_dir))
             logging.basicConfig(level=logging.INFO, handlers=[create_log_handler(node.name, log_file)], force=True)
         except OSError as error:
             raise InvalidInputError(f"cannot start {node.name}: {error}") from error

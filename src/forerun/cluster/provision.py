@@ -48,9 +48,13 @@ class _ClusterDefinition(Struct, kw_only=True):
 
 
 def create_cluster_files(
-    directory: Path, stores: list[str], schedulers: list[str], validity_days: int = DEFAULT_VALIDITY_DAYS
+    directory: Path,
+    stores: list[str],
+    schedulers: list[str],
+    validity_days: int = DEFAULT_VALIDITY_DAYS,
+    may_overwrite: bool = False,
 ) -> None:
-    """Define a new cluster in directory, which must be absent or empty.
+    """Define a new cluster in directory, which must be absent or empty unless may_overwrite is set.
 
     Each store and scheduler is HOST or HOST:PORT. A store's etcd member uses the two ports after the store's.
     """
@@ -69,13 +73,17 @@ def create_cluster_files(
     _check_ports(definition.stores + definition.schedulers)
     try:
         directory.mkdir(parents=True, exist_ok=True)
-        if any(path.name != CLUSTER_LOCK_NAME for path in directory.iterdir()):
+        if not (may_overwrite or is_directory_unused(directory)):
             raise InvalidInputError(f"cannot create a cluster in {directory}: the directory is not empty")
         directory.chmod(0o700)
         write_json_file(directory / AUTHORITY_FILE_NAME, definition)
     except OSError as error:
         raise InvalidInputError(f"cannot create a cluster in {directory}: {error.strerror}") from error
     issue_certificates(directory, validity_days)
+
+
+def is_directory_unused(directory: Path) -> bool:
+    return all(path.name == CLUSTER_LOCK_NAME for path in directory.iterdir())
 
 
 def issue_certificates(directory: Path, validity_days: int = DEFAULT_VALIDITY_DAYS) -> None:

@@ -50,6 +50,7 @@ class Observation(NamedTuple):
     input_mismatch_count: int
     health: ClusterHealth
     observing_since: float  # The observer has run without interruption since this time.
+    clock_lead_s: float = 0  # Of the observer over the slowest store, whose clock may have dated the previous point.
 
 
 HISTORY_FORMAT = StoredFormat("job-history", 2, JobHistory, oldest_version=1)
@@ -117,7 +118,7 @@ def extend_history(history: JobHistory, observation: Observation) -> JobHistory:
         return history
     if observation.run != history.run:
         incidents.append(Incident("retry", "", history.recorded_at, now))
-    elif observation.observing_since - history.recorded_at > MAX_GAP_S:
+    elif observation.observing_since - observation.clock_lead_s - history.recorded_at > MAX_GAP_S:
         gap = ClusterHealth(history.recorded_at, [Incident("outage", "", history.recorded_at)], None)
         incidents = update_incidents(incidents, gap)
     if observation.input_mismatch_count > history.input_mismatch_count:

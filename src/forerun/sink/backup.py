@@ -1,6 +1,7 @@
 """Copies the sink of a running cluster to a directory."""
 
 import asyncio
+from collections import deque
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -66,7 +67,9 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
         previous_digests = {identify_job(job): digest for job, digest in previous}
         index: Index = []
         errors = []
-        for job in jobs:
+        pending = deque({identify_job(job): job for job in jobs}.values())
+        while pending:
+            job = pending.popleft()
             previous_digest = previous_digests.get(identify_job(job))
             try:
                 index.append((job, await writer.save_job(job, previous_digest)))
@@ -74,6 +77,10 @@ async def back_up_sink(sink: BackupSource, root: Path) -> BackupSummary:
                 if all(each.key != job.key for each in await sink.list_jobs(deleted=True)):
                     errors.append(f"job {job.id!r}: {error}")
                     index += [(job, previous_digest)] if previous_digest else []
+                else:  # `restore` replaces a job by deleting its key.
+                    pending.extendleft(
+                        each for each in await sink.list_jobs() if identify_job(each) == identify_job(job)
+                    )
         await asyncio.to_thread(directory.write_index, last_number + 1, index)
     if errors:
         raise BlobUnavailableError(f"backup {last_number + 1} could not copy {len(errors)} jobs; {errors[0]}")

@@ -52,6 +52,8 @@ class BackupDirectory:
         with hold_lock_file(self.root / "lock", f"another backup is writing to {self.root}"):
             for prefix in range(256):
                 self.get_path(bytes([prefix])).parent.mkdir(exist_ok=True)
+            for path in [*self.root.glob("blobs/*/.partial-*"), *self.root.glob("indexes/.forerun-*.partial")]:
+                path.unlink()  # Left by a backup that was killed.
             yield
 
     def list_numbers(self) -> list[int]:

@@ -102,6 +102,12 @@ class FindMissingBlobs(Struct, tag=True):
     digests: DigestBatch
 
 
+class VerifyBlobs(Struct, tag=True):
+    """Like FindMissingBlobs, but the store hashes its copies."""
+
+    digests: DigestBatch
+
+
 def get_submission_bucket(job_id: str, bucket_key: bytes) -> str:
     return sha256(bucket_key + job_id.encode()).hexdigest()[:32]
 

@@ -25,6 +25,7 @@ from forerun.sink.blob_protocol import (
     CopyBlobs,
     PrepareUpload,
     PublishBlobs,
+    VerifyBlobs,
     get_parent_bucket,
     get_result_bucket,
     get_submission_bucket,
@@ -109,6 +110,20 @@ class SinkBlobs:
 
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
         return await self._stage_blobs(bucket, blobs, reused_digests)
+
+    async def restore_lost_blobs(self, job: JobRecord, blobs: Mapping[bytes, Path]) -> bool:
+        """Upload those of an existing job's blobs that a majority lacks, and return whether there were any."""
+        bucket = get_submission_bucket(job.id, job.bucket_key)
+
+        async def restore_batch(digests: list[bytes]) -> bool:
+            replies = await self._pool.run_on_majority(lambda link: link.call(VerifyBlobs(digests), list[bytes]))
+            if lost := list(set(digests).intersection(*replies.values())):
+                await self._upload_blobs(bucket, {digest: blobs[digest] for digest in lost})
+            return bool(lost)
+
+        batches = split_batches(blobs, MAX_BATCH_BLOBS)
+        results = [await retry_write(self._outage_timeout_s, partial(restore_batch, batch)) for batch in batches]
+        return any(results)
 
     async def stage_commit(
         self, job: JobRecord, blobs: Mapping[bytes, bytes], published: Mapping[bytes, Sequence[str]]

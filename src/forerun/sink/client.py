@@ -107,7 +107,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
 
     async def cancel_job(self, job_id: str) -> JobRecord:
         """Stop a running job: nothing commits after this returns. A job that has ended is left as it is."""
-        return _require_job(job_id, await self._change_job(protocol.CancelJob, job_id))
+        while True:  # A concurrent retry starts a run that the request does not name.
+            job = _require_job(job_id, await self._change_job(protocol.CancelJob, job_id))
+            if job.state != "running":
+                return job
 
     async def retry_job(self, job_id: str, accept_changed_mounts: bool = False) -> JobRecord:
         """Start the next run of a failed or cancelled job. A running job is left as it is.
@@ -124,7 +127,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             raise InvalidInputError(f"job {job_id!r} was retried meanwhile, and was not deleted")
 
     async def list_jobs(self, deleted: bool = False) -> list[JobRecord]:
-        """Return every job, or the last record of every deleted one, in the order of submission."""
+        """Return every job, or the last record of every deleted one, by key. A restored job has a new key."""
         jobs: list[JobRecord] = []
         is_last = False
         while not is_last:

@@ -31,6 +31,10 @@ class GetStoreStatus(Struct, tag=True):
     """Answered by StoreStatus."""
 
 
+class GetStoreTime(Struct, tag=True):
+    """Answered by the store's Unix time."""
+
+
 class ListJobs(Struct, tag=True):
     """Answered by a list of the next JobRecord in the order of their keys, and whether they are the last."""
 

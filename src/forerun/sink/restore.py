@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from forerun.errors import InvalidInputError
@@ -20,6 +20,7 @@ class RestoreSummary:
     numbers: list[int]  # Of the backups that the jobs came from.
     job_count: int = 0
     unchanged_count: int = 0  # Of those jobs, the ones of which the cluster already had everything.
+    skipped_numbers: list[int] = field(default_factory=list)  # Of the searched backups whose index is damaged.
 
 
 async def restore_sink(
@@ -35,12 +36,13 @@ async def restore_sink(
     if number not in (None, *numbers):
         raise InvalidInputError(f"{root} has no backup {number}; its last is {numbers[-1]}")
     candidates = numbers[::-1] if number is None else [number]
+    skipped_numbers: list[int] = []
     if job_ids:
-        indexes = _select_jobs(directory, candidates, set(job_ids))
+        indexes, skipped_numbers = _select_jobs(directory, candidates, set(job_ids))
     else:
         indexes = {candidates[0]: directory.read_index(candidates[0])}
         _refuse_other_jobs(directory, await sink.list_jobs())
-    summary, errors = RestoreSummary(sorted(indexes)), []
+    summary, errors = RestoreSummary(sorted(indexes), skipped_numbers=skipped_numbers), []
     for job, digest in (item for each in summary.numbers for item in indexes[each]):
         try:
             summary.unchanged_count += not await _restore_job(sink, directory, digest)
@@ -53,14 +55,24 @@ async def restore_sink(
     return summary
 
 
-def _select_jobs(directory: BackupDirectory, numbers: list[int], missing_ids: set[str]) -> dict[int, Index]:
-    """Take each of missing_ids from the first of numbers that has it."""
+def _select_jobs(
+    directory: BackupDirectory, numbers: list[int], missing_ids: set[str]
+) -> tuple[dict[int, Index], list[int]]:
+    """Take each of missing_ids from the first of numbers that has it. Also return the damaged numbers."""
     indexes = {}
+    errors: dict[int, str] = {}
     for number in numbers:
-        if index := [(job, digest) for job, digest in directory.read_index(number) if job.id in missing_ids]:
+        try:
+            index = [(job, digest) for job, digest in directory.read_index(number) if job.id in missing_ids]
+        except DamagedBackupError as error:
+            errors[number] = str(error)
+            continue
+        if index:
             indexes[number] = index
         if not (missing_ids := missing_ids - {job.id for job, _ in index}):
-            return indexes
+            return indexes, list(errors)
+    if errors:
+        raise DamagedBackupError(f"found job {min(missing_ids)!r} in no intact index; {'; '.join(errors.values())}")
     scope = f"backup {numbers[0]}" if len(numbers) == 1 else "any backup"
     raise InvalidInputError(f"job {min(missing_ids)!r} is not in {scope} of {directory.root}")
 
@@ -86,6 +98,7 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
     job, is_written = saved.image.assignment.job, False
+    _, blobs = await asyncio.to_thread(directory.load_job, digest)
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -94,14 +107,13 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             start_indices = dict.fromkeys(range(job.partition_count), 0)
             existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
             if _is_extension((existing, existing_logs), (job, logs)):
-                return is_written
+                return is_written or await sink.blobs.restore_lost_blobs(existing, blobs)
             if not _is_extension((job, logs), (existing, existing_logs)):
                 raise InvalidInputError(
                     f"it has continued differently in this cluster, where its state is {existing.state!r}; "
                     "to replace it with the backup's, delete it and restore again"
                 )
             replaced = existing, list(map(len, existing_logs))
-        _, blobs = await asyncio.to_thread(directory.load_job, digest)
         await sink.restore_job(saved.image, saved.segments, blobs, replaced)
         is_written = True
 

@@ -1,13 +1,14 @@
 """The blob half of a store, as its ordering half sees it."""
 
 import asyncio
-from typing import NoReturn
+from collections.abc import Callable, Coroutine
+from typing import Any, NoReturn, TypeVar, TypeVarTuple
 
 from forerun.blobs.client import BlobClient
 from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
-from forerun.concurrency import run_until_first
+from forerun.concurrency import discard_tasks, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import InvalidInputError
 from forerun.messages.checkpoints import SyncCheckpoints
@@ -24,6 +25,7 @@ from forerun.sink.blob_protocol import (
     PublishBlobs,
     StoreBlobs,
     StoreFullError,
+    VerifyBlobs,
     get_result_bucket,
     get_submission_bucket,
 )
@@ -32,15 +34,28 @@ from forerun.sink.records import JobRecord
 from forerun.store.catalog import Acknowledgements, Catalog
 from forerun.store.checkpoints.service import CheckpointService
 from forerun.store.disk.storage import BlobStorage
+from forerun.store.disk.write_queue import DiskError
 from forerun.store.maintenance import Maintenance
 from forerun.store.receivers.table import ReceiverTable
 from forerun.store.replica import Replica
 
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+_DISK_CHECK_INTERVAL_S = 1.0
+
 
 class BlobService:
     def __init__(
-        self, config: ClusterConfig, node: NodeConfig, pool: StorePool, catalog: Catalog, excluded_stores: set[str]
+        self,
+        config: ClusterConfig,
+        node: NodeConfig,
+        pool: StorePool,
+        catalog: Catalog,
+        excluded_stores: set[str],
+        describe_record_problem: Callable[[], str],
     ) -> None:
+        self._describe_record_problem = describe_record_problem
         self._pool = pool
         self._catalog = catalog
         self._storage = BlobStorage(node.data_dir / "blobs")
@@ -60,6 +75,9 @@ class BlobService:
     @property
     def has_caught_up(self) -> bool:
         return self._replica.incarnation is not None
+
+    def has_repaired_since(self, start_time: float) -> bool:
+        return self._maintenance.repaired_until >= start_time
 
     def describe_problem(self) -> str:
         """Return why the store is not ready, or an empty string."""
@@ -116,18 +134,21 @@ class BlobService:
 
     def register_handlers(self, server: RpcServer) -> None:
         storage, replica, writers = self._storage, self._replica, {Role.CLIENT, Role.SCHEDULER}
-        register = server.register
+        register, run = server.register, self._run_while_disk_works
         register_blob_handlers(server, self._checkpoints, set(Role))
         PieceServer(self._checkpoints).register_handlers(server)
-        register_upload_handlers(server, storage.temporary_directory, replica.open_bucket, writers)
+        register_upload_handlers(server, storage.temporary_directory, replica.open_bucket, writers, run)
         self.receivers.register_handlers(server)
-        register(PrepareUpload, lambda request: replica.prepare_upload(request.bucket, request.digests), writers)
-        register(CheckSpace, self._check_space, {Role.CLIENT})
+        register(PrepareUpload, lambda request: run(replica.prepare_upload, request.bucket, request.digests), writers)
+        register(CheckSpace, lambda request: run(self._check_space, request), {Role.CLIENT})
         register(HoldUploads, lambda request: self._maintenance.collector.hold_bucket(request.bucket), {Role.CLIENT})
-        register(CopyBlobs, lambda each: replica.pull_blobs(each.bucket, dict.fromkeys(each.digests, ())), writers)
-        register(PublishBlobs, lambda request: replica.pull_blobs(request.bucket, request.sources), {Role.SCHEDULER})
+        register(CopyBlobs, lambda each: run(replica.pull_blobs, each.bucket, dict.fromkeys(each.digests, ())), writers)
+        register(
+            PublishBlobs, lambda request: run(replica.pull_blobs, request.bucket, request.sources), {Role.SCHEDULER}
+        )
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
-        register(StoreBlobs, lambda request: replica.store_blobs(request.bucket, request.blobs), {Role.STORE})
+        register(StoreBlobs, lambda request: run(replica.store_blobs, request.bucket, request.blobs), {Role.STORE})
+        register(VerifyBlobs, lambda request: storage.verify_blobs(None, request.digests), {Role.CLIENT})
         register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
 
     def get_samples(self) -> list[Sample]:
@@ -143,6 +164,20 @@ class BlobService:
             Sample("store_lost_blobs", "Referenced blobs that no store holds.", maintenance.count_lost_blobs()),
         ]
 
+    async def _run_while_disk_works(
+        self, operation: Callable[[*Arguments], Coroutine[Any, Any, T]], *arguments: *Arguments
+    ) -> T:
+        """Raises DiskError once the disk fails or hangs. A caller has no timeout while this store answers probes."""
+        tasks: list[asyncio.Task[T]] = []
+        try:
+            while not (problem := self._describe_record_problem() or self._storage.describe_problem()):
+                tasks = tasks or [asyncio.create_task(operation(*arguments))]
+                if (await asyncio.wait(tasks, timeout=_DISK_CHECK_INTERVAL_S))[0]:
+                    return tasks[0].result()
+            raise DiskError(problem)
+        finally:
+            discard_tasks(tasks)
+
     async def _check_space(self, request: CheckSpace) -> None:
         try:
             await self.space.check_submission(request.byte_count)
@@ -153,7 +188,7 @@ class BlobService:
     async def _replicate_blobs(self, bucket: str, blobs: BlobSet) -> Acknowledgements:
         async def store_blobs(link: StoreLink) -> int:
             if link.name == self._replica.name:
-                return await self._replica.store_blobs(bucket, blobs)
+                return await self._run_while_disk_works(self._replica.store_blobs, bucket, blobs)
             incarnation: int = await link.call(StoreBlobs(bucket, blobs), int)
             return incarnation
 

@@ -20,7 +20,7 @@ from forerun.monitoring.incidents import Incident
 from forerun.monitoring.observer import NodeObserver
 from forerun.monitoring.recorder import JobRecorder
 from forerun.sink.client import SinkClient
-from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, JobProgress, ReportStatus
+from forerun.sink.protocol import STATUS_INTERVAL_S, GetHistory, GetStoreTime, JobProgress, ReportStatus
 from forerun.sink.records import StoreStatus
 from forerun.store import tables
 from forerun.store.commands import PutHistory
@@ -58,7 +58,11 @@ class HistoryService:
                 with suppress(ForerunError):
                     await self._read_jobs()
                 if self._progress:
-                    await self._observe_jobs(await sink.get_store_statuses())
+                    sent_at = time.time()
+                    stores, times = await asyncio.gather(
+                        sink.get_store_statuses(), sink.call_stores(GetStoreTime(), float)
+                    )
+                    await self._observe_jobs(stores, sent_at - min([sent_at, *times]))
 
     async def write_continuously(self) -> NoReturn:
         while True:
@@ -101,14 +105,14 @@ class HistoryService:
                     progress[key] = job, [log.summary for log in tables.list_log_states(reader, job)]
         self._recorders, self._progress = recorders, progress
 
-    async def _observe_jobs(self, stores: list[StoreStatus]) -> None:
+    async def _observe_jobs(self, stores: list[StoreStatus], clock_lead_s: float) -> None:
         now, observer = round(time.time(), 1), self._observer
         if health := observer.assess_health(stores, now):
             statuses = _split_statuses_by_job(observer.list_schedulers(now))
             async for key in _iterate_cooperatively(self._progress):
                 job, summaries = self._progress[key]
                 observation = observe_job(job, summaries, statuses[key], health, observer.observing_since)
-                self._recorders[key].add_observation(job, observation)
+                self._recorders[key].add_observation(job, observation._replace(clock_lead_s=clock_lead_s))
 
 
 def _split_statuses_by_job(schedulers: list[SchedulerStatus]) -> defaultdict[int, list[SchedulerStatus]]:

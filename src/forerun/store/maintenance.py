@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterator
@@ -44,6 +45,7 @@ class Maintenance:
         self.last_error = ""
         self.disk_error = ""  # Why this store's disk failed the latest repair.
         self.repaired_report_count = 0  # How many of the damage reports have been dealt with.
+        self.repaired_until = -math.inf  # The time.monotonic() at which the last complete repair began.
         self.collector = Collector(replica, storage, catalog, self._renew_incarnation)
         self._replica = replica
         self._storage = storage
@@ -144,7 +146,10 @@ class Maintenance:
 
     async def _repair_jobs(self) -> None:
         """Raises the first error, but only after it has tried every job."""
-        report_count = self._storage.damage.report_count
+        report_count, started_at = self._storage.damage.report_count, time.monotonic()
+        for bucket, lost in list(self._lost_digests.items()):  # `restore` may have supplied some.
+            if len(await self._storage.find_missing_digests(bucket, lost)) < len(lost):
+                self._stale_buckets.add(bucket)
         for key, retained in (await self._read_job_changes()).items():
             self._apply_job_change(key, retained)
         await self._reset_damaged_jobs()
@@ -162,7 +167,7 @@ class Maintenance:
         self.disk_error = next((str(error) for error in errors if isinstance(error, DiskError)), "")
         if errors:
             raise errors[0]
-        self.repaired_report_count = report_count
+        self.repaired_report_count, self.repaired_until = report_count, started_at
 
     def _apply_job_change(self, key: int, retained: RetainedJob | None) -> None:
         previous = self._jobs.pop(key, None)
@@ -203,7 +208,8 @@ class Maintenance:
             await self._storage.create_bucket(bucket)
             self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
         await self._cursors[bucket].visit_new_references(job, sealed_digests, partial(self._repair_blobs, job))
-        if has_ended:
+        is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
+        if has_ended and not is_damaged and bucket not in self._lost_digests:
             await self._storage.write_fingerprint(bucket, fingerprint)
             self._fingerprints[bucket] = fingerprint
 

@@ -88,7 +88,7 @@ class Replica:
             FetcherConfig(credentials, _PULL_STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )
         self._worker_pull_limit = asyncio.Semaphore(_CONCURRENT_WORKER_PULLS)
-        self._pulls: dict[tuple[str, bytes], asyncio.Event] = {}  # By bucket and digest. Set when the pull ends.
+        self._pulls: dict[bytes, asyncio.Event] = {}  # By digest. Set when the pull ends.
         self._user_counts: Counter[str] = Counter()
         self._started_at = time.monotonic()
         self._use_times: dict[str, float] = {}
@@ -132,9 +132,9 @@ class Replica:
         missing: list[bytes] = []
 
         async def pull_batch(digests: list[bytes]) -> None:
-            # One request at a time transfers a blob. If it fails, the next may have other sources.
+            # One request at a time transfers a blob, for any bucket. The next adopts it, or tries its own sources.
             while digests:
-                shared = {digest: self._pulls[bucket, digest] for digest in digests if (bucket, digest) in self._pulls}
+                shared = {digest: self._pulls[digest] for digest in digests if digest in self._pulls}
                 own_sources = {digest: sources[digest] for digest in digests if digest not in shared}
                 missing.extend(await self._pull_exclusively(bucket, own_sources))
                 for pull in set(shared.values()):
@@ -205,7 +205,7 @@ class Replica:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]
 
     async def _pull_exclusively(self, bucket: str, sources: Sources) -> list[bytes]:
-        pulls = dict.fromkeys(((bucket, digest) for digest in sources), ended := asyncio.Event())
+        pulls = dict.fromkeys(sources, ended := asyncio.Event())
         self._pulls.update(pulls)
         try:
             async with self.open_bucket(bucket) as target:

@@ -80,7 +80,9 @@ class _Store:
         self._ordering = ordering
         self._records = ordering.records
         self._metadata = Metadata(ordering.records, lambda digests: self._blobs.read_blobs(digests))
-        self._blobs: BlobService = BlobService(config, node, pool, self._metadata, ordering.exchange.excluded_stores)
+        self._blobs: BlobService = BlobService(
+            config, node, pool, self._metadata, ordering.exchange.excluded_stores, ordering.describe_disk_problem
+        )
         self.accept_stream = self._blobs.receivers.accept_stream
         self._coordinator = Coordinator(self._blobs, self._metadata)
         self._heartbeats = HeartbeatTable()
@@ -102,7 +104,7 @@ class _Store:
         self._is_serving = True
         try:
             incarnation = self._records.get_records().get_record(tables.INCARNATIONS, self._node.name)
-            self._ordering.damage_log.check_loaded_revision(incarnation or 0)
+            self._ordering.damage_log.check_empty_disk(incarnation or 0)
             await run_until_first(
                 self._blobs.run_maintenance(),
                 seal_continuously(self._records, self._blobs.replicate_blobs, self._store_index),
@@ -132,6 +134,7 @@ class _Store:
         register = self.server.register
         register(protocol.ProbeStore, lambda _: self._get_state()[0] in ("ready", "full"), set(Role))
         register(protocol.GetStoreStatus, lambda _: self._get_status(), {*_SINK_USERS, Role.STORE})
+        register(protocol.GetStoreTime, lambda _: time.time(), {Role.STORE})
         register(GetCertificateExpiries, lambda _: {self._node.name: self._get_expiry_time()}, _CLIENTS)
         register(protocol.ReportStatus, self.histories.record_status, _SCHEDULERS)
 
@@ -188,12 +191,19 @@ class _Store:
             return "faulty" if self._blobs.has_caught_up else "catching up", problem
         return "ready", "; ".join(filter(None, [ordering.damage_log.describe_repair(), self._blobs.describe_damage()]))
 
+    def _get_reported_state(self) -> tuple[StoreState, str]:
+        """A store serves as soon as it is reconnected, but operators stop the next one when it reports `ready`."""
+        state, detail = self._get_state()
+        if state == "ready" and not self._blobs.has_repaired_since(self._ordering.get_contact_start_time()):
+            return "catching up", "copying the blobs that were committed while it was disconnected"
+        return state, detail
+
     def _get_expiry_time(self) -> float:
         assert self._config.etcd_credentials
         return min(get_expiry_time(self._config.credentials), read_expiry_time(self._config.etcd_credentials))
 
     def _is_ready(self) -> bool:
-        return self._get_state()[0] == "ready"
+        return self._get_reported_state()[0] == "ready"
 
     async def _get_status(self) -> StoreStatus:
         status = await self._ordering.get_etcd_status() if self._is_serving else None
@@ -201,7 +211,7 @@ class _Store:
         return StoreStatus(
             self._node.name,
             self._node.address,
-            *self._get_state(),
+            *self._get_reported_state(),
             is_leader,
             etcd_bytes,
             self._blobs.space.get_usage(),

@@ -77,3 +77,11 @@ def test_worker_that_drains_while_one_scheduler_is_down_is_not_lost():
     observer.record_status(create_status("a", name="second"), 10)
     observer.record_status(create_status("a", name="first", incarnation=2), 20)
     assert observer.list_forgotten_workers(20) == []
+
+
+def test_clock_that_is_ahead_is_no_outage():
+    for clock_lead_s, expected_kinds in [(30, []), (0, ["outage"])]:
+        now, recorder = JOB.submitted_at + 31, JobRecorder(JOB)
+        health = NodeObserver([]).assess_health(list_store_statuses(), now)
+        recorder.add_observation(JOB, Observation(Point(now), 1, 0, health, now, clock_lead_s))
+        assert [incident.kind for incident in recorder.build_history().incidents] == expected_kinds

@@ -235,3 +235,28 @@ async def test_root_files_are_served_and_deleted_only_once_a_bucket_has_them(tmp
     async with open_storage(tmp_path) as storage:
         assert await read_blobs(storage) == BLOBS
         assert storage.damage.report_count == 0
+
+
+@run_async
+async def test_corrupt_file_is_not_indexed_again(tmp_path):
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(BUCKET, BLOBS)
+        corrupt_blobs(tmp_path, [UNPACKED])
+        assert await storage.verify_blobs(BUCKET, BLOBS) == {UNPACKED}
+        await storage.rescan_bucket(BUCKET)
+        assert await storage.find_missing_digests(BUCKET, BLOBS) == [UNPACKED]
+
+
+@pytest.mark.parametrize("digest", [LAST_PACKED, UNPACKED], ids=["packed", "unpacked"])
+@pytest.mark.parametrize("damaged_bucket", [BUCKET, f"{BUCKET}-1"])
+@run_async
+async def test_lost_file_durably_clears_the_fingerprint_of_its_job(tmp_path, damaged_bucket, digest):
+    async with open_storage(tmp_path) as storage:
+        await storage.write_blobs(damaged_bucket, BLOBS)
+        for bucket in (f"{BUCKET}-1", OTHER_BUCKET):
+            await storage.create_bucket(bucket)
+            await storage.write_fingerprint(bucket, b"complete")
+    find_blob_path(tmp_path, digest).unlink()
+    for _ in range(2):
+        async with open_storage(tmp_path) as storage:
+            assert [bucket for bucket, value in (await storage.read_fingerprints()).items() if value] == [OTHER_BUCKET]

@@ -81,3 +81,10 @@ def test_damaged_promise_reads_like_none(tmp_path):
     assert read_promise(tmp_path) == 7
     (tmp_path / "generation").write_bytes((tmp_path / "generation").read_bytes()[:-1] + b"\x47")
     assert read_promise(tmp_path) == 0
+
+
+def test_records_of_another_cluster_are_never_replaced(written_file):
+    file, _, content = written_file
+    with pytest.raises(OSError, match="another cluster"):
+        RecordFile(file.path.parent).write_snapshot(Snapshot(Head(2).start_generation(1, 1)))
+    assert file.path.read_bytes() == content

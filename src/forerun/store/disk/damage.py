@@ -29,6 +29,9 @@ class BlobDamageLog:
         with self._lock:
             self._buckets.add(bucket)
 
+    def is_repair_requested(self, bucket: str) -> bool:
+        return bucket in self._buckets
+
     def take_buckets(self) -> set[str]:
         """Return the buckets with damage that was reported since the last call."""
         with self._lock:

@@ -190,12 +190,14 @@ class BlobIndex:
         with self._open_transaction() as connection:
             rows = [(digest, bucket, pack) for digest in digests]
             connection.executemany(f"DELETE FROM blobs WHERE digest = ? AND {_IN_BUCKET} AND pack = ?", rows)
+            _clear_fingerprints(connection, bucket)
 
     @_repeat_in_memory
     def remove_pack(self, bucket: str, pack: int) -> None:
         with self._open_transaction() as connection:
             for table in ("blobs", "packs"):
                 connection.execute(f"DELETE FROM {table} WHERE {_IN_BUCKET} AND pack = ?", (bucket, pack))
+            _clear_fingerprints(connection, bucket)
 
     @_repeat_in_memory
     def remove_bucket(self, bucket: str) -> None:
@@ -273,6 +275,12 @@ def _add_bucket(connection: sqlite3.Connection, bucket: str) -> int:
     return convert(
         rows[0][0] if rows else connection.execute("INSERT INTO groups (name) VALUES (?)", (bucket,)).lastrowid, int
     )
+
+
+def _clear_fingerprints(connection: sqlite3.Connection, bucket: str) -> None:
+    """Make the need for a repair as durable as the loss. A result bucket also depends on its submission bucket."""
+    query = "UPDATE groups SET fingerprint = x'' WHERE name >= ? AND name < ? AND fingerprint != x''"
+    connection.execute(query, (bucket, f"{bucket}."))  # "." follows the "-" in the name of a result bucket.
 
 
 def _check_rows(connection: sqlite3.Connection, group_id: int, digests: set[bytes]) -> None:

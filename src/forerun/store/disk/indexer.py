@@ -1,10 +1,11 @@
 """Brings the index in line with the files. Everything here runs within run_reads, concurrently with writes."""
 
 import time
+from hashlib import sha256
 
 from forerun.atomic import sync_path
 from forerun.blobs.protocol import SlowReadError
-from forerun.blobs.reads import list_hanging_paths
+from forerun.blobs.reads import iterate_chunks, list_hanging_paths
 from forerun.store.disk.damage import BlobDamageLog, raise_unless_damage
 from forerun.store.disk.index import BlobIndex
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Layout
@@ -64,9 +65,18 @@ class Indexer:
             self._damage.report_damage(bucket, f"{self._layout.get_path(bucket, NO_PACK, digest)} is missing")
         extents = []
         for digest in digests - indexed_digests:
+            path, hasher, size = self._layout.get_path(bucket, NO_PACK, digest), sha256(), 0
             try:
-                extents.append((digest, 0, self._layout.get_path(bucket, NO_PACK, digest).stat().st_size))
+                for chunk in iterate_chunks(path):  # The file may have left the index because it is corrupt.
+                    hasher.update(chunk)
+                    size += len(chunk)
+                if hasher.digest() == digest:
+                    extents.append((digest, 0, size))
+            except SlowReadError:
+                if path not in list_hanging_paths(HANG_TIMEOUT_S):
+                    raise
             except OSError as error:
+                raise_unless_damage(error)
                 self._damage.report_damage(bucket, f"blob {digest.hex()} is unreadable: {error}")
         self._index.add_blobs(bucket, NO_PACK, extents)
 

@@ -1,5 +1,6 @@
 """The data directories of a store's etcd member. They are only ever handled whole. Every method blocks."""
 
+import os
 import shutil
 import subprocess
 import tempfile
@@ -10,9 +11,16 @@ from forerun.blobs.files import DiskFullError
 
 _MEMBER_BYTES = 128_000_000  # etcd preallocates two WAL segments.
 MIN_ETCD_FREE_BYTES = 160 << 20
+_MIN_ETCD_FREE_INODES = 64
 _MEMORY_ROOT = Path("/dev/shm")
 # Frees the memory when its stdin closes, which it does even if the store is killed.
 _REMOVER_COMMAND = "/bin/sh", "-c", 'read -r _; exec rm -rf -- "$0" 2>/dev/null'
+
+
+def _has_room(directory: Path) -> bool:
+    status = os.statvfs(directory)  # f_files is 0 if the file system allocates inodes on demand.
+    has_inodes = not status.f_files or status.f_favail >= _MIN_ETCD_FREE_INODES
+    return has_inodes and status.f_bavail * status.f_frsize >= MIN_ETCD_FREE_BYTES
 
 
 class MemberDirectories:
@@ -34,10 +42,10 @@ class MemberDirectories:
         prefix = f"forerun-etcd-{status.st_dev}-{status.st_ino}-"
         for path in _MEMORY_ROOT.glob(f"{prefix}*"):  # A service manager may have killed the remover too.
             shutil.rmtree(path, ignore_errors=True)
-        if shutil.disk_usage(self._root.parent).free >= MIN_ETCD_FREE_BYTES:
+        if _has_room(self._root.parent):
             self._root.mkdir(mode=0o700, exist_ok=True)
             return self._root / "current"
-        if shutil.disk_usage(_MEMORY_ROOT).free < MIN_ETCD_FREE_BYTES:
+        if not _has_room(_MEMORY_ROOT):
             raise DiskFullError(
                 f"disk full: etcd needs {MIN_ETCD_FREE_BYTES} free bytes in {self._root} or {_MEMORY_ROOT}"
             )
@@ -47,7 +55,7 @@ class MemberDirectories:
 
     def vacate_full_disk(self) -> None:
         """Call this before the store's first write, because its data directory may have no spare files yet."""
-        if shutil.disk_usage(self._root.parent).free < MIN_ETCD_FREE_BYTES:
+        if not _has_room(self._root.parent):
             self._delete_directory()
 
     def _delete_directory(self) -> None:

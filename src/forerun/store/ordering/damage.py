@@ -39,5 +39,10 @@ class RecordDamageLog:
             found = f"revision {self._loaded_revision}" if self._loaded_revision else "no records"
             self.record_damage(f"the disk held {found}, although this store had reached revision {earlier_revision}")
 
+    def check_empty_disk(self, incarnation: int) -> None:
+        """An incarnation proves that this store had flushed records, but not that it flushed that revision."""
+        if self._loaded_revision == 0:
+            self.check_loaded_revision(incarnation)
+
     def describe_repair(self) -> str:
         return f"repaired damage: {self._description}" if time.monotonic() < self._expires_at else ""

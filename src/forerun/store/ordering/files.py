@@ -158,6 +158,8 @@ class RecordFile:
         if not is_own_file:
             copy = self.load_copy()
             head = copy.head
+            if head and head.is_used and head.sink_id != successor.sink_id:
+                raise OSError(f"{self.path} belongs to another cluster")
             if copy.is_damaged:  # Its unreadable part cannot be compared.
                 with suppress(OSError):
                     (damaged_path := self.path.with_suffix(".damaged")).unlink(missing_ok=True)

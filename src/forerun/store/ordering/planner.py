@@ -34,6 +34,8 @@ logger = logging.getLogger(__name__)
 
 _MAX_POLL_INTERVAL_S = 0.5
 
+_Stamp = tuple[int, ...]
+
 
 @dataclass(frozen=True)
 class StartPlan:
@@ -65,6 +67,7 @@ class StartPlanner:
         self._directories = MemberDirectories(self._data_dir)
         self._snapshot: Snapshot | None = None  # From the disk, while the member is stopped.
         self._legacy_snapshot: Snapshot | None = None  # Until its directories are retired.
+        self._inspected_stamps: list[_Stamp] = []
 
     def get_stopped_snapshot(self) -> Snapshot:
         if self._snapshot is None:
@@ -77,6 +80,9 @@ class StartPlanner:
         try:
             while True:
                 reports = await self._exchange.collect_reports()
+                if await self._has_disk_changed():
+                    self._exchange.chosen_head = None  # The operator chose it among other copies.
+                    raise ClusterUnavailableError(f"the records in {self._data_dir} changed after their inspection")
                 if plan := await self._take_step(reports, reports == previous_reports):
                     return plan
                 if reports != previous_reports:
@@ -87,7 +93,7 @@ class StartPlanner:
 
     async def inspect_copy(self) -> tuple[MemberReport, Snapshot | None]:
         """Return the report and the records with which this store would take part in a cold start."""
-        while self._exchange.report.phase == "inspecting":
+        while await self._has_disk_changed() or self._exchange.report.phase == "inspecting":
             await asyncio.sleep(POLL_INTERVAL_S)
         if self._exchange.report.phase in ("stopped", "proposing"):
             return self._exchange.report, self._snapshot
@@ -106,7 +112,17 @@ class StartPlanner:
         await self._access_disk(self._directories.retire_legacy_directories)
         self._legacy_snapshot = None
 
+    def _read_stamps(self) -> list[_Stamp]:
+        legacy_stamps = [_read_stamp(path)[:2] for path in self._directories.list_legacy_directories()]
+        return [_read_stamp(self._file.path), *legacy_stamps]
+
+    async def _has_disk_changed(self) -> bool:
+        """Return whether the report of a stopped member describes other files than data_dir has now."""
+        stamps = await self._access_disk(self._read_stamps)
+        return self._exchange.report.phase in ("stopped", "proposing") and stamps != self._inspected_stamps
+
     async def _inspect_disk(self) -> None:
+        self._inspected_stamps = await self._access_disk(self._read_stamps)
         copy = await self._access_disk(self._file.load_copy)
         # The earlier release may have run again after an interrupted upgrade.
         legacy_copy = await self._load_legacy_copy()
@@ -183,6 +199,14 @@ class StartPlanner:
         urls = [f"{self._store.name}={get_peer_url(self._store)}"]
         urls += [f"{member.name or member.id}={member.peer_urls[0]}" for member in others]
         return {"data-dir": directory, "initial-cluster-state": state, "initial-cluster": ",".join(urls)}
+
+
+def _read_stamp(path: Path) -> _Stamp:
+    try:
+        status = path.stat()
+    except OSError:
+        return ()
+    return status.st_dev, status.st_ino, status.st_size, status.st_mtime_ns
 
 
 def _create_id() -> int:

@@ -66,6 +66,9 @@ class OrderingService:
     def has_majority(self) -> bool:
         return self._supervisor.has_majority
 
+    def get_contact_start_time(self) -> float:
+        return self._supervisor.get_contact_start_time()
+
     def describe_disk_problem(self) -> str:
         """Return why this store's own copy cannot be flushed, or an empty string."""
         return self._writer.describe_problem()

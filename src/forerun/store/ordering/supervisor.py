@@ -1,6 +1,7 @@
 """Keeps a store's etcd member running, and its records following that member."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import ExitStack, suppress
@@ -58,6 +59,12 @@ class Supervisor:
         self._membership = membership
         self._records = records
         self._watchdog = watchdog
+        self._contact_started_at = self._last_contact_at = -math.inf
+
+    def get_contact_start_time(self) -> float:
+        """Return the time.monotonic() since which this store has been neither cut off from a majority nor paused."""
+        now = time.monotonic()
+        return now if now - self._last_contact_at > _MAJORITY_PROBE_TIMEOUT_S else self._contact_started_at
 
     async def run_member(self, serve: Service) -> NoReturn:
         """Keep the member running. serve runs from its first contact with a majority of stores until it stops."""
@@ -156,6 +163,7 @@ class Supervisor:
             if has_flushed := not self._records.last_error:
                 exchange.update_report(is_current=True)
             if self.has_majority:
+                self._contact_started_at, self._last_contact_at = self.get_contact_start_time(), time.monotonic()
                 exchange.chosen_head = None
                 if majority_reached.is_set() and not had_majority:
                     exchange.excluded_stores.clear()  # The outage has ended without a cold start.

@@ -1,0 +1,11 @@
+# Restored jobs counted as the newest
+
+A model-run check of the stores and the operator's tools found this. `status --find` listed ten restored jobs and hid the latest.
+
+**Cause.** A restored job has a new key, and keys were taken for the order of submission.
+
+**Fix.** The search sorts by the time of submission. Sorting in `list_jobs` itself failed a test, because concurrent submissions
+get their times and keys in different orders. The choice of an earlier job for estimates still goes by key. The cost was not
+measured.
+
+**Test.** In `tests/cluster/test_store_restore.py`.
