@@ -67,7 +67,7 @@ class TaskCall:
             kept = self._find_kept_outputs()
         evaluator.files.declare_outputs(task_id, kept)
         outputs = format_outputs(kept)
-        required = (*self._discarded.values(), *(output for output in kept if kept[output]))
+        required = (*filter(None, self._discarded.values()), *(output for output in kept if kept[output]))
         declared_paths = {each for each in outputs if isinstance(each, str)}
         checked_paths = [output.path for output in required if output.path not in declared_paths]
         inputs_by_task: dict[str, list[str]] = {}
@@ -101,6 +101,8 @@ class TaskCall:
         for name in (each.name for each in self._task.outputs if each.name not in self._discarded):
             if isinstance(value := scope.get_value(name), Unknown):
                 outputs[name] = Unknown(self._certain_outputs.get(name, ()))
+            elif not (self._evaluator.files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
+                outputs[name] = Unknown()  # No file would make a consumer of this constant depend on the call.
             else:
                 outputs[name] = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
         return outputs
@@ -156,14 +158,23 @@ class TaskCall:
             self._scope.set_task_value(Unknown())
         return [output]
 
-    def _find_discarded_outputs(self, unused_names: Set[str]) -> dict[str, CallOutput]:
-        """Return the unused outputs that are one file of a known name, such as a log. They only have to exist."""
-        discarded = {}
+    def _find_discarded_outputs(self, unused_names: Set[str]) -> dict[str, CallOutput | None]:
+        """Return the unused outputs that are one file of a known name, such as a log: the file if it has to exist."""
+        discarded: dict[str, CallOutput | None] = {}
+        optional = {each.name: each.expr for each in self._task.outputs if str(each.type) == "File?"}
         for name in sorted(unused_names - _list_output_operands(self._task)):
+            if expression := optional.get(name):
+                if not isinstance(self._evaluator.evaluate(expression, self._scope), Unknown):
+                    discarded[name] = None
+                continue
             value = self._scope.get_value(name)
-            output = self._scope.find_own_output(value.value) if type(value) is Value.File else None
+            if type(value) is not Value.File:
+                continue
+            output = self._scope.find_own_output(value.value)
             if output and not output.path.startswith(SANDBOX_LINK):
                 discarded[name] = output
+            elif output and self._scope.is_input_path(value.value):
+                discarded[name] = None
         return discarded
 
     def _find_kept_outputs(self) -> dict[CallOutput, bool]:

@@ -8,11 +8,13 @@ from typing import Any
 
 import WDL
 from WDL import Error, Expr, Tree, Value
+from WDL.CLI import make_read_source
 
 from forerun.errors import InvalidInputError
-from forerun.wdl.evaluation import compile_nodes
+from forerun.wdl.evaluation import compile_nodes, iterate_nodes
 from forerun.wdl.host_paths import HostPaths
 from forerun.wdl.paths import is_uri, resolve_host_path
+from forerun.wdl.runtime import ANY_VALUE, IMAGE_KEYS
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import PathValue, rewrite_paths
 
@@ -24,7 +26,7 @@ class Invocation:
 
     def __init__(self, path: Path, inputs: Mapping[str, Any], task_name: str | None = None) -> None:
         try:
-            document = WDL.load(str(path))
+            document = WDL.load(str(path), read_source=make_read_source(False))  # type: ignore[no-untyped-call]
         except (*_LOAD_ERRORS, UnicodeDecodeError) as error:
             raise InvalidInputError(describe_error(error)) from None
         except OSError as error:
@@ -35,7 +37,7 @@ class Invocation:
         self.task_names = {task.name for each in documents for task in each.tasks}
         self.host_paths = HostPaths()
         for each in documents:
-            if has_source_relative_paths(each.effective_wdl_version):
+            if has_source_relative_paths(each.effective_wdl_version) and not is_uri(each.pos.abspath):
                 self.host_paths.add_path(each.source_dir)
         try:
             bindings = WDL.values_from_json(
@@ -45,6 +47,12 @@ class Invocation:
         except Error.RuntimeError as error:
             raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
         self.host_paths.add_strings(chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())))
+
+    def list_image_references(self) -> list[str]:
+        """Return the images that the target's tasks name with a literal."""
+        tasks = _iterate_tasks(self.target)
+        literals = (task.runtime[key].literal for task in tasks for key in IMAGE_KEYS & task.runtime.keys())
+        return sorted({each.value for each in literals if isinstance(each, Value.String)} - {ANY_VALUE, ""})
 
     def _add_host_path(self, value: PathValue) -> str:
         path = resolve_host_path(os.getcwd(), os.path.expanduser(value.value))
@@ -76,6 +84,14 @@ def _select_target(document: Tree.Document, task_name: str | None) -> Tree.Workf
             f"{document.pos.uri} must have a workflow, or --task must name one of its tasks {names}"
         )
     return tasks[0]
+
+
+def _iterate_tasks(target: Tree.Workflow | Tree.Task) -> Iterator[Tree.Task]:
+    for node in iterate_nodes(target):
+        if isinstance(node, Tree.Task):
+            yield node
+        elif isinstance(node, Tree.Call) and node.callee:
+            yield from _iterate_tasks(node.callee)
 
 
 def _iterate_strings(node: Error.SourceNode | Value.Base) -> Iterator[str]:

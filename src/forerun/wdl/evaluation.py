@@ -4,13 +4,14 @@ import io
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import reduce
+from functools import partial, reduce
 from itertools import chain
 from typing import IO, cast
 
-from WDL import Env, Error, Expr, StdLib, Type, Value
+from WDL import Env, Error, Expr, StdLib, Tree, Type, Value
 from WDL._util import byte_size_units
 
+from forerun.errors import ForerunError
 from forerun.wdl.files import RunFiles
 from forerun.wdl.paths import select_match
 from forerun.wdl.values import (
@@ -35,6 +36,7 @@ class Scope(Env.Bindings[Value.Base], ABC):
     """The names and the files that an expression sees. A name is evaluated when it is first used."""
 
     wdl_version: str
+    task_id: str  # Of a workflow's scope, the corresponding prefix.
     directory: str  # Where relative paths start.
 
     @abstractmethod
@@ -83,6 +85,10 @@ def compile_nodes(node: Error.SourceNode) -> None:
     """Prepare a type-checked document for evaluation through a Scope."""
     for child in node.children:
         compile_nodes(child)
+    if isinstance(node, Tree.Task | Tree.Workflow):
+        writes = (each for each in iterate_nodes(node) if getattr(each, "function_name", "").startswith("write_"))
+        for index, write in enumerate(writes):  # Unlike a line number, the index survives most edits.
+            vars(write)["write_index"] = index
     if isinstance(node, Expr.Get) and isinstance(node.expr, _Name | Expr.Ident):
         members = (*getattr(node.expr, "members", ()), *filter(None, [node.member]))
         _replace_class(node, _Name, name=node.expr.name, members=members)
@@ -115,6 +121,17 @@ class _Library(StdLib.Base):
     def __init__(self, wdl_version: str, files: RunFiles, scopes: list[Scope]) -> None:
         super().__init__(wdl_version)
         self._files, self._scopes = files, scopes
+        self._call_sites: list[str] = []
+        for name, function in list(vars(self).items()):
+            if name.startswith("write_") and isinstance(function, StdLib.Function):
+                setattr(self, name, _Function(partial(self._call_write_function, function)))
+
+    def _call_write_function(self, function: StdLib.Function, expression: Expr.Apply, scope: Scope) -> Value.Base:
+        self._call_sites.append(f"{scope.task_id} {vars(expression)['write_index']}")
+        try:
+            return function(expression, scope, self)
+        finally:
+            self._call_sites.pop()
 
     def _devirtualize_filename(self, filename: str) -> str:
         return self._files.fetch_file(self._scopes[-1].resolve_path(filename))
@@ -129,7 +146,8 @@ class _Library(StdLib.Base):
     def _write(self, serialize: Callable[[Value.Base, IO[bytes]], None]) -> Callable[[Value.Base], Value.File]:
         def write_value(value: Value.Base) -> Value.File:
             serialize(value, content := io.BytesIO())
-            return Value.File(self._scopes[-1].localize_path(self._files.write_file(content.getvalue())))
+            path = self._files.write_file(content.getvalue(), self._call_sites[-1])
+            return Value.File(self._scopes[-1].localize_path(path))
 
         return write_value
 
@@ -200,6 +218,8 @@ class Evaluator:
         try:
             return expression.eval(scope, self._get_library(scope.wdl_version))
         except Error.RuntimeError as error:
+            if isinstance(error.__cause__, ForerunError):  # miniwdl wraps an outage of the stores too.
+                raise error.__cause__ from None
             if not isinstance(error, PendingError) and not isinstance(error.__cause__, PendingError):
                 raise
         finally:
@@ -216,7 +236,7 @@ class Evaluator:
         missing = {
             path.value
             for path in iterate_paths(value)
-            if not self.files.has_path(scope.resolve_path(path.value), isinstance(path, Value.Directory))
+            if not self.files.check_path_type(scope.resolve_path(path.value), isinstance(path, Value.Directory))
         }
         if not missing:
             return value

@@ -41,6 +41,7 @@ class Position(NamedTuple):
     calls: tuple[str, ...] = ()  # Through subworkflows.
     group: str | None = None
     indices: tuple[int, ...] = ()  # In the scatters inside the outermost one.
+    predecessor_ids: tuple[str, ...] = ()  # The tasks that `after` clauses name.
 
     @property
     def step(self) -> str:
@@ -69,6 +70,9 @@ class Expansion:
         self.commands: dict[str, str] = {}  # By task id, without the script around each.
         self.errors: list[str] = []
         self.is_complete = True  # Every call has a line.
+        self.gap_count = 0  # The evaluations that failed or are pending.
+        self.has_unexpanded_scatter = False  # An outermost one, which may add calls to an existing group.
+        self._incomplete_groups: set[str] = set()
         self._options = options
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
         self.outputs = self.expand_call(target, inputs, position)
@@ -94,6 +98,11 @@ class Expansion:
             return {binding.name: scope.get_value(binding.name) for binding in callee.effective_outputs}
         return {each.name: scope.get_value(each.name) for each in callee.outputs}
 
+    def list_incomplete_groups(self) -> set[str]:
+        """Return the groups that have a failed expression or may lack a call."""
+        groups = {line["group"] for line in self.lines if "group" in line} if self.has_unexpanded_scatter else ()
+        return self._incomplete_groups.union(filter(self.labels.is_shareable, groups))
+
     def catch_errors(self, position: Position, evaluate: Callable[[], T]) -> T | None:
         try:
             return evaluate()
@@ -101,10 +110,14 @@ class Expansion:
             self.is_complete = False
         except (Error.RuntimeError, FileNotFoundError) as error:  # miniwdl raises the latter for None as a File.
             self.errors.append(f"{position.task_id or 'workflow'}: {describe_error(error)}")
+        self.gap_count += 1
+        if position.group:
+            self._incomplete_groups.add(position.group)
         return None
 
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
         call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names)
+        call.line["inputs"] = list(dict.fromkeys([*call.line["inputs"], *position.predecessor_ids]))
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         self.commands[position.task_id] = call.command
         return call.evaluate_outputs()
@@ -121,6 +134,16 @@ def _iterate_node_paths(block: Block) -> Iterator[NodePath]:
         yield (node,)
         if isinstance(node, Tree.WorkflowSection):
             yield from ((node, *path) for path in _iterate_node_paths(node))
+
+
+@cache_by_identity
+def _has_scatter(root: Error.SourceNode) -> bool:
+    """Return whether root or a workflow that it calls has a scatter with a call."""
+    return any(
+        (isinstance(node, Tree.Scatter) and any(isinstance(each, Tree.Call) for each in iterate_nodes(node)))
+        or (isinstance(node, Tree.Call) and isinstance(node.callee, Tree.Workflow) and _has_scatter(node.callee))
+        for node in iterate_nodes(root)
+    )
 
 
 @cache_by_identity
@@ -181,7 +204,7 @@ class _WorkflowScope(Scope):
         parent: "_WorkflowScope | None" = None,
         variables: Values | None = None,
     ) -> None:
-        self.wdl_version = workflow.effective_wdl_version
+        self.wdl_version, self.task_id = workflow.effective_wdl_version, position.task_id
         if parent is not None:
             self.directory = parent.directory
         else:
@@ -191,6 +214,7 @@ class _WorkflowScope(Scope):
         self._producers = _index_producers(block)
         self._values = dict(variables or {})
         self._call_outputs: dict[str, Values] = {}
+        self._task_ids: dict[str, list[str]] = {}  # Of each call that is completely expanded.
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
 
     def expand_node(self, node: Tree.WorkflowNode, *descendants: Tree.WorkflowNode) -> None:
@@ -254,6 +278,8 @@ class _WorkflowScope(Scope):
             position = self._position._replace(calls=(*self._position.calls, call.name))
             outputs = self._expansion.catch_errors(position, lambda: self._expand_call(call, position))
             self._call_outputs[call.name] = outputs or {}
+            if outputs is None:
+                self._record_unexpanded_node(call)
         return self._call_outputs[call.name]
 
     def _expand_call(self, call: Tree.Call, position: Position) -> Values:
@@ -267,14 +293,41 @@ class _WorkflowScope(Scope):
         }
         prefix = f"{call.name}."
         inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
-        return self._expansion.expand_call(
-            call.callee, inputs, position, _index_unused_outputs(self._workflow)[call.name]
-        )
+        predecessor_ids = [task_id for name in call.after for task_id in self._list_task_ids(name)]
+        position = position._replace(predecessor_ids=(*position.predecessor_ids, *predecessor_ids))
+        expansion = self._expansion
+        line_count, gap_count = len(expansion.lines), expansion.gap_count
+        outputs = expansion.expand_call(call.callee, inputs, position, _index_unused_outputs(self._workflow)[call.name])
+        if expansion.gap_count == gap_count:
+            self._task_ids[call.name] = [line["id"] for line in expansion.lines[line_count:]]
+        return outputs
+
+    def _list_task_ids(self, call_name: str) -> list[str]:
+        """Return the tasks of a call in all iterations. Raises PendingError unless their success implies the call's."""
+        node = self._producers.get(call_name)
+        if node is None:
+            assert self._parent is not None, call_name
+            return self._parent._list_task_ids(call_name)
+        if isinstance(node, Tree.Call):
+            outputs = self._get_call_outputs(node)  # The expression of an Unknown can still fail.
+            if call_name not in self._task_ids or any(isinstance(each, Unknown) for each in outputs.values()):
+                raise PendingError
+            return self._task_ids[call_name]
+        assert isinstance(node, Tree.WorkflowSection)
+        if (iterations := self._get_iterations(node)) is None:
+            raise PendingError
+        return [task_id for iteration in iterations for task_id in iteration._list_task_ids(call_name)]
+
+    def _record_unexpanded_node(self, node: Tree.WorkflowNode) -> None:
+        if self._position.group is None and _has_scatter(node):
+            self._expansion.has_unexpanded_scatter = True
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
         if id(section) not in self._iterations:
             iterations = self._expansion.catch_errors(self._position, lambda: self._create_iterations(section))
             self._iterations[id(section)] = iterations
+            if iterations is None:
+                self._record_unexpanded_node(section)
         return self._iterations[id(section)]
 
     def _create_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope]":
@@ -290,8 +343,6 @@ class _WorkflowScope(Scope):
         if position.group is not None:
             positions = [position._replace(indices=(*position.indices, index)) for index in range(len(items))]
         else:
-            labels = self._expansion.labels.get_labels(
-                f"{position.step} {section.workflow_node_id}", section.variable, items
-            )
+            labels = self._expansion.labels.get_labels(position.step, section.workflow_node_id, section.variable, items)
             positions = [position._replace(group=label) for label in labels]
         return [create_scope(each, {section.variable: item}) for each, item in zip(positions, items, strict=True)]

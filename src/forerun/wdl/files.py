@@ -11,9 +11,10 @@ from pathlib import Path
 from WDL import Error
 from WDL._util import pathsize
 
+from forerun.job.format.patterns import PathPattern
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.wdl.host_paths import HostPaths
-from forerun.wdl.paths import CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.values import PendingError
 
 # Reuse compares the order of the times of a task's files, which must not depend on when an expression was evaluated.
@@ -40,7 +41,7 @@ class RunFiles:
         self._kept_outputs: dict[str, Collection[CallOutput]] = {}  # By task id.
         self._source_ids: dict[str, None] = {}
         self._hidden_task_id: str | None = None
-        self._stored_paths: dict[bytes, str] = {}  # By digest.
+        self._stored_paths: dict[str, str] = {}  # By name.
         self._missed_reads: dict[CallOutput, None] = {}
 
     def list_source_digests(self) -> dict[str, str]:
@@ -84,6 +85,21 @@ class RunFiles:
     def declare_outputs(self, task_id: str, outputs: Collection[CallOutput]) -> None:
         self._kept_outputs[task_id] = outputs
 
+    def is_collected(self, output: CallOutput) -> bool:
+        """Return whether the task keeps output if it exists. That holds for any path until declare_outputs."""
+        kept, ancestors = self._kept_outputs.get(output.task_id), list_ancestors(output.path)
+        return (
+            kept is None
+            or output in kept
+            or any(
+                each.path in ancestors or (each.is_pattern and PathPattern(each.path).matches(output.path))
+                for each in kept
+            )
+        )
+
+    def check_host_path(self, path: str) -> str:
+        return self._host_paths.check_path(path)
+
     def has_other_outputs(self, task_id: str, paths: Collection[str]) -> bool:
         """Return whether the task can have an output that is not among paths."""
         return any(each.is_pattern or each.format_path() not in paths for each in self._kept_outputs.get(task_id, ()))
@@ -103,8 +119,22 @@ class RunFiles:
                 entries = self._get_listing(output.task_id).get(output.path, [])
             else:
                 return True
+            if not (entries or self.is_collected(output)):
+                raise Error.InputError(
+                    f"{output.path!r} is not an output of the call {output.task_id!r}, so it was not collected; "
+                    "name it in the task's output section"
+                )
             return bool(entries) and is_directory == (entries[0].path != output.path)
         return self._host_paths.has_path(path, is_directory)
+
+    def check_path_type(self, path: str, is_directory: bool) -> bool:
+        """Like has_path, but raises for a call's output that exists with the other type."""
+        if self.has_path(path, is_directory):
+            return True
+        output = parse_output_path(path)
+        if output and output.path != WORK_DIRECTORY and self.has_path(path, not is_directory):
+            raise Error.InputError(f"{output.path!r} exists, but is not a {'directory' if is_directory else 'file'}")
+        return False
 
     def measure_size(self, path: str) -> int:
         if not (self.has_path(path, os.path.isdir(path)) or self.has_path(path, True)):
@@ -124,21 +154,23 @@ class RunFiles:
             raise PendingError
         del self._missed_reads[output]
         assert self._results.read_file
-        return self._store_content(files[0].digest, partial(self._results.read_file, files[0]))
+        return self._store_content(files[0].digest.hex(), files[0].digest, partial(self._results.read_file, files[0]))
 
-    def write_file(self, content: bytes) -> str:
-        return self._store_content(sha256(content).digest(), lambda: content)
+    def write_file(self, content: bytes, call_site: str = "") -> str:
+        """Equal content from another call_site gets another path, because a command may move or edit either file."""
+        digest = sha256(content).digest()
+        return self._store_content(sha256(digest + call_site.encode()).hexdigest(), digest, lambda: content)
 
-    def _store_content(self, digest: bytes, read_content: Callable[[], bytes]) -> str:
+    def _store_content(self, name: str, digest: bytes, read_content: Callable[[], bytes]) -> str:
         """Two fsyncs would take longer than the rest of a call's expansion, so an existing file is checked instead."""
-        if digest not in self._stored_paths:
-            path = self._directory / digest.hex()
+        if name not in self._stored_paths:
+            path = self._directory / name
             if not path.exists() or sha256(path.read_bytes()).digest() != digest:
                 self._directory.mkdir(exist_ok=True)
                 path.write_bytes(read_content())
             os.utime(path, (WRITTEN_FILE_TIME, WRITTEN_FILE_TIME))
-            self._stored_paths[digest] = str(path)
-        return self._stored_paths[digest]
+            self._stored_paths[name] = str(path)
+        return self._stored_paths[name]
 
     def _get_listing(self, task_id: str) -> dict[str, list[OutputFile]]:
         if task_id not in self._listings:

@@ -3,12 +3,15 @@
 import json
 import platform
 import subprocess
+import tarfile
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from platformdirs import user_cache_path
 from WDL import Error
 
-from forerun.atomic import open_atomically
+from forerun.atomic import open_atomically, sync_path
 from forerun.locks import hold_lock_file
 from forerun.programs import find_program
 
@@ -33,20 +36,38 @@ class ImageTable:
             raise Error.RuntimeError(f"cannot pull the image {reference!r} (--no-images ignores it): {archive}")
         return archive
 
-    def _pull_image(self, reference: str) -> Path:
+    def pin_images(self, references: Iterable[str]) -> None:
+        for reference in references:
+            with suppress(subprocess.CalledProcessError):  # fetch_image reports it, if a call needs the image.
+                self._resolve_digest(reference.removeprefix("docker://"))
+
+    def _resolve_digest(self, reference: str) -> str:
         if reference not in self._digests:
             self._digests[reference] = _run_crane("digest", reference)
             with open_atomically(self._pin_file) as file:
                 file.write(json.dumps(self._digests, indent=2).encode())
-        digest = self._digests[reference]
+        return self._digests[reference]
+
+    def _pull_image(self, reference: str) -> Path:
+        digest = self._resolve_digest(reference)
         archive = user_cache_path("forerun") / "images" / f"{digest.replace(':', '-')}.tar"
         archive.parent.mkdir(parents=True, exist_ok=True)
         with hold_lock_file(archive.with_suffix(".lock"), None):
-            if not archive.exists():
+            if not _is_complete_archive(archive):
                 partial = archive.with_suffix(".partial")
                 _run_crane("pull", f"{reference.partition('@')[0]}@{digest}", str(partial))
+                sync_path(partial)
                 partial.rename(archive)
         return archive
+
+
+def _is_complete_archive(path: Path) -> bool:
+    """crane writes manifest.json last."""
+    try:
+        with tarfile.open(path, "r:") as archive:
+            return "manifest.json" in archive.getnames()
+    except (FileNotFoundError, tarfile.TarError):
+        return False
 
 
 def _run_crane(verb: str, *arguments: str) -> str:

@@ -23,13 +23,14 @@ from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.files import JobResults, RunFiles
-from forerun.wdl.labels import LabelTable
+from forerun.wdl.labels import LabelTable, format_segment
 from forerun.wdl.publications import Publications, list_publisher_ids
 from forerun.wdl.run_directory import RunDirectory
 from forerun.wdl.values import iterate_outputs
 from forerun.worker.command.failure import format_failure
 
 MAX_VERSIONS_OF_A_VALUE = 4
+_UNEXPANDED_STEP = "unexpanded+calls"
 
 
 class FailedCall(NamedTuple):
@@ -54,7 +55,7 @@ class JobSeries:
     ) -> Report | None:
         """Return the report of the last job, or None if the workflow has no call."""
         report, submitted = None, list[TaskLine]()
-        while (lines := list(self._publications.iterate_lines(self.expansion.lines))) != submitted:
+        while (lines := self._list_lines(submitted)) != submitted:
             job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
             report, submitted = client.wait(job_id, on_progress=on_progress), lines
             if report.state == "cancelled":
@@ -65,21 +66,43 @@ class JobSeries:
             self._check_convergence()
         return report
 
+    def _list_lines(self, submitted: list[TaskLine]) -> list[TaskLine]:
+        """Return the next job's lines, with which no group that lacks a call can be released.
+
+        While a further job may complete such a group, its lines have no group. Otherwise one of its lines fails.
+        """
+        lines = list(self._publications.iterate_lines(self.expansion.lines))
+        incomplete_groups = self.expansion.list_incomplete_groups()
+        incomplete_groups -= {line.get("group") for line in lines if self._find_failure(line)}
+        if not incomplete_groups:
+            return lines
+        calls = [_omit_fields(line, "group") for line in submitted if line["step"] != _UNEXPANDED_STEP]
+        if calls != [_omit_fields(line, "group") for line in lines]:
+            return [_omit_fields(line, "group") if line.get("group") in incomplete_groups else line for line in lines]
+        for group in sorted(incomplete_groups):
+            line = {"id": f"{format_segment(group)}/{_UNEXPANDED_STEP}", "step": _UNEXPANDED_STEP, "group": group}
+            message = "A call or an expression that this group needs has failed."
+            lines.append(_create_failing_line({**line, "publish": False}, message))
+        return lines
+
+    def _find_failure(self, line: TaskLine) -> FailedCall | None:
+        failure, names = self.failures.get(line["id"]), ("group", "publish")
+        return failure if failure and _omit_fields(failure.line, *names) == _omit_fields(line, *names) else None
+
     def _replace_failed_line(self, line: TaskLine) -> TaskLine:
         """A call that has failed does not run again. It fails at once, so that its group is not released."""
-        if not (failure := self.failures.get(line["id"])) or failure.line != line:
+        if not (failure := self._find_failure(line)):
             return line
         message = f"The call failed in the job {failure.job_id}. Repeat `forerun wdl` to run it again."
         return _create_failing_line(line, message)
 
     def _record_failures(self, report: Report, lines: list[TaskLine]) -> None:
-        messages, earlier = {failure.id: failure.message for failure in report.failures}, self.failures
+        messages = {failure.id: failure.message for failure in report.failures}
         self.failures = {
-            line["id"]: failure
-            if (failure := earlier.get(line["id"])) and failure.line == line
-            else FailedCall(line, report.job_id, self._restore_command(messages[line["id"]], line))
+            line["id"]: self._find_failure(line)
+            or FailedCall(line, report.job_id, self._restore_command(messages[line["id"]], line))
             for line in lines
-            if line["id"] in messages
+            if line["id"] in messages and line["step"] != _UNEXPANDED_STEP
         }
 
     def _restore_command(self, message: str, line: TaskLine) -> str:
@@ -106,14 +129,19 @@ class JobSeries:
             raise ForerunError(
                 f"the results of the jobs {self.job_ids} alternate; make the calls' outputs reproducible"
             )
-        job_id = f"{self._directory.run_id}-{len(self.job_ids) + 1}-{content}"
-        if not _has_job(client, job_id):
-            earlier_ids = [
-                each for each in self.job_ids[-1:] + self._directory.earlier_job_ids if _has_job(client, each)
-            ]
-            client.submit(job, job_id=job_id, priority=priority, reuse=list(dict.fromkeys([*earlier_ids, *reuse])))
-            self._directory.record_job(job_id)
-        elif client.get_report(job_id).state in ("failed", "cancelled"):
+        directory = self._directory
+        job_id = f"{directory.run_id}-{directory.job_offset + len(self.job_ids) + 1}-{content}"
+        state = client.get_report(job_id).state if _has_job(client, job_id) else None
+        earlier_ids = [each for each in directory.earlier_job_ids if each != job_id and _has_job(client, each)]
+        if state != "succeeded":
+            directory.record_job(job_id)
+            for earlier_id in earlier_ids:  # A superseded job would keep its slots.
+                if earlier_id.startswith(directory.run_id) or self._options.max_size:
+                    client.cancel(earlier_id)
+        if state is None:
+            reuse = list(dict.fromkeys([*self.job_ids[-1:], *earlier_ids, *reuse]))
+            client.submit(job, job_id=job_id, priority=priority, reuse=reuse)
+        elif state in ("failed", "cancelled"):
             client.retry(job_id)
         self.job_ids.append(job_id)
         return job_id
@@ -126,6 +154,10 @@ class JobSeries:
                     f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
                     "commands that depend on its values keep changing; make its output reproducible"
                 )
+
+
+def _omit_fields(line: TaskLine, *names: str) -> TaskLine:
+    return {name: value for name, value in line.items() if name not in names}
 
 
 def _create_failing_line(line: TaskLine, message: str) -> TaskLine:

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 
 from WDL import Value
 
-from forerun.wdl.values import PartialValue, PathValue, Unknown
+from forerun.wdl.values import PartialValue, PathValue, Unknown, iterate_outputs
 
 MAX_SEGMENT_LENGTH = 100
 
@@ -15,16 +15,38 @@ _NAME_MEMBERS = ("sample", "sampleid", "samplename", "id", "name")
 
 
 class LabelTable:
-    """Keeps the labels of a scatter that was expanded while some items were Unknown, so that no task id changes."""
+    """Serves all expansions of a run, so that no task id changes and no two samples get one label."""
 
     def __init__(self) -> None:
-        self._labels: dict[tuple[str, int], list[str]] = {}
+        self._indexed_scatters: set[tuple[str, str, int]] = set()  # Expanded while some items were Unknown.
+        self._owners: dict[str, tuple[str, str, PartialValue | None]] = {}  # Step, scatter id and item, by segment.
 
-    def get_labels(self, scatter_id: str, variable: str, items: Sequence[PartialValue]) -> list[str]:
-        key = scatter_id, len(items)
+    def get_labels(self, step: str, scatter_id: str, variable: str, items: Sequence[PartialValue]) -> list[str]:
+        key = step, scatter_id, len(items)
         if any(isinstance(item, Unknown) for item in items):
-            self._labels[key] = _create_labels(variable, items)
-        return self._labels.get(key) or _create_labels(variable, items)
+            self._indexed_scatters.add(key)
+        if key in self._indexed_scatters or not (names := _find_names(items)):
+            return [self._claim_label(f"{variable}-{index}", step, scatter_id, None) for index in range(len(items))]
+        return [self._claim_label(name, step, scatter_id, item) for name, item in zip(names, items, strict=True)]
+
+    def is_shareable(self, label: str) -> bool:
+        """Return whether another scatter can add calls to the group."""
+        return self._owners[format_segment(label)][2] is not None
+
+    def _claim_label(self, name: str, step: str, scatter_id: str, item: PartialValue | None) -> str:
+        """Another scatter's label is shared only for an equal item in one workflow, or for that group's outputs."""
+        label, number = name, 1
+        while True:
+            segment = format_segment(label)
+            owner_step, owner_id, owner_item = self._owners.setdefault(segment, (step, f"{scatter_id} {name}", item))
+            if (owner_step, owner_id) == (step, f"{scatter_id} {name}"):
+                return label
+            if isinstance(item, Value.Base) and isinstance(owner_item, Value.Base):
+                sources = {output.task_id.rpartition("/")[0] for output in iterate_outputs(item)}
+                if sources == {segment} or (owner_step == step and owner_item.json == item.json):
+                    return label
+            number += 1
+            label = f"{name}+{number}"
 
 
 def format_segment(label: str) -> str:
@@ -32,14 +54,14 @@ def format_segment(label: str) -> str:
     return _UNSAFE_CHARACTER.sub("_", label)
 
 
-def _create_labels(variable: str, items: Sequence[PartialValue]) -> list[str]:
-    """Use the first text that tells the items apart, so that reuse survives an inserted sample; else their indices."""
+def _find_names(items: Sequence[PartialValue]) -> list[str]:
+    """Use the first text that tells the items apart, so that reuse survives an inserted sample; else return []."""
     for column in zip(*map(_iterate_texts, items), strict=False):
         if len(set(map(format_segment, column))) == len(column) and all(
             0 < len(each) <= MAX_SEGMENT_LENGTH and each.isprintable() for each in column
         ):
             return list(column)
-    return [f"{variable}-{index}" for index in range(len(items))]
+    return []
 
 
 def _iterate_texts(value: PartialValue) -> Iterator[str]:

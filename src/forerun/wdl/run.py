@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import shutil
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -16,6 +15,7 @@ from forerun.atomic import open_atomically, sync_existing_paths
 from forerun.client.api import Client, StrPath, start_local_cluster
 from forerun.client.status.report import Report
 from forerun.cluster.options import ClusterOptions
+from forerun.cluster.state import STATE_FILE_NAME, read_state
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
@@ -24,7 +24,7 @@ from forerun.wdl.images import ImageTable
 from forerun.wdl.jobs import FailedCall, JobSeries
 from forerun.wdl.paths import parse_output_path
 from forerun.wdl.run_directory import open_run_directory
-from forerun.wdl.values import PathValue, require_value
+from forerun.wdl.values import PathValue, iterate_paths, require_value
 
 LOCAL_WORKER_COUNT = 2  # The fewest that can audit, so that each is as large as possible.
 MAX_REPORTED_ERRORS = 10
@@ -74,9 +74,16 @@ def run_wdl(
     name = invocation.target.name
     key = [os.path.abspath(path), name, {name: value.json for name, value in invocation.inputs.items()}]
     local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
-    with open_run_directory(Path(directory).resolve(), name, key) as run, ExitStack() as stack:
+    input_paths = [each.value for value in invocation.inputs.values() for each in iterate_paths(value)]
+    is_local = client is None
+    with open_run_directory(Path(directory).resolve(), name, key, input_paths) as run, ExitStack() as stack:
+        if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
+            local_size = read_state(run.cluster_path).size
+        image_table = ImageTable(run.path / "images.json")
+        if images:
+            image_table.pin_images(invocation.list_image_references())
         options = CallOptions(
-            fetch_image=ImageTable(run.path / "images.json").fetch_image if images else None,
+            fetch_image=image_table.fetch_image if images else None,
             postprocess=postprocess or {},
             max_size=None if client else (local_size.slots, local_size.memory_mb),
             in_place_paths=lambda file: in_place and not file.startswith(f"{run.path}/"),
@@ -86,25 +93,23 @@ def run_wdl(
             raise InvalidInputError(_format_errors(series.expansion.errors))
         report = None
         if series.expansion.lines:
-            client = client or stack.enter_context(
-                start_local_cluster(run.path / "cluster", workers=LOCAL_WORKER_COUNT)
-            )
+            client = client or stack.enter_context(start_local_cluster(run.cluster_path, workers=LOCAL_WORKER_COUNT))
             report = series.run_jobs(client, reuse, priority, on_progress)
-            shutil.rmtree(run.path / "calls", ignore_errors=True)  # The export of an earlier invocation's job.
-            client.export_results(
-                series.job_ids[-1], ledger=run.path / "ledger.jsonl", output_directory=run.path / "calls"
-            )
+            with run.preserve_export():
+                client.export_results(
+                    series.job_ids[-1], ledger=run.path / "ledger.jsonl", output_directory=run.path / "calls"
+                )
         if errors := _list_failures(report, series.failures) + series.expansion.errors:
+            run.record_failure(series.job_ids)
             raise ForerunError(
                 f"{_format_errors(errors)}\nThe finished outputs are in {str(run.path)!r}. Repeat to continue."
             )
         outputs = _export_outputs(series.expansion, name, run.path)
-        for file_name, data in ("outputs", outputs), ("values", series.expansion.evaluator.files.list_source_digests()):
+        for file_name, data in ("values", series.expansion.evaluator.files.list_source_digests()), ("outputs", outputs):
             with open_atomically(run.path / f"{file_name}.json") as file:
                 file.write(json.dumps(data, indent=2).encode())
         stack.close()
-        run.end_run()
-        shutil.rmtree(run.path / "cluster", ignore_errors=True)
+        run.end_run(series.job_ids if is_local else [])
     return WdlResult(outputs, run.path, series.job_ids)
 
 

@@ -2,7 +2,7 @@
 
 import posixpath
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from itertools import product
 from shlex import join, quote
@@ -46,7 +46,7 @@ def render_script(
         final_lines.append(
             f"[ -e ../{quote(path)} ] || {{ echo {quote(f'output {path!r} was not created')} >&2; exit 1; }}"
         )
-    final_lines += [*iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
+    final_lines += [*_iterate_link_copies(kept), *iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
         STDERR_PATH in streams
@@ -62,11 +62,11 @@ def render_script(
     if return_codes == [0] and not (final_lines or show_stderr or STATUS_PATH in streams):
         return "\n".join([*lines, f'exec "$BASH" ../command{redirections}'])
     lines += [
-        f'status=0; "$BASH" ../command{redirections} || status=$?',
-        f"case $status in {accepted}) ;; *) {show_stderr}exit $((status ? status : 1));; esac",
+        f'_status=0; "$BASH" ../command{redirections} || _status=$?',  # No WDL name starts with "_".
+        f"case $_status in {accepted}) ;; *) {show_stderr}exit $((_status ? _status : 1));; esac",
     ]
     if STATUS_PATH in streams:
-        lines.append(f"echo $status >../{STATUS_PATH}")
+        lines.append(f"echo $_status >../{STATUS_PATH}")
     return "\n".join(lines + final_lines)
 
 
@@ -86,11 +86,13 @@ def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[
     yield from _link_companions(list(map(posixpath.split, input_paths)), given_directories)
 
 
-def iterate_glob_filters(outputs: Collection[CallOutput], prefix: str = "") -> Iterator[str]:
+def iterate_glob_filters(
+    outputs: Collection[CallOutput], prefix: str = "", action: str = _REMOVE_MATCH
+) -> Iterator[str]:
     """Yield lines that delete each match of a pattern that is no file, unless another of outputs can overlap it.
 
     WDL's glob matches only files, whereas a pattern in a job file also keeps directories and fails on a broken link.
-    prefix leads from the script's current directory to the sandbox's.
+    prefix leads from the script's current directory to the sandbox's. action replaces the deletion.
     """
     for pattern in (each for each in outputs if each.is_pattern):
         depth = pattern.path.count("/") + 1
@@ -99,8 +101,24 @@ def iterate_glob_filters(outputs: Collection[CallOutput], prefix: str = "") -> I
         cases = "".join(f"{prefix}{word}/*) ;; " for word in dict.fromkeys(map(format_word, ancestors)))
         yield (
             f'for match in {prefix}{format_word(pattern)}; do case "$match/" in {cases}*) '
-            f"[[ -f $match ]] || {_REMOVE_MATCH};; esac; done"
+            f"[[ -f $match ]] || {action};; esac; done"
         )
+
+
+def _iterate_link_copies(kept: Collection[CallOutput]) -> Iterator[str]:
+    """Yield lines that replace each link among the outputs with a copy, if a glob filter will delete a directory."""
+    if not (checks := list(iterate_glob_filters(kept, "../", "[[ ! -d $match ]] || _has_directory=1"))):
+        return
+    yield from ("_has_directory=", *checks, "if [[ $_has_directory ]]; then (shopt -s globstar dotglob || :")
+    copy = '{ cp -RL "$match" ../@copy; rm "$match"; mv ../@copy "$match"; }'
+    for output in (each for each in kept if each.path.startswith(WORK_DIRECTORY)):
+        word = f"../{format_word(output)}"
+        parents = [f"../{format_word(output._replace(path=path))}" for path in list_ancestors(output.path)[1:-1]]
+        loops = [(parent, "-d") for parent in reversed(parents)]
+        loops += [(word, "-f")] if output.is_pattern else [(word, "-e"), (f"{word}/**", "-e")]
+        for words, test in loops:
+            yield f"for match in {words}; do [[ ! -L $match || ! {test} $match ]] || {copy}; done"
+    yield ") fi"
 
 
 def _iterate_link_filters(kept: Mapping[CallOutput, bool]) -> Iterator[str]:
@@ -119,6 +137,14 @@ def format_word(output: CallOutput) -> str:
     return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
 
 
+def _exclude_ambiguous_files(files: list[tuple[str, str]]) -> list[tuple[str, str]]:
+    """Exclude each repeated name, such as a.bam, and its possible indexes, such as a.bam.bai and a.bai."""
+    counts = Counter(name for _, name in files)
+    stems = (posixpath.splitext(name.removesuffix(".gz"))[0] for name, count in counts.items() if count > 1)
+    prefixes = tuple(f"{stem}." for stem in stems)
+    return [(directory, name) for directory, name in files if not f"{name}.".startswith(prefixes)]
+
+
 def _link_companions(
     inputs: list[tuple[str, str]], given_directories: Set[str], prefix_length: int = 1
 ) -> Iterator[str]:
@@ -135,6 +161,8 @@ def _link_companions(
         if len(directories) > MAX_COMPANION_DIRECTORIES or len({name for _, name in files}) < len(files):
             if len(prefix) == prefix_length:
                 yield from _link_companions(files, given_directories, prefix_length + 1)
+            if len(unambiguous := _exclude_ambiguous_files(files)) < len(files):
+                yield from _link_companions(unambiguous, given_directories, prefix_length)
         elif len(directories) > 1:
             for (directory, name), other in product(files, directories):
                 if other != directory and other not in given_directories:

@@ -55,6 +55,7 @@ class TaskScope(Scope):
         self._values: dict[str, PartialValue] = {}
         self._host_directories: dict[str, int] = {}
         self._is_after_command = False
+        self._command_paths: set[str] = set()  # input_paths when the command starts.
 
     def set_task_value(self, value: PartialValue) -> None:
         """Define the name `task` of WDL 1.2."""
@@ -62,6 +63,7 @@ class TaskScope(Scope):
 
     def start_outputs(self) -> None:
         self._is_after_command = True
+        self._command_paths = set(self.input_paths)
 
     def get_value(self, name: str) -> PartialValue:
         if name not in self._values:
@@ -77,7 +79,7 @@ class TaskScope(Scope):
             if output.task_id == self.task_id:
                 return f"{SANDBOX_DIRECTORY}/{output.path}"
         else:
-            directory, name = os.path.split(path)
+            directory, name = os.path.split(self._evaluator.files.check_host_path(path))
             index = self._host_directories.setdefault(directory, len(self._host_directories))
             self.external_files[f"files/{index}/{name}"] = path
             path = f"{_FILE_PREFIX}{index}/{name}"
@@ -88,12 +90,14 @@ class TaskScope(Scope):
         if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
             return os.path.normpath(os.path.join(self._task.source_dir, path))
         path = posixpath.normpath(path if path.startswith("/") else f"{self.directory}/{path}")
-        if (
-            self._is_after_command
-            and path.startswith((INPUT_PREFIX, _FILE_PREFIX))
-            and not any(each in self.input_paths for each in list_ancestors(path))
-        ):
-            return CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY)).format_path()
+        if self._is_after_command and path.startswith((INPUT_PREFIX, _FILE_PREFIX)):
+            output = CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY))
+            ancestors = list_ancestors(path)
+            # The command may have edited an input, so the output section sees the sandbox's version of it.
+            if not any(each in self.input_paths for each in ancestors) or (
+                not self._command_paths.isdisjoint(ancestors) and self._evaluator.files.is_collected(output)
+            ):
+                return output.format_path()
         if parse_output_path(path):
             return path
         if path.startswith(f"{SANDBOX_DIRECTORY}/@"):
@@ -103,6 +107,9 @@ class TaskScope(Scope):
         if host_path := self.external_files.get(f"files/{index}/{first_segment}"):
             return host_path + separator + rest
         raise Error.InputError(f"{path!r} is neither an input of the task nor in its working directory")
+
+    def is_input_path(self, path: str) -> bool:
+        return path in self._command_paths
 
     def find_own_output(self, path: str) -> CallOutput | None:
         output = parse_output_path(self.resolve_path(path))
