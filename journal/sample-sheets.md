@@ -35,7 +35,7 @@ would then revive commented rows, so quotes make no difference. A commented head
 All are refused now. A repeated lane is accepted only if a flowcell or run column distinguishes the rows. Accepting it whenever
 the paths differ was rejected, because a mistyped sample name looks exactly like that.
 
-Not detected: a one-word subheading, and ids that differ only in case, which stay two samples.
+Later checks found gaps in each of these guards; see `bugs/sheet-*.md`.
 
 ## Listing what may differ
 

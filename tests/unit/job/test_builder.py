@@ -275,3 +275,33 @@ def test_synthetic_task_requests_resources(tmp_path):
     job.write(tmp_path / "job.jsonl")
     task = json.loads((tmp_path / "job.jsonl").read_text().splitlines()[-1])
     assert (task["cpus"], task["memory_mb"]) == (2, 300)
+
+
+@pytest.mark.parametrize("keyword", ["x", "inputs", "outputs"])
+def test_iterator_that_was_exhausted_elsewhere_is_refused(keyword):
+    iterator = map(str.strip, ["a"])
+    list(iterator)
+    with pytest.raises(InvalidInputError, match=f"{keyword}: the iterator is already exhausted"):
+        Job().add_command("a", "echo {x}", **{"x": [], keyword: iterator})
+
+
+@pytest.mark.parametrize("prefix", [": `true`\n", ": <<END\nEND\n"])
+@pytest.mark.parametrize("command", ["echo {v}>> out", "echo 1{v}< /dev/null", "echo {v}2> out", "echo $a{v}"])
+def test_value_that_may_join_the_adjacent_token_is_refused(prefix, command):
+    with pytest.raises(InvalidInputError, match="as a file descriptor or as part of a variable's name"):
+        Job().add_command("a", prefix + command, v=30)
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        ("echo {v}2>out; cat out", "302\n"),
+        ("echo $(({v}>4))", "1\n"),
+        (": `true`; echo {v} >out; echo n{v}>>out; cat out", "30\nn30\n"),
+        ("cat <<END\n<b>{v:raw}</b>\nEND", "<b>30</b>\n"),
+    ],
+)
+def test_number_before_a_redirection_reaches_the_program(tmp_path, command, expected):
+    job = Job()
+    job.add_command("a", command, v=30)
+    assert run_command(job, "a", tmp_path) == expected

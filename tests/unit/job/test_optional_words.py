@@ -84,3 +84,41 @@ def test_value_that_is_parallel_to_a_list_of_tasks_and_files_is_refused(tmp_path
     names = ["Ann", "Bob", "Cy"][: len(counts)]
     with pytest.raises(InvalidInputError, match="one sample's data to another"):
         job.add_command("join", "paste {names:file} <(cat {counts})", names=names, counts=counts, max_failed_inputs=1)
+
+
+SAMPLES = ["alice", "bob", "carol", "dave"]
+
+
+def add_lanes(job, has_groups=True):
+    return [
+        job.add_command(f"{name}/count-L{index % 2}", "true", outputs="n", group=name if has_groups else None)
+        for index, name in enumerate(SAMPLES)
+    ]
+
+
+@pytest.mark.parametrize("has_groups", [True, False])
+@pytest.mark.parametrize(
+    "header", [["gene", *SAMPLES], "gene\t" + "\t".join(SAMPLES).upper(), ["chrom", "pos", "P1", "P2", "P3", "P4"]]
+)
+def test_header_is_refused_whatever_else_the_task_ids_differ_in(header, has_groups):
+    job = Job()
+    counts = add_lanes(job, has_groups)
+    with pytest.raises(InvalidInputError, match="one sample's data to another"):
+        job.add_command("a", "echo {header}; cat {counts}", header=header, counts=counts, max_failed_inputs=1)
+    with pytest.raises(InvalidInputError, match="one sample's data to another"):
+        job.add_command("b", "echo {header}; cat inputs/*/*/n", header=header, inputs=counts, max_failed_inputs=1)
+
+
+def test_values_that_cannot_have_an_entry_for_each_sample_are_accepted(tmp_path):
+    job = Job()
+    values = {"counts": [*add_lanes(job), tmp_path], "flags": ["-a", "-b"], "control": "alice", "title": "a b c d e"}
+    job.add_command("join", "tool {counts} {flags} {control} {title}", max_failed_inputs=1, **values)
+    assert job.task_count == len(SAMPLES) + 1
+
+
+@pytest.mark.parametrize("create_item", [lambda path: 0.5, lambda path: path, lambda path: ("--index", path)])
+def test_flat_list_with_an_item_for_each_task_is_refused(tmp_path, create_item):
+    job = Job()
+    items = [each for task in add_lanes(job) for each in (task, create_item(tmp_path))]
+    with pytest.raises(InvalidInputError, match="which text of this list belongs to which task"):
+        job.add_command("join", "tool {items}", items=items, max_failed_inputs=1)

@@ -256,3 +256,56 @@ def test_repeated_header_is_refused_only_where_it_is_used(read_sheet):
 def test_lanes_of_two_patients_are_not_merged(read_sheet, column):
     with pytest.raises(InvalidInputError, match=r"sample 'T1' has .* 'B', but 'A'"):
         read_sheet(f"sample,lane,{column}\nT1,1,A\nT1,2,B\n")
+
+
+@pytest.mark.parametrize(
+    "column",
+    ["specimen", "accession", "personnummer", "tissue", "barcode", "file number", "path_no", "collection_date", "患者"],
+)
+def test_lanes_that_differ_in_an_unknown_column_are_not_merged(read_sheet, column):
+    text = f"sample,lane,{column},fastq_1\nT1,1,A17,a.fq\nT1,2,B42,b.fq\n"
+    with pytest.raises(InvalidInputError, match=r"line 3: sample 'T1' has .* 'B42', but 'A17' on line 2"):
+        read_sheet(text)
+    assert list_lanes(read_sheet(text, varying_columns=[column])) == {"T1": ["1", "2"]}
+
+
+@pytest.mark.parametrize(
+    "column", ["index2", "I7_Index_ID", "run_date", "read_group", "fastq_dir", "path", "Yield (Gb)", "md5_1", "Notes"]
+)
+def test_lanes_may_differ_in_their_sequencing(read_sheet, column):
+    assert list_lanes(read_sheet(f"sample,lane,{column}\nT1,1,A\nT1,2,B\n")) == {"T1": ["1", "2"]}
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('sample,x,fq,note\na,p,a.fq\nb,",b.fq\nc,",c.fq,urgent\n', "line 3: a quoted cell extends to line 4"),
+        ('sample,x,fq,note\na,p,a.fq\nb,"p,b.fq\nc,p",c.fq,urgent\n', "line 3: a quoted cell extends to line 4"),
+        ('sample,x,y,fq\na,p,q,a.fq\nb,",",b.fq\n', "line 3: two quotes that may be ditto marks"),
+        ('sample,fq\na,a.fq\n"""",b.fq\n', "line 3: .* a placeholder"),
+        ("sample,x,tumor,normal,note\nb,carcinoma, lung,b-T,b-N,\n", "line 2: expected 5 cells, found 6"),
+        ("sample,x,tumor,normal,note\nb,carcinoma, lung,b-T,b-N\na,glioma,a-T,a-N\n", "line 2: .* may be unquoted"),
+        ("sample,x,tumor,normal,note\nb,b-T,b-N,\na,glioma,a-T,a-N,\n", "line 2: .* may be missing"),
+        ("N1,reads/N1\nsample,directory\nT1,reads/T1\n", "line 1: the row resembles a sample"),
+        ("N1,F,reads/N1,\n\nsample,sex,directory,normal\nT1,F,reads/T1,N1\n", "line 1: the row resembles a sample"),
+        ("ann,cardio\n# a note\nsample,panel\ntom,cancer\n", "line 1: the row resembles a sample"),
+        ("N1\nsample\nT1\n", "line 1: the row resembles a sample"),
+        ("sample,x\n1.23457e+11,1\n", "line 2: .* rounded"),
+        ("sample,x\n1-Mar,1\n", "line 2: .* a date"),
+        ("sample,lane\nS1,1\ns1,2\n", "line 3: sample 's1' differs only in case from 'S1' on line 2"),
+        ("sample,x\nS1,1\nControls\nS2,2\n", "line 3: .* a sample or a note"),
+    ],
+)
+def test_typing_mistake_is_refused(read_sheet, text, expected):
+    with pytest.raises(InvalidInputError, match=expected):
+        read_sheet(text)
+
+
+@pytest.mark.parametrize("title", ["Run 12", "Operator,Ann\nDate,2027-01-09\n", "Samples,,", "Project,Cardio,"])
+def test_titles_are_skipped(read_sheet, title):
+    assert list_lanes(read_sheet(f"{title}\nsample,lane,fastq\nS1,1,a.fq\nS2,1,b.fq\n")) == {"S1": ["1"], "S2": ["1"]}
+
+
+def test_constant_columns_may_be_an_iterator(read_sheet):
+    with pytest.raises(InvalidInputError, match="sample 'b' has date"):
+        read_sheet("sample,lane,date\na,1,x\nb,1,x\nb,2,y\n", constant_columns=iter(["date"]))

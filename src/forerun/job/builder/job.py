@@ -13,7 +13,7 @@ from forerun.atomic import open_atomically
 from forerun.errors import InvalidInputError
 from forerun.job.builder.script import RenderingState, Script, render_plain_command
 from forerun.job.builder.template import Template, parse_template
-from forerun.job.builder.values import File, Task, Value, create_source
+from forerun.job.builder.values import File, Task, Value, create_source, list_items
 from forerun.job.compile.compiler import CompiledJob, Listeners, compile_blocks
 from forerun.job.format.paths import normalize_output
 from forerun.job.format.reader import is_compressed, split_blocks
@@ -33,7 +33,6 @@ class _JobState:
 
     def __init__(self, header: Header) -> None:
         self.lines = bytearray(_encode_line(HeaderLine(header)) + b"\n")
-        self.ids: set[str] = set()
         self.rendering = RenderingState()
 
 
@@ -79,7 +78,7 @@ class TaskGroup:
         task, and step is the job file's field, unless command has a placeholder of that name.
         """
         task_id = self._prefix + id
-        input_ids = dict.fromkeys(_list_ids(inputs)) if inputs else {}
+        input_ids = dict.fromkeys(_list_ids(task_id, inputs)) if inputs else {}
         sources = {name: create_source(file) for name, file in files.items()} if files else {}
         tools: dict[str, Any] | None = None
         try:
@@ -141,7 +140,7 @@ class TaskGroup:
         """Add a task whose output is a hash of its id and its inputs."""
         line = TaskLine(
             self._prefix + id,
-            _list_ids(inputs),
+            _list_ids(self._prefix + id, inputs),
             self._group if group is None else group,
             publish,
             Synthetic(sleep_ms, cpu_ms, output_bytes),
@@ -157,13 +156,13 @@ class TaskGroup:
 
     def _add_line(self, line: TaskLine) -> None:
         state = self._state
-        if line.id in state.ids:
+        if line.id in state.rendering.groups:
             raise InvalidInputError(f"task {line.id!r}: duplicate id")
         try:
             state.lines += _encode_line(line) + b"\n"
         except (TypeError, UnicodeEncodeError) as error:
             raise InvalidInputError(f"task {line.id!r}: {error}") from None
-        state.ids.add(line.id)
+        state.rendering.groups[line.id] = line.group
 
 
 class Job(TaskGroup):
@@ -194,7 +193,7 @@ class Job(TaskGroup):
 
     @property
     def task_count(self) -> int:
-        return len(self._state.ids)
+        return len(self._state.rendering.groups)
 
     def create_group(self, name: str) -> TaskGroup:
         """Return a view of this job whose tasks get the id prefix "<name>/" and the group name."""
@@ -239,7 +238,8 @@ def _convert_outputs(outputs: OutputArgument | Sequence[OutputArgument]) -> _Out
         return _describe_outputs(outputs)
     if type(outputs) is not list and isinstance(outputs, Mapping):
         outputs = [outputs]
-    return _describe_outputs(*[each if isinstance(each, str) else _convert_entry(each) for each in outputs])
+    entries = list_items("outputs", outputs)
+    return _describe_outputs(*[each if isinstance(each, str) else _convert_entry(each) for each in entries])
 
 
 @lru_cache(maxsize=1024)
@@ -263,9 +263,12 @@ def _convert_entry(fields: Mapping[str, str | bool]) -> OutputEntry:
         raise ValueError(f"outputs: {quote_value(fields)} is neither a name nor a valid entry: {error}") from None
 
 
-def _list_ids(tasks: Iterable[Task | str]) -> tuple[str, ...]:
+def _list_ids(task_id: str, tasks: Iterable[Task | str]) -> tuple[str, ...]:
     if isinstance(tasks, (str, Task)):
         tasks = [tasks]
-    ids = [task.id if isinstance(task, Task) else task for task in tasks]
+    try:
+        ids = [task.id if isinstance(task, Task) else task for task in list_items("inputs", tasks)]
+    except ValueError as error:
+        raise InvalidInputError(f"task {task_id!r}: {error}") from None
     # The order of inputs is part of a result, and that of a set differs between processes.
     return tuple(sorted(ids) if isinstance(tasks, (set, frozenset)) else ids)

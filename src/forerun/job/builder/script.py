@@ -2,11 +2,9 @@
 
 import os
 import shlex
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
-from inspect import GEN_CLOSED, getgeneratorstate
 from pathlib import PurePath
-from types import GeneratorType
 from typing import TypeGuard
 
 from msgspec import Struct
@@ -14,13 +12,13 @@ from msgspec import Struct
 from forerun.job.builder.file_names import assign_file_names
 from forerun.job.builder.optional_words import (
     READ_INPUTS,
-    check_parallel_values,
     get_array_name,
     render_array,
     render_reference,
 )
+from forerun.job.builder.parallel_values import check_parallel_values
 from forerun.job.builder.template import Placeholder, Template, match_plain_word
-from forerun.job.builder.values import File, Task, TaskPath, Value, create_source, describe_pattern_use
+from forerun.job.builder.values import File, Task, TaskPath, Value, create_source, describe_pattern_use, list_items
 from forerun.job.format.paths import INPUTS_DIRECTORY
 from forerun.job.format.schema import FileSource, quote_value
 
@@ -31,14 +29,7 @@ class RenderingState:
     def __init__(self) -> None:
         self.get_file_names = lru_cache(maxsize=4096)(self._assign_file_names)
         self._resolve_directory = lru_cache(maxsize=4096)(os.path.realpath)
-        self._latest_iterators: dict[str, Iterator[Value]] = {}  # By keyword.
-
-    def check_iterator(self, name: str, iterator: Iterator[Value]) -> None:
-        """Refuse an iterator that was used before, which would silently stand for an empty list."""
-        is_finished = isinstance(iterator, GeneratorType) and getgeneratorstate(iterator) == GEN_CLOSED
-        if is_finished or any(iterator is other for other in self._latest_iterators.values()):
-            raise ValueError(f"{name}: the iterator is already exhausted; convert it to a list to use it twice")
-        self._latest_iterators[name] = iterator
+        self.groups: dict[str, str | None] = {}  # By task id, for every task so far.
 
     def _assign_file_names(self, paths: tuple[str, ...], files: tuple[tuple[str, FileSource], ...]) -> dict[str, str]:
         return assign_file_names(paths, {name: source.path for name, source in files}, self._resolve_directory)
@@ -72,7 +63,7 @@ class Script(Struct, gc=False):
     """Collects the inputs and external files of one command while its values are expanded."""
 
     state: RenderingState
-    inputs: dict[str, None]
+    inputs: dict[str, None]  # Initially those of the keyword `inputs`.
     files: dict[str, FileSource]
     file_words: list[tuple[str, int, FileSource]] = []  # Keyword, index among its words, and file.
 
@@ -85,18 +76,17 @@ class Script(Struct, gc=False):
         words: dict[str, list[str]] = {}
         conditions: dict[str, list[str | None]] = {}
         item_counts: dict[str, int] = {}
+        unnamed_inputs = list(self.inputs)
         for name, value in values.items():
             items = words[name] = []
             if may_omit_inputs and _is_list(value):
-                if isinstance(value, Iterator):
-                    self.state.check_iterator(name, value)
-                sequence = value if isinstance(value, tuple) else list(value)
+                sequence = value if isinstance(value, tuple) else list_items(name, value)
                 item_counts[name] = len(sequence)
                 conditions[name] = self._append_optional_words(items, name, sequence, is_nested=False)
             else:
                 self._append_words(items, name, value if type(value) is list else (value,))
-        if conditions:
-            check_parallel_values(words, conditions, item_counts)
+        if may_omit_inputs:
+            check_parallel_values(words, conditions, item_counts, unnamed_inputs, self.state.groups)
         if self.file_words:
             self._add_files(words)
         preamble: dict[str, None] = {}
@@ -134,9 +124,7 @@ class Script(Struct, gc=False):
                 self.file_words.append((name, len(words), source))
                 words.append(source.path)
             elif _is_list(value):
-                if isinstance(value, Iterator):
-                    self.state.check_iterator(name, value)
-                self._append_words(words, name, value)
+                self._append_words(words, name, list_items(name, value))
             else:
                 raise ValueError(f"{name}: expected text, number, task, file or list; found {quote_value(value)}")
 
@@ -147,9 +135,7 @@ class Script(Struct, gc=False):
             self._append_words(words, name, (value,))
             task_id = value.id if isinstance(value, Task) else value.task_id if isinstance(value, TaskPath) else None
             return [task_id] * (len(words) - start)
-        if isinstance(value, Iterator):
-            self.state.check_iterator(name, value)
-        items = list(value)
+        items = list_items(name, value)
         conditions = [each for item in items for each in self._append_optional_words(words, name, item, True)]
         task_ids = set(conditions) - {None}
         if len(task_ids) == 1 and (is_nested or isinstance(value, tuple)):
@@ -159,10 +145,12 @@ class Script(Struct, gc=False):
                 f"{name}: with max_failed_inputs, a tuple of several tasks could lose only some of its words, which "
                 "would shift the rest; combine those tasks in one, or use a list if their positions do not matter"
             )
-        if any(isinstance(item, str) for item in items) and any(isinstance(item, (Task, TaskPath)) for item in items):
+        has_text = any(isinstance(item, (str, int, float)) for item in items)
+        has_word_for_each_task = conditions.count(None) >= len(task_ids) > 1
+        if has_word_for_each_task or (has_text and any(isinstance(item, (Task, TaskPath)) for item in items)):
             raise ValueError(
                 f"{name}: with max_failed_inputs, it is unclear which text of this list belongs to which task; "
-                'pair them, as in [("-V", task) for task in tasks], or move the text into the command'
+                'pair them, as in [("-V", task) for task in tasks], or pass the other items as a separate value'
             )
         return conditions
 

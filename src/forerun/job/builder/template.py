@@ -24,6 +24,8 @@ class Placeholder(Struct, frozen=True):
     format: str
     quote: str | None  # The quote character that encloses it, or ""; None where no quoting is known to be safe.
     suffix: str  # The text up to the next placeholder.
+    # Where no separator can be inserted: the values that bash might read as one token with the adjacent text.
+    unsafe_pattern: str | None
 
     def quote_words(self, words: list[str]) -> str:
         """Return text that bash reads as exactly these words, or inside quotes as the words joined by spaces."""
@@ -32,6 +34,11 @@ class Placeholder(Struct, frozen=True):
         text = " ".join(words)
         quoted = shlex.quote(text)
         if quoted == text:
+            if self.unsafe_pattern and re.match(self.unsafe_pattern, text):
+                raise ValueError(
+                    f"bash might read {quote_value(text)} at {{{self.name}}} as a file descriptor or as part of a "
+                    f"variable's name; put a space before '<' or '>', write ${{variable}}, or use {{{self.name}:raw}}"
+                )
             return text
         if self.quote is None:
             raise ValueError(
@@ -66,16 +73,14 @@ def parse_template(text: str) -> Template:
             literals.append(literal)
         else:
             raise ValueError(f"unknown format in {{{name}:{format_name}}}; expected 'raw' or 'file'")
-    quotes = _find_enclosing_quotes(_MARKER.join(literals))
-    # Separators keep a value from extending a variable's name or from naming a redirected file descriptor.
-    for index, ((_, format_name), quote) in enumerate(zip(fields, quotes, strict=True)):
-        if format_name != "raw" and quote in ("", '"') and re.search(r"\$\w+\Z", literals[index]):
-            literals[index] += '""'
-        if format_name != "raw" and quote == "" and literals[index + 1].startswith(("<", ">")):
-            literals[index + 1] = f" {literals[index + 1]}"
+    contexts = _find_contexts(_MARKER.join(literals))
+    unsafe_patterns = [
+        None if format_name == "raw" else _separate_placeholder(literals, index, *contexts[index])
+        for index, (_, format_name) in enumerate(fields)
+    ]
     placeholders = tuple(
-        Placeholder(name, format_name, quote, suffix)
-        for (name, format_name), quote, suffix in zip(fields, quotes, literals[1:], strict=True)
+        Placeholder(name, format_name, contexts[index][0], literals[index + 1], unsafe_patterns[index])
+        for index, (name, format_name) in enumerate(fields)
     )
     plain_format = literals[0].replace("%", "%%") + "".join(
         f"%({each.name})s{each.suffix.replace('%', '%%')}" for each in placeholders
@@ -84,14 +89,35 @@ def parse_template(text: str) -> Template:
         literals[0],
         placeholders,
         frozenset(name for name, _ in fields),
-        None if any(each.format for each in placeholders) else plain_format,
+        None if any(each.format or each.unsafe_pattern for each in placeholders) else plain_format,
         frozenset(each.name for each in placeholders if each.quote != ""),
     )
 
 
-def _find_enclosing_quotes(script: str) -> list[str | None]:
-    """Return Placeholder.quote for each _MARKER. The scan ends at the first construct that needs a full parser."""
-    quotes: list[str | None] = []
+def _separate_placeholder(literals: list[str], index: int, quote: str | None, innermost: str) -> str | None:
+    """Keep the value after literals[index] from extending a variable's name or naming a redirected file descriptor.
+
+    Add separators to literals if quote is known, and otherwise return Placeholder.unsafe_pattern.
+    """
+    follows_variable = innermost not in ("'", "$'", "#") and re.search(r"\$\w+\Z", literals[index])
+    redirection = innermost in ("", "(", _UNKNOWN) and re.match(r"(\d*)[<>]", literals[index + 1])
+    if quote is None:
+        if follows_variable:
+            return r"\w"
+        return r"\d+\Z" if redirection and re.search(r"(?<![^\s;&|()<>`])\d*\Z", literals[index]) else None
+    if follows_variable:
+        literals[index] += '""'
+    if redirection:
+        literals[index + 1] = ('""' if redirection[1] else " ") + literals[index + 1]
+    return None
+
+
+def _find_contexts(script: str) -> list[tuple[str | None, str]]:
+    """Return Placeholder.quote and the opening token of the innermost construct for each _MARKER.
+
+    The scan ends at the first construct that needs a full parser.
+    """
+    contexts: list[tuple[str | None, str]] = []
     stack = [""]  # The opening token of each enclosing construct.
     position = 0
     while stack[-1] != _UNKNOWN and (match := _TOKEN.search(script, position)):
@@ -100,10 +126,10 @@ def _find_enclosing_quotes(script: str) -> list[str | None]:
             position = match.start() + 1  # The token's first character is literal here.
         elif token == _MARKER:
             is_plain = all(opener in ("", "(", "'", '"') for opener in stack)
-            quotes.append(context.strip("(") if is_plain else None)
+            contexts.append((context.strip("(") if is_plain else None, context))
         else:
             _apply_token(stack, token)
-    return quotes + [None] * (script.count(_MARKER) - len(quotes))
+    return contexts + [(None, _UNKNOWN)] * (script.count(_MARKER) - len(contexts))
 
 
 def _apply_token(stack: list[str], token: str) -> None:

@@ -1,9 +1,9 @@
 """The values that a builder command takes: task handles, their paths, and external files."""
 
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import TypeAlias, TypeVar
 
 from msgspec import Struct
 
@@ -11,6 +11,8 @@ from forerun.errors import InvalidInputError
 from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation
 from forerun.job.format.patterns import PathPattern
 from forerun.job.format.schema import FileSource
+
+_Item = TypeVar("_Item")
 
 
 @dataclass(frozen=True)
@@ -60,6 +62,14 @@ class TaskPath(Struct, frozen=True, gc=False):
 
 
 Value: TypeAlias = "str | int | float | Task | TaskPath | File | os.PathLike[str] | Iterable[Value]"
+
+
+def list_items(name: str, items: Iterable[_Item]) -> list[_Item]:
+    """Return the items of the keyword name. An empty iterator is refused, because an exhausted one looks the same."""
+    result = list(items)
+    if not result and isinstance(items, Iterator):
+        raise ValueError(f"{name}: the iterator is already exhausted, or was empty; create a list instead")
+    return result
 
 
 def describe_pattern_use(pattern: str) -> str:

@@ -11,6 +11,7 @@ from unicodedata import normalize
 from forerun.errors import InvalidInputError
 from forerun.job.format.paths import find_path_violation
 from forerun.job.format.schema import LineError, quote_value
+from forerun.job.samples.resemblance import describe_shape
 from forerun.job.samples.table import Row, is_formula_error, normalize_column, read_table, remove_comment_marker
 
 MAX_SHEET_LENGTH = 256 << 20
@@ -22,18 +23,25 @@ _is_flowcell_column = re.compile(
 ).fullmatch
 _is_library_column = re.compile(r"(library|lib|lb)(_?(id|name|barcode|number))?").fullmatch
 _is_lane_column = re.compile(r"lane(_?(id|name|number))?").fullmatch
-_is_identity_column = re.compile(
-    r"patient|subject|indiv|donor|participant|proband|birth|medical.?record|(first|last|sur|given|full).?name"
-    r"|(?<![a-z])(sex|gender|mrn|dob|nhs)(?![a-z])"
-    r"|^(pid|(case|pat|pt|person|family|hospital)[_.]?(id|name|number|no\.?|#)?|sample_?(name|project))( |$)"
-).search
+# A name of these words describes the sequencing of a row, not whose sample it is. A qualifier alone could do either.
+_is_sequencing_word = re.compile(
+    r"lane|flow(cell)?|fc(id)?|run|lib(rary)?|lb|index|i|adapter|read(s|group)?|rg(id)?|pu|pl|r|fastq|fq|bam|bai|cram"
+    r"|crai|md|checksum|yield|bases|clusters|q|coverage|depth|cycles|platform|instrument|machine|seq(uencer|uencing)?"
+    r"|date|notes?|comments?|remarks?"
+).fullmatch
+_is_qualifier = re.compile(
+    r"id|name|number|no|count|total|mean|percent|size|length|[mg]b|bytes|barcode|accession|cell|group|unit|model|sum"
+    r"|sequence|plate|well|pf|override|files?|paths?|dir(ectory)?|folder|url"
+).fullmatch
+_is_location_column = re.compile(r"(file(_?(name|path))?|path|dir(ectory)?|folder|url)s?(_?[12])?").fullmatch
 _is_reads_column = re.compile(r"(fastq|fq|reads?|r[12]|bam|bai|cram|crai)(_?(r?[12]|fastq|files?|paths?))*").fullmatch
 _is_reads_file = re.compile(
     r"(?i)\.(f(ast)?q|u?bam|bai|cram|crai|sam|sra|spring|pod5|fast5)(\.(gz|bz2|zst|ora))?$"
 ).search
-_is_tumor_status = re.compile(r"(?i)[01]?|normal|tumou?r").fullmatch
-_is_rounded_number = re.compile(r"\d([.,]\d+)?E\+\d\d").fullmatch
-_is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[-=_?.\u2013\u2014]+").fullmatch
+_is_rounded_number = re.compile(r"\d([.,]\d+)?[Ee]\+\d\d").fullmatch
+_MONTH = "(Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec)"
+_is_spreadsheet_date = re.compile(rf"\d\d?-{_MONTH}(-\d\d)?|{_MONTH}-\d\d").fullmatch
+_is_summary_label = re.compile(r"(?i)(grand |sub)?totals?( samples)?(:.*)?|[\W_]+").fullmatch
 
 
 @dataclass(frozen=True)
@@ -98,12 +106,13 @@ def read_sample_sheet(
 
     required_columns must have a value in every row. lane_column and flowcell_column distinguish the rows of a sample,
     which must agree in constant_columns. These three default to the columns with the customary names, if any.
-    Rows that no lane, flowcell or library distinguishes may differ only in varying_columns, by default the reads.
+    Rows may differ in varying_columns, by default the reads, and if a lane, flowcell or library distinguishes them,
+    in the columns that describe their sequencing.
     """
     path = Path(path).absolute()
     required_columns = [sample_column, *filter(None, (lane_column, flowcell_column)), *required_columns]
     known_columns = [*map(normalize_column, required_columns), DEFAULT_LANE_COLUMN]
-    sample_column = remove_comment_marker(normalize_column(sample_column))
+    sample_column = _get_cell_name(sample_column)
     try:
         columns, rows = read_table(_read_text(path, encoding), sample_column, known_columns)
         _check_notes(rows, columns.index(sample_column), len(columns))
@@ -129,19 +138,25 @@ def read_sample_sheet(
     library_columns = sorted(filter(_is_library_column, columns))
     key_columns = [*filter(None, [lane_column]), *filter(_is_lane_column, columns), *flowcell_columns, *library_columns]
     if varying_columns is not None:
-        varying_columns = [remove_comment_marker(normalize_column(column)) for column in varying_columns]
+        varying_columns = list(map(_get_cell_name, varying_columns))
         if unknown := [
             column for column in varying_columns if column not in {each.partition(" ")[0] for each in columns}
         ]:
             raise InvalidInputError(f"varying_columns: sample sheet {str(path)!r} has no column {unknown[0]!r}")
+    if repeat := _find_repeat([sample_id.casefold() for sample_id in lanes_by_sample]):
+        (first_id, first_lanes), (second_id, second_lanes) = (list(lanes_by_sample.items())[index] for index in repeat)
+        raise second_lanes[0]._create_error(
+            f"sample {second_id!r} differs only in case from {first_id!r} on line {first_lanes[0].line_number}; "
+            "spell one sample's id in one way, and give different samples different ids"
+        )
+    constant_columns = list(constant_columns or ())
     samples = []
     for sample_id, lanes in lanes_by_sample.items():
         lane_ids = _list_lane_ids(sample_id, lanes, lane_column, flowcell_columns, library_columns)
         samples.append(Sample(sample_id, [replace(lane, id=id) for lane, id in zip(lanes, lane_ids, strict=True)]))
-        for column in constant_columns or ():
+        for column in constant_columns:
             _ = samples[-1][column]  # Raises unless the rows agree.
         if len(lanes) > 1:
-            _check_identity(samples[-1], varying_columns or ())
             _check_varying_columns(samples[-1], key_columns, varying_columns)
     return samples
 
@@ -150,12 +165,15 @@ def _check_notes(rows: list[Row], sample_index: int, column_count: int) -> None:
     """Refuse a footer, a subheading or a row with another delimiter: a lone value unlike the ids of the other rows."""
 
     def list_traits(row: Row) -> set[str]:
-        separators = re.findall(r"[^\w.+-]", "".join(row.cells[sample_index : sample_index + 1]))
-        return {*separators, *(["follows an empty row"] if row.follows_empty_row else [])}
+        shape = describe_shape("".join(row.cells[sample_index : sample_index + 1]))
+        return {shape, *(["follows an empty row"] if row.follows_empty_row else [])}
 
     if column_count == 1:
         return
     lone_rows = [row for row in rows if not any(row.cells[:-1])]
+    # Without complete rows to compare with, only ids that are one word each are unambiguous.
+    if len(lone_rows) == len(rows):
+        lone_rows = [row for row in rows if row.follows_empty_row or re.search(r"[^\w.+-]", row.cells[-1])]
     expected_traits = set().union(*(list_traits(row) for row in rows if any(row.cells[:-1])))
     for row in lone_rows:
         if not list_traits(row) <= expected_traits:
@@ -167,6 +185,8 @@ def _get_sample_id(lane: Lane, column: str) -> str:
     value = _get_id(lane, column)
     if _is_rounded_number(value):
         reason = "is a number that a spreadsheet has rounded, which merges samples; format the column as text"
+    elif _is_spreadsheet_date(value):
+        reason = "is a date that a spreadsheet may have made of the id; format the column as text"
     elif _is_summary_label(value) or re.match(r"#\D", value):
         reason = "looks like a total, a placeholder or a comment; start the row with '#' to skip it"
     else:
@@ -232,35 +252,43 @@ def _select_filled(columns: list[str], lanes: list[Lane]) -> list[str]:
     return [column for column in columns if all(lane[column] and not is_formula_error(lane[column]) for lane in lanes)]
 
 
-def _check_identity(sample: Sample, varying_columns: Sequence[str]) -> None:
-    """Raise InvalidInputError if the rows with one sample id name two patients, or a tumor and a normal."""
-    for column in sample.lanes[0].cells:
-        name = column.partition(" ")[0]
-        is_status = name == "status" and all(_is_tumor_status(lane[column]) for lane in sample.lanes)
-        if (is_status or _is_identity_column(column)) and name not in varying_columns:
-            lanes = [lane for lane in sample.lanes if lane[column] or name == PATIENT_COLUMN]
-            _ = Sample(sample.id, lanes or sample.lanes)[column]
-
-
 def _check_varying_columns(sample: Sample, key_columns: list[str], varying_columns: Sequence[str] | None) -> None:
-    """Raise InvalidInputError if rows that are equal in key_columns differ in a column that may not vary."""
-    key_columns = _select_filled(key_columns, sample.lanes)
+    """Raise InvalidInputError if the rows of sample differ in a column that may not vary."""
+    filled_key_columns = _select_filled(key_columns, sample.lanes)
     lanes_by_key: dict[tuple[str, ...], list[Lane]] = {}
     for lane in sample.lanes:
-        lanes_by_key.setdefault(tuple(lane[column] for column in key_columns), []).append(lane)
-    for lanes in lanes_by_key.values():
-        for column in lanes[0].cells if len(lanes) > 1 else ():
-            name, values = column.partition(" ")[0], filter(None, (lane[column] for lane in lanes))
-            is_reads = _is_reads_column(name) or all(map(_is_reads_file, values))
-            if is_reads if varying_columns is None else name in varying_columns:
-                continue
-            try:
-                _ = Sample(sample.id, lanes)[column]
-            except InvalidInputError as error:
-                raise InvalidInputError(
-                    f"{error}; give different samples different ids. If the rows are one sample, "
-                    f"add a lane, flowcell or library column, or list {name!r} in varying_columns"
-                ) from None
+        lanes_by_key.setdefault(tuple(lane[column] for column in filled_key_columns), []).append(lane)
+    key_names = set(map(_get_cell_name, key_columns))
+    for column in sample.lanes[0].cells:
+        name = column.partition(" ")[0]
+        if name in (varying_columns or ()):
+            continue
+        lanes_with_value = [lane for lane in sample.lanes if lane[column] or name == PATIENT_COLUMN]
+        is_reads = _is_reads_column(name) or all(_is_reads_file(lane[column]) for lane in lanes_with_value)
+        if not (is_reads or name in key_names or _is_sequencing_column(name)):
+            _check_equal(Sample(sample.id, lanes_with_value), column, "")
+        if not (is_reads and varying_columns is None):
+            for lanes in lanes_by_key.values():
+                _check_equal(Sample(sample.id, lanes), column, "add a lane, flowcell or library column, or ")
+
+
+def _is_sequencing_column(name: str) -> bool:
+    words = [word for word in re.findall(r"[^\W\d_]+", name) if not _is_qualifier(word)]
+    return all(map(_is_sequencing_word, words)) if words else bool(_is_location_column(name))
+
+
+def _check_equal(sample: Sample, column: str, alternative: str) -> None:
+    try:
+        _ = sample[column]
+    except InvalidInputError as error:
+        raise InvalidInputError(
+            f"{error}; give different samples different ids. If the rows are one sample, "
+            f"{alternative}list {column.partition(' ')[0]!r} in varying_columns"
+        ) from None
+
+
+def _get_cell_name(column: str) -> str:
+    return remove_comment_marker(normalize_column(column))
 
 
 def _read_text(path: Path, encoding: str) -> str:

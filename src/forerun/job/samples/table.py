@@ -1,7 +1,6 @@
 """Finds the table of samples in a CSV or TSV file, among titles, comments and the sections of an Illumina sheet."""
 
 import csv
-import os
 import re
 from collections import Counter
 from collections.abc import Collection, Iterator
@@ -10,6 +9,7 @@ from functools import cached_property
 from itertools import islice, takewhile
 
 from forerun.job.format.schema import LineError, quote_value
+from forerun.job.samples.resemblance import ColumnProfiles, describe_shape
 
 DELIMITERS = ",\t;"
 MAX_HEADER_ROW_NUMBER = 100
@@ -27,6 +27,7 @@ class Row:
     line_number: int
     lines: list[str]
     cells: list[str]  # Without surrounding whitespace and trailing empty cells.
+    cell_count: int  # Including the trailing empty cells.
     section: str | None  # The normalized name of the latest [section] row, which may be this one.
     follows_empty_row: bool
     syntax_error: str | None  # Counts only inside the table: a title or a comment need not be valid CSV.
@@ -70,21 +71,25 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
         raise LineError(header.line_number, header.syntax_error or f"column {repeated[0]!r} is repeated")
     header_index = rows.index(header)
     body = list(takewhile(lambda row: not _ends_table(row, header), rows[header_index + 1 :]))
-    for row in body:
-        _check_quotes(row, delimiter, len(header.cells))
     first_index = next(index for index, cell in enumerate(header.cells) if cell)  # Empty columns may precede the table.
     data_rows = [row for row in body if not any(map(_starts_comment, row.cells[: first_index + 1]))]
-    max_cell_count = _count_cells(header, delimiter)  # A spreadsheet pads the header if a column of notes has no name.
+    min_cell_count = min(len(row.cells) for row in [header, *data_rows])
+    for row in body:
+        _check_quotes(row, delimiter, min_cell_count)
     for row in data_rows:
         if _is_second_header(row, header, sample_column, known_columns):
             reason = f"the row repeats the header on line {header.line_number}, or starts another table"
             raise LineError(row.line_number, f"{reason}: {quote_value(row.cells)}")
-        if len(row.cells) > max_cell_count:
-            reason = f"expected {len(header.cells)} cells, found {len(row.cells)}"
-            raise LineError(row.line_number, f"{reason}: {quote_value(row.cells)}")
+        # A spreadsheet pads the header if a column of notes has no name, so empty cells count in both.
+        if row.cell_count > header.cell_count:
+            reason = f"expected {header.cell_count} cells, found {row.cell_count}: {quote_value(row.cells)}"
+            raise LineError(
+                row.line_number, f"{reason}; quote a cell that contains {delimiter!r}, or remove a {delimiter!r}"
+            )
     _check_numbered_comments(body, data_rows)
-    if header_index and data_rows and not header.follows_empty_row:
-        _check_row_above_header(rows[header_index - 1], header, data_rows[0])
+    if data_rows:
+        _check_rows_above_header(rows[:header_index], header, header.column_names.index(sample_column), data_rows)
+        _check_alignment(header, data_rows)
     numbered_names = enumerate(header.column_names, 1)
     return [f"{name} (column {number})" if counts[name] > 1 else name for number, name in numbered_names], data_rows
 
@@ -98,12 +103,13 @@ def _parse_rows(lines: list[str], delimiter: str) -> Iterator[Row]:
             cells, line_count, syntax_error = next(reader), reader.line_num, None
         except csv.Error as error:
             cells, line_count, syntax_error = lines[index].split(delimiter), 1, str(error)
-        cells = [cell.strip() for cell in cells]
+        cells, cell_count = [cell.strip() for cell in cells], len(cells)
         while cells and not cells[-1]:
             cells.pop()
         if cells:
             section = _get_section_name(cells) or section
-            yield Row(index + 1, lines[index : index + line_count], cells, section, follows_empty_row, syntax_error)
+            row_lines = lines[index : index + line_count]
+            yield Row(index + 1, row_lines, cells, cell_count, section, follows_empty_row, syntax_error)
         follows_empty_row = not cells
         index += line_count
 
@@ -115,11 +121,6 @@ def _starts_comment(cell: str) -> bool:
 def _get_section_name(cells: list[str]) -> str | None:
     match = _match_section(cells[0]) if len(cells) == 1 else None
     return normalize_column(match[1]) if match else None
-
-
-def _count_cells(row: Row, delimiter: str) -> int:
-    """Return the number of cells including the trailing empty ones."""
-    return len(next(csv.reader(row.lines, delimiter=delimiter, skipinitialspace=True)))
 
 
 def _find_delimiter(lines: list[str], sample_column: str) -> str:
@@ -191,18 +192,29 @@ def _ends_table(row: Row, header: Row) -> bool:
     raise LineError(row.line_number, f"{reason}; remove either this row or the whole section")
 
 
-def _check_quotes(row: Row, delimiter: str, column_count: int) -> None:
-    """Refuse invalid CSV, and two stray quotes, such as ditto marks, that make one cell of the rows between them."""
-    if row.syntax_error and not row.is_comment:
+def _check_quotes(row: Row, delimiter: str, min_cell_count: int) -> None:
+    """Refuse invalid CSV, and two stray quotes, such as ditto marks, that make one cell of the cells between them.
+
+    min_cell_count is the number of cells in the table's shortest row, without the trailing empty ones.
+    """
+    if row.syntax_error:
+        if row.is_comment:
+            return
         raise LineError(row.line_number, row.syntax_error)
-    if len(row.lines) == 1:
+    text = "".join(row.lines)
+    if '"' not in text:
         return
-    row_delimiter_count = min(column_count, len(row.cells)) - 1
-    quoted_count = "".join(row.lines).count(delimiter) - (_count_cells(row, delimiter) - 1)
-    continuation_count = max(line.count(delimiter) for line in row.lines[1:])
-    if row.is_comment or min(quoted_count, continuation_count) >= row_delimiter_count:
-        reason = f"a quoted cell extends to line {row.line_number + len(row.lines) - 1} and may contain other rows"
+    # What the lines would be if their quotes were text.
+    first, *others = ([cell.strip() for cell in line.split(delimiter)] for line in row.lines)
+    has_quoted_delimiter = text.count(delimiter) >= row.cell_count
+    has_ditto_marks = sum(cells.count('"') for cells in (first, *others)) > 1
+    may_have_rows = any(len(cells) >= max(2, min(len(first), min_cell_count)) for cells in others)
+    if others and (row.is_comment or (has_quoted_delimiter and (has_ditto_marks or may_have_rows))):
+        reason = f"a quoted cell extends to line {row.line_number + len(others)} and may contain other rows"
         raise LineError(row.line_number, f"{reason}; remove the stray quote or the line break")
+    if has_quoted_delimiter and has_ditto_marks and not row.is_comment:
+        reason = "two quotes that may be ditto marks enclose a delimiter"
+        raise LineError(row.line_number, f"{reason}; write the values out")
 
 
 def _is_second_header(row: Row, header: Row, sample_column: str, known_columns: Collection[str]) -> bool:
@@ -228,13 +240,35 @@ def _check_numbered_comments(body: list[Row], data_rows: list[Row]) -> None:
             raise LineError(row.line_number, f"{reason}; remove the '#' to keep the row, or write '##' to skip it")
 
 
-def _check_row_above_header(row: Row, header: Row, first_row: Row) -> None:
-    """Refuse a sheet that was sorted together with its header, whose first samples would be skipped as a title."""
-    if row.is_comment or len(row.cells) < 2:
+def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, data_rows: list[Row]) -> None:
+    """Refuse a sheet whose header was sorted or moved below samples, which would be skipped as a title."""
+    rows = [row for row in rows if row.section == header.section and not (row.is_comment or row.starts_section)]
+    if not rows:
         return
-    extensions = ([os.path.splitext(cell)[1] for cell in cells] for cells in (row.cells, first_row.cells))
-    shares_extension = any(left == right and left[1:2].isalpha() for left, right in zip(*extensions, strict=False))
-    has_same_shape = len(row.cells) > 2 and list(map(bool, row.cells)) == list(map(bool, first_row.cells))
-    if shares_extension or has_same_shape:
-        reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
-        raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
+    profiles = ColumnProfiles([row.cells for row in data_rows], max(row.cell_count for row in [header, *data_rows]))
+    complete_rows = [row for row in data_rows if any(row.cells[:-1])] or data_rows
+    id_shapes = {describe_shape("".join(row.cells[sample_index : sample_index + 1])) for row in complete_rows}
+    for row in rows:
+        is_lone_title = not any(row.cells[:-1]) and describe_shape(row.cells[-1]) not in id_shapes
+        if not is_lone_title and profiles.resembles_rows(row.cells, sample_index):
+            reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
+            raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
+
+
+def _check_alignment(header: Row, data_rows: list[Row]) -> None:
+    """Refuse a row with a cell too few or too many, which the cell count cannot show if rows omit trailing cells."""
+    has_short_rows = any(row.cell_count < header.cell_count for row in data_rows)
+    if not has_short_rows and any(len(row.cells) < row.cell_count for row in data_rows):
+        return  # The sheet omits no cells.
+    profiles = ColumnProfiles([row.cells for row in data_rows if any(row.cells[:-1])], header.cell_count)
+    for row in data_rows:
+        offsets = [1] if row.cell_count < header.cell_count else []
+        offsets += [-1] if has_short_rows or profiles.ends_in_displaced_cells(row.cells) else []
+        for offset in offsets if any(row.cells[:-1]) else ():
+            if (index := profiles.find_displaced_cell(row.cells, offset)) is not None:
+                raise LineError(
+                    row.line_number,
+                    f"{quote_value(row.cells[index])} in column {index + 1} resembles column {index + 1 + offset} of "
+                    f"the other rows, so a delimiter may be {'missing' if offset > 0 else 'unquoted'}; if the row is "
+                    "right, end every row with an empty cell, and give it as many cells as the header",
+                )

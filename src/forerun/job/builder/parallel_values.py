@@ -1,0 +1,65 @@
+"""Refuses values that would shift against a list of tasks when max_failed_inputs omits one of those."""
+
+import re
+from collections import Counter
+from collections.abc import Mapping
+
+
+def check_parallel_values(
+    words: dict[str, list[str]],
+    conditions: dict[str, list[str | None]],
+    item_counts: dict[str, int],
+    unnamed_inputs: list[str],
+    groups: Mapping[str, str | None],
+) -> None:
+    """Refuse a value that could have an entry for each task of a list, but would not lose it with that task.
+
+    The first three are by keyword; conditions and item_counts have only the lists. A list of one item is never refused.
+    unnamed_inputs are the ids in the keyword `inputs`, which the script can only list at run time.
+    """
+    task_ids = {name: list(dict.fromkeys(filter(None, each))) for name, each in conditions.items()}
+    for name, ids in [*task_ids.items(), ("inputs", unnamed_inputs)]:
+        entry_count = max(len(ids), item_counts.get(name, 0))  # A list may also have files, such as a control.
+        for other in words if ids and entry_count > 1 else ():
+            other_ids, item_count = task_ids.get(other, []), item_counts.get(other, 0)
+            if item_count == 1 or set(ids).issubset(other_ids) or (other_ids and name == "inputs"):
+                continue
+            if other_ids:
+                is_parallel = item_count in (len(ids), entry_count)
+            else:  # It may have further entries, such as the first columns of a header.
+                is_parallel = item_count > 0 and len(words[other]) >= _count_samples(ids, groups)
+            if is_parallel or _names_most_samples(words[other], ids, groups):
+                raise ValueError(
+                    f"{other}: with max_failed_inputs, {name!r} loses an omitted task while {other!r} keeps its entry, "
+                    f"which would give one sample's data to another; pass one list of pairs, as in "
+                    f"[(name, task), ...], or {other}=[{other}] if the two are unrelated"
+                )
+
+
+def _list_groups(task_ids: list[str], groups: Mapping[str, str | None]) -> set[str]:
+    """Return the groups of task_ids if there are several, which then are the samples. Otherwise each task is one."""
+    names = set(filter(None, map(groups.get, task_ids)))
+    return names if len(names) > 1 else set()
+
+
+def _count_samples(task_ids: list[str], groups: Mapping[str, str | None]) -> int:
+    return len(_list_groups(task_ids, groups) or task_ids)
+
+
+def _names_most_samples(words: list[str], task_ids: list[str], groups: Mapping[str, str | None]) -> bool:
+    """Return whether words name most samples: by their groups, or else by the rarest tokens of their ids."""
+    tokens = _split_tokens(" ".join(words))
+    if names := _list_groups(task_ids, groups):
+        is_named = [_split_tokens(name) <= tokens for name in names]
+    else:
+        id_tokens = [_split_tokens(task_id) for task_id in task_ids]
+        counts = Counter(token for each in id_tokens for token in each)
+        is_named = [
+            any(counts[token] == min(map(counts.__getitem__, each)) < len(task_ids) for token in each & tokens)
+            for each in id_tokens
+        ]
+    return sum(is_named) > max(1, len(is_named) / 2)
+
+
+def _split_tokens(text: str) -> set[str]:
+    return set(re.findall(r"[^\W_]+", text.casefold()))

@@ -1,0 +1,82 @@
+"""Compares a row with the other rows of its table, where CSV syntax alone allows two readings."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+
+_list_tokens = re.compile(r"[^\W_]+").findall
+
+
+class ColumnProfiles:
+    """What the cells in each column of a table have in common."""
+
+    def __init__(self, rows: Sequence[list[str]], column_count: int) -> None:
+        self._token_counts = [Counter[str]() for _ in range(column_count)]
+        self._kinds = [Counter[str]() for _ in range(column_count)]
+        for cells in rows:
+            for index, cell in enumerate((cells + [""] * column_count)[:column_count]):
+                self._token_counts[index].update(_collect_tokens(cell))
+                self._kinds[index][_classify_cell(cell)] += 1
+
+    def find_displaced_cell(self, cells: list[str], offset: int) -> int | None:
+        """Return the index from which one of the table's rows fits the others better when moved by offset, if any.
+
+        offset is 1 to undo a missing cell, and -1 to undo a delimiter too many.
+        """
+        gain, best_gain, best_index = 0, 0, None
+        for index in reversed(range(max(0, -offset), len(cells))):
+            gain += self._compute_gain(cells, index, offset)
+            # A cell that moves to the left takes the column of its neighbor.
+            loss = max(0, self._score_cell(cells, index - 1, index - 1)) if offset < 0 else 0
+            if gain - loss > best_gain:
+                best_gain, best_index = gain - loss, index
+        return best_index
+
+    def ends_in_displaced_cells(self, cells: list[str]) -> bool:
+        """Return whether each of the last two cells of one of the table's rows fits better one column to the left."""
+        return len(cells) > 2 and all(self._compute_gain(cells, len(cells) - each, -1) > 0 for each in (1, 2))
+
+    def resembles_rows(self, cells: list[str], sample_index: int) -> bool:
+        """Return whether cells, which are not among the table's rows, could be one of them."""
+        padded = cells + [""] * (len(self._kinds) - len(cells))
+        if not padded[sample_index] or len(cells) > len(self._kinds):
+            return False
+        others = [(index, cell) for index, cell in enumerate(padded) if index != sample_index]
+        has_same_kinds = all(
+            _classify_cell(cell) in self._kinds[index] for index, cell in others if self._kinds[index].keys() != {""}
+        )
+        return has_same_kinds or any(
+            token in self._token_counts[index] and not token.isdigit()
+            for index, cell in others
+            for token in _collect_tokens(cell)
+        )
+
+    def _compute_gain(self, cells: list[str], index: int, offset: int) -> int:
+        return self._score_cell(cells, index, index + offset) - self._score_cell(cells, index, index)
+
+    def _score_cell(self, cells: list[str], index: int, column_index: int) -> int:
+        """Return how well cells[index] fits the other rows' cells in that column. Equal words count most."""
+        cell, own_cell = cells[index], "".join(cells[column_index : column_index + 1])
+        own_tokens, counts = _collect_tokens(own_cell), self._token_counts[column_index]
+        kinds = (self._kinds[column_index] - Counter([_classify_cell(own_cell)])).keys() - {""}
+        is_other_kind = bool(cell and kinds) and _classify_cell(cell) not in kinds
+        shared_tokens = [token for token in _collect_tokens(cell) if counts[token] > (token in own_tokens)]
+        return sum(1 if "#" in token else 2 for token in shared_tokens) - is_other_kind
+
+
+def describe_shape(cell: str) -> str:
+    """Return cell with each run of letters as "a" and each run of digits as "9"."""
+    return re.sub(r"\d+", "9", re.sub(r"[^\W\d_]+", "a", cell))
+
+
+def _collect_tokens(cell: str) -> set[str]:
+    """Return the words of cell, those with letters also with "#" for numbers, so that L1 resembles L2."""
+    tokens = _list_tokens(cell)
+    return {*tokens, *(re.sub(r"\d+", "#", token) for token in tokens if not token.isdigit())}
+
+
+def _classify_cell(cell: str) -> str:
+    shape = describe_shape(cell)
+    if "a" not in shape:
+        return "number" if cell else ""
+    return "path" if re.search(r"[/\\]|\.a", shape) else "text"
