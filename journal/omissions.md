@@ -1,6 +1,6 @@
 # Omitting failed inputs
 
-The probes described below are superseded: see [Qualified domains](#qualified-domains). They run at 903259a. A lack of memory no longer omits.
+The probes (903259a) and qualified domains (9f95422) described below are superseded: [only exit status 65 omits](bugs/omission-signal-inside-pipeline.md).
 
 ## Problem
 

@@ -109,7 +109,7 @@ def add_long_scripts(job: Job, size: int, _directory: Path) -> None:
 
 def add_failed_commands(job: Job, count: int, _directory: Path) -> None:
     tasks = [
-        job.add_command(f"t{index}", "seq 2000 >&2; exit {status}", status=index % 2) for index in range(2 * count)
+        job.add_command(f"t{index}", "seq 2000 >&2; exit {status}", status=index % 2 * 65) for index in range(2 * count)
     ]
     job.add_command("join", "true", inputs=tasks, max_failed_inputs=count)
 

@@ -13,8 +13,13 @@ samtools faidx genome.fa
 mkdir bwa
 bwa index -p bwa/genome genome.fa
 """
+# gzip also fails on an I/O error, so only its messages about the data lead to status 65, which omits the sample.
 ALIGN = r"""
-gzip --test {reads}
+if ! message=$(gzip --test {reads} 2>&1); then
+    echo "$message" >&2
+    if grep -qE 'unexpected end of file|invalid compressed data|not in gzip format' <<< "$message"; then exit 65; fi
+    exit 1
+fi
 bwa mem -t {cpus} -K 10000000 -R '@RG\tID:{sample}.{lane}\tSM:{sample}' {index}/genome {reads} |
     grep -v '^@PG' |
     samtools fixmate --no-PG -m -u - - |

@@ -131,7 +131,9 @@ MUTATIONS = {
     "omit-machine-faults": edit_source(
         "partition/failures/handler", "message, command=command)", "message, True, command)"
     ),
-    "omit-in-unqualified-domains": edit_source("partition/failures/attribution", "step.job_task_count == 1", "True"),
+    "omit-without-data-error": edit_source(
+        "partition/failures/attribution", "is_omissible=history.has_only_data_errors", "is_omissible=True"
+    ),
     "omit-one-too-many": edit_source("partition/failures/omissions", ">= limit:", ">= limit + bool(limit):"),
     "omit-before-it-is-logged": edit_source(
         "partition/failures/omissions",

@@ -76,7 +76,7 @@ class JobGenerator:
     def add_failing_branch(self, failure_mode):
         """Add a failing task and a consumer. In failure_mode "gated", it succeeds once the file gate/open exists."""
         script = {
-            "exits": "echo deliberate >&2; exit 7",
+            "exits": "echo deliberate >&2; exit 65",
             "disagrees": "head -c 40 /dev/urandom > out",
             "gated": f"test -e {shlex.quote(str(self.gate_directory))}/open; echo ok > out",
         }[failure_mode]

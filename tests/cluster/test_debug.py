@@ -56,7 +56,7 @@ def test_shell_has_the_image_and_files_of_a_committed_task_without_its_omitted_i
     (tmp_path / "image.tar").write_bytes(create_image(layers, "oci"))
     (tmp_path / "data").write_text("stored\n")
     job = Job()
-    inputs = [job.add_command(name, f"{name} > out", outputs="out") for name in ("true", "false")]
+    inputs = [job.add_command("true", "true > out", outputs="out"), job.add_command("false", "exit 65", outputs="out")]
     options = {"image": tmp_path / "image.tar", "environment": {"A": "own"}, "files": {"data": tmp_path / "data"}}
     job.add_command("join", "ls /usr/bin > out", inputs=inputs, outputs="out", max_failed_inputs=1, **options)
     job_id = run_job(client, job)

@@ -221,7 +221,7 @@ def test_logs_of_committed_and_failed_tasks(client, job_id, tmp_path):
 
 
 def test_explain_names_the_failures_that_block_a_task(client, tmp_path):
-    tasks = [create_task(f"{name}/read", "exit 3", step=name) for name in ("bob", "carol")]
+    tasks = [create_task(f"{name}/read", "exit 65", step=name) for name in ("bob", "carol")]
     tasks += [create_task(f"{name}/call", "true", f"{name}/read") for name in ("bob", "carol")]
     tasks.append(create_task("cohort", "true", "bob/call", "carol/call", max_failed_inputs=1))
     job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
@@ -284,7 +284,7 @@ def test_groups_of_a_running_job_with_several_partitions_and_an_omitted_sample(c
 
     samples = [f"s{index:04}" for index in range(2100)]
     tasks = [
-        create_task("bob/call", "echo truncated >&2; exit 3"),
+        create_task("bob/call", "echo truncated >&2; exit 65"),
         create_synthetic("carol/call", "bob/call"),
         create_synthetic("slow", audit_delay_ms=600_000),
         *(create_synthetic(f"{sample}/call") for sample in samples),

@@ -18,7 +18,7 @@ def build_night(directory, samples="ab", index="seq 5000 > index", summary="wc -
     for name in samples:
         if not (directory / name).exists():
             (directory / name).write_text(f"reads of {name}\n")
-        align = "if grep -q truncated reads; then exit 1; fi; cat inputs/index/index reads > bam"
+        align = "if grep -q truncated reads; then exit 65; fi; cat inputs/index/index reads > bam"
         job.add_command(f"{name}/align", align, inputs=["index"], files={"reads": directory / name}, outputs="bam")
         job.add_command(f"{name}/call", "tac inputs/*/align/bam > vcf", inputs=[f"{name}/align"], outputs="vcf")
     calls = [f"{name}/call" for name in samples]
@@ -122,7 +122,7 @@ def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
         {"id": "tool", "command": "missing-tool"},
         {"id": "quiet-tool", "command": "missing-tool 2> /dev/null"},
         {"id": "image", "command": "true", "image": "s390x.tar"},
-        {"id": "exit", "command": "timeout 0.1 sleep 60"},
+        {"id": "exit", "command": "timeout 0.1 sleep 60 || exit 65"},
     ]
     cohorts = [
         {"id": f"cohort-{each['id']}", "command": "ls inputs", "inputs": [each["id"]], "max_failed_inputs": 1}
@@ -134,7 +134,7 @@ def test_failures_that_machines_can_cause_omit_no_input(client, tmp_path):
 
 def test_retry_does_not_run_an_omitted_input(client, tmp_path):
     job = Job("night", confined=False)
-    job.add_command("sample", "test -e {gate}; echo 1 > n", gate=str(tmp_path / "gate"), outputs="n")
+    job.add_command("sample", "test -e {gate} || exit 65; echo 1 > n", gate=str(tmp_path / "gate"), outputs="n")
     job.add_command("cohort", 'cp "$FORERUN_INPUT_LIST" n', inputs=["sample"], outputs="n", max_failed_inputs=1)
     job_id, _ = run_job(client, job, expected_state="failed")
     (tmp_path / "gate").touch()

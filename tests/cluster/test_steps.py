@@ -15,11 +15,11 @@ def run_cohort(client, scripts, **fields):
 
 
 def test_bad_sample_is_omitted_and_the_ledger_names_the_steps(client):
-    report = run_cohort(client, ["echo truncated 2>log >&2; exit 1", "sleep 0.5; echo 1 > out"])
+    report = run_cohort(client, ["echo truncated 2>log >&2; exit 65", "sleep 0.5; echo 1 > out"])
 
     assert report.omitted_inputs == {"all": ["s0/call"]}
     assert [(each.step, each.cause) for each in report.failures] == [
-        ("call", "the command failed (exit status 1): truncated")
+        ("call", "the command failed (exit status 65): truncated")
     ]
     results = client.iterate_results(report.job_id, published_only=False)
     assert {result.id: result.record.step for result in results} == {"s1/call": "call", "all": "cohort"}

@@ -202,11 +202,15 @@ class Executor:
             case Behavior.FAILS_ONCE if len(task.attempts) == 1 and role != RECOMPUTE and self._rng.random() < 0.5:
                 raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
             case Behavior.FAILS_UNTIL_RETRY if request.job_key < 0 or job.record.run == 1:
-                raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
+                raise _build_exit_error(task.program.exit_status)
             case Behavior.ALWAYS_FAILS:
-                raise ExecutionError(ErrorKind.TASK_FAILED, "exit status 1")
+                raise _build_exit_error(task.program.exit_status)
             case Behavior.NEVER_AGREES:
                 return self._rng.randbytes(16)
             case Behavior.DIFFERS_WHEN_RECOMPUTED if role == RECOMPUTE and job.record.run == 1:
                 return self._rng.randbytes(16)
         return None
+
+
+def _build_exit_error(exit_status):
+    return ExecutionError(ErrorKind.TASK_FAILED, f"exit status {exit_status}", is_inconclusive=exit_status != 65)

@@ -44,6 +44,7 @@ class Program(Struct, frozen=True):
     context: str = ""  # Everything else that the command sees.
     day: int = 0
     differing_attempt_count: int = 0  # Every execution of this many attempts has another output.
+    exit_status: int = 1  # Of ALWAYS_FAILS and FAILS_UNTIL_RETRY.
 
     def compute_output(self, task_id, inputs, corruption=None):
         """A blob has no content in the simulator: its digest stands for it."""
@@ -100,7 +101,7 @@ class Task:
         self.has_published_blobs = is_published and bool(list_blobs(self.program.compute_output(self.id, [])))
         # What the checks have observed.
         self.failing_hosts = set()  # Those that reported an error or a wrong output.
-        self.blaming_hosts = set()  # Likewise, without the errors that are a machine's.
+        self.data_error_hosts = set()  # Those that reported exit status 65.
         self.omissions = defaultdict(dict)  # Run -> input's index -> the log index of its omission.
         self.is_omitted_by_commit = False
         self.committed_epoch = None

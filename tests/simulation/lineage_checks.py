@@ -233,7 +233,10 @@ class LineageChecker:
                 removed.append(previous)
                 failed += [previous] * (state == "failed")
             elif state == "failed" and self._has_run_on_released_inputs(task):
-                self._check_failure(task)
+                # A failure that a takeover replays from the log was checked in the epoch that decided it.
+                is_replayed = is_takeover and any(each.task == index for each in self.job.list_failures())
+                if not is_replayed:
+                    self._check_failure(task)
         self._check_adoptions(adopted)
         self._check_reported()
         if removed:

@@ -96,7 +96,7 @@ def draw_features(rng, lines):
             line["max_failed_inputs"] = rng.choice([1, 1, 2, 100])
         if "command" in line and rng.random() < tolerant_rate / 6:
             behavior = rng.choice([Behavior.ALWAYS_FAILS, Behavior.FAILS_UNTIL_RETRY])
-            line["command"] = _edit_program(line, behavior=behavior)
+            line["command"] = _edit_program(line, behavior=behavior, exit_status=65)
         if "command" in line and rng.random() < dated_rate:
             line["command"] = _edit_program(line, is_dated=True)
 

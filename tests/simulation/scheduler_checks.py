@@ -216,7 +216,6 @@ def _record_result(lineage, execution, result):
     has_wrong_files &= isinstance(attempt.expected_output, FileSet) or _has_wrong_size(result.output)
     if is_wrong := has_wrong_files or compute_output_digest(result.output) != attempt.expected_digest:
         task.failing_hosts.add(execution.worker.host)
-        task.blaming_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         task.recomputation_counts["failed"] += is_wrong
         return True
@@ -235,8 +234,8 @@ def _record_failure(lineage, execution, failure):
             attempt.parents[index].is_unavailable = True
         return
     attempt.task.failing_hosts.add(execution.worker.host)
-    if failure.kind is ErrorKind.TASK_FAILED:
-        attempt.task.blaming_hosts.add(execution.worker.host)
+    if not failure.is_inconclusive:
+        attempt.task.data_error_hosts.add(execution.worker.host)
     if execution.role == RECOMPUTE:
         attempt.task.recomputation_counts["failed"] += failure.kind is not ErrorKind.WORKER_FAULT
     else:

@@ -24,10 +24,10 @@ LAYOUTS = pytest.mark.parametrize("partitions", [None, [0, 1, 2, 1, 2]], ids=["o
 
 def make_cohort(behavior=Behavior.ALWAYS_FAILS, max_failed_inputs=2, **cohort_fields):
     return [
-        make_command("bad", [], Program(behavior)),
+        make_command("bad", [], Program(behavior, exit_status=65)),
         make_synthetic("blocked", ["bad"]),
         make_synthetic("good"),
-        make_command("failed", [], Program(behavior)),
+        make_command("failed", [], Program(behavior, exit_status=65)),
         make_command(
             "cohort", ["blocked", "good", "failed"], Program(**cohort_fields), max_failed_inputs=max_failed_inputs
         ),
@@ -139,8 +139,9 @@ def test_only_task_of_a_step_runs_in_other_domains_before_it_is_omitted(healthy_
 
 
 def test_bad_sample_that_is_the_only_task_of_its_step_is_omitted_after_a_bounded_search():
-    cluster = start_cluster_without_library(40, 40)
-    job = cluster.submit_job(make_samples(1))
+    cluster = start_cluster(make_workers(40), tick_interval_s=0.1)
+    sample = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS, exit_status=65))
+    job = cluster.submit_job([sample, make_samples(1)[-1]])
 
     finish_job(cluster, job, "failed")
 
@@ -159,7 +160,7 @@ def test_sample_runs_where_its_siblings_succeeded_although_other_steps_work_ever
 def test_bad_sample_does_not_take_slow_siblings_with_it_on_mostly_broken_hosts():
     cluster = start_cluster_without_library(14, 12)
     lines = make_samples(8)
-    lines[0] = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS))
+    lines[0] = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS, exit_status=65))
     lines[:8] = [each | {"inputs": ["slow" if index else "fast"]} for index, each in enumerate(lines[:8])]
     job = cluster.submit_job([make_synthetic("fast"), make_synthetic("slow", sleep_ms=5000), *lines])
 
@@ -172,7 +173,9 @@ def test_bad_sample_does_not_take_slow_siblings_with_it_on_mostly_broken_hosts()
 def test_bad_sample_runs_on_few_of_many_hosts(good_count, max_execution_count):
     cluster = start_cluster(make_workers(40), tick_interval_s=0.1)
     lines = [make_command(f"s{index}", [], Program()) for index in range(1, good_count + 1)]
-    job = cluster.submit_job([*lines, make_command("s0", [], Program(Behavior.ALWAYS_FAILS, duration_s=0.4))])
+    job = cluster.submit_job(
+        [*lines, make_command("s0", [], Program(Behavior.ALWAYS_FAILS, duration_s=0.4, exit_status=65))]
+    )
 
     finish_job(cluster, job, "failed")
 
@@ -215,10 +218,10 @@ def start_late_sample_after_a_reboot(partitions):
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 0, 1, 2]])
-def test_qualified_hosts_are_awaited_for_as_long_as_the_task_takes(partitions):
+def test_healthy_hosts_are_awaited_for_as_long_as_the_task_takes(partitions):
     cluster, job = start_late_sample_after_a_reboot(partitions)
     cluster.run_for(15)
-    assert len(job["s1/call"].blaming_hosts) == 2
+    assert len(job["s1/call"].failing_hosts) == 2
     for name in "worker-2", "worker-3":
         cluster.restart_node(name)
 
@@ -226,11 +229,10 @@ def test_qualified_hosts_are_awaited_for_as_long_as_the_task_takes(partitions):
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 0, 1, 2]])
-def test_sample_is_not_omitted_however_long_the_qualified_hosts_are_down(partitions):
+def test_sample_is_not_omitted_however_long_the_healthy_hosts_are_down(partitions):
     cluster, job = start_late_sample_after_a_reboot(partitions)
     cluster.run_until(lambda: not job.is_running)
     assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
-    assert "fewer than two of them have verified another task of step 's*/call'" in job.get_failures()["s1/call"]
 
     for name in "worker-2", "worker-3":
         cluster.restart_node(name)
@@ -244,7 +246,7 @@ def test_sample_is_not_omitted_however_long_the_qualified_hosts_are_down(partiti
 def test_bad_sample_is_omitted_on_the_evidence_of_another_partition(bad_duration_s, has_failover):
     cluster = start_cluster(make_workers(20), scheduler_count=2, tick_interval_s=0.1)
     lines = make_samples(2)
-    lines[0] = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS, bad_duration_s))
+    lines[0] = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS, bad_duration_s, exit_status=65))
     job = cluster.submit_job(lines, partitions=[0, 1, 0])
     if has_failover:
         wait_for_commit(cluster, job["s1/call"])
@@ -356,7 +358,7 @@ def test_retry_leaves_the_omitted_inputs_of_a_committed_task_failed(partitions):
         finish_job(cluster, job, "failed")
 
     assert count_attempts(job) == attempt_counts | {"bad": attempt_counts["bad"] + 1}
-    assert job.get_failures() == {"blocked": KEPT_FAILED_MESSAGE, "failed": f"exit status 1\n{KEPT_FAILED_MESSAGE}"}
+    assert job.get_failures() == {"blocked": KEPT_FAILED_MESSAGE, "failed": f"exit status 65\n{KEPT_FAILED_MESSAGE}"}
 
 
 @LAYOUTS
@@ -386,16 +388,73 @@ def test_errors_from_before_the_repair_of_a_tool_do_not_omit_a_sample(partitions
     finish_job(cluster, job)
 
 
-def test_error_of_a_slow_qualified_host_counts_although_quicker_ones_end_the_attempt():
-    fast, slow, unqualified = make_workers(3)
+def test_error_of_a_slow_host_counts_although_quicker_ones_end_the_attempt():
+    fast, slow, late = make_workers(3)
     cluster = start_cluster([fast, replace(slow, slowdown=3)], tick_interval_s=0.1)
-    bad = make_command("s1/call", ["s0/call"], Program(Behavior.ALWAYS_FAILS, duration_s=1))
+    bad = make_command("s1/call", ["s0/call"], Program(Behavior.ALWAYS_FAILS, duration_s=1, exit_status=65))
     lines = [make_command("s0/call", [], Program(duration_s=1)), bad]
     job = cluster.submit_job([*lines, make_synthetic("cohort", ["s1/call"], max_failed_inputs=1)], speculation=False)
     wait_for_dispatch(cluster, job["s0/call"])
-    cluster.add_worker(unqualified)
+    cluster.add_worker(late)
 
     finish_job(cluster, job, "failed")
 
     assert job.get_failures().keys() == {"s1/call"}
     assert count_attempts(job)["s1/call"] == 3
+
+
+@LAYOUTS
+@pytest.mark.parametrize("behavior", [Behavior.ALWAYS_FAILS, Behavior.NEVER_AGREES])
+def test_failure_without_status_65_is_not_omitted_although_its_step_works_on_every_host(behavior, partitions):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    job = cluster.submit_job(
+        [make_command("s0/call", [], Program(behavior)), *make_samples(4)[1:]], partitions=partitions
+    )
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
+def test_status_65_before_attempts_with_other_errors_is_not_omitted():
+    cluster = start_cluster_without_library(2, 0)
+    sample = make_command("s0/call", [], Program(Behavior.ALWAYS_FAILS, 5, version=1, exit_status=65))
+    job = cluster.submit_job([sample, make_samples(1)[-1]])
+    cluster.run_for(2)
+    for worker in cluster.list_workers():
+        worker.executor.missing_versions = {1}
+
+    finish_job(cluster, job, "failed")
+
+    assert len(job["s0/call"].data_error_hosts) == 2
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("role", [PRIMARY, AUDIT])
+def test_status_65_after_a_success_on_unverified_inputs_is_not_omitted(role, has_failover):
+    cluster = start_cluster(make_workers(3), scheduler_count=2, tick_interval_s=0.1)
+    lines = [make_synthetic("align", audit_delay_ms=60_000), make_command("call", ["align"], Program(version=1))]
+    for worker in cluster.list_workers():
+        worker.executor.missing_versions = {1}
+    job = cluster.submit_job([*lines, make_synthetic("cohort", ["call"], max_failed_inputs=1)])
+    attempts = job["call"].attempts
+    cluster.run_until(lambda: attempts and role in attempts[0].executions)
+    cluster.nodes[attempts[0].executions[role].worker.name].executor.missing_versions = set()
+    cluster.run_until(lambda: any(batch.superseded for batch in job.logs[0]), timeout_s=30)
+    job["call"].program = Program(Behavior.ALWAYS_FAILS, exit_status=65, is_command=True)
+    if has_failover:
+        cluster.kill_node(get_owner_name(job, "call"))
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+    assert "it succeeded elsewhere" in job.get_failures()["call"]
+
+
+def test_retries_wait_for_the_untried_workers_of_a_domain():
+    cluster = start_cluster(make_workers(2, slots=1) * 3, tick_interval_s=0.1)
+    for worker in cluster.list_workers()[:2]:
+        worker.executor.missing_versions = {1}
+
+    finish_job(cluster, cluster.submit_job(make_samples(24)))

@@ -89,7 +89,7 @@ class StepQuery(Message):
 class StepEvidence(Struct, array_like=True):
     task_count: int
     open_task_count: int  # Those that are not committed, failed, blocked or undecided.
-    verified_domains: list[str]
+    has_verified_task: bool
 
 
 class StepReport(Message):

@@ -322,7 +322,7 @@ class Failure(Struct, array_like=True):
     failed_sources: dict[int, list[str]]  # Input index -> the blob addresses that did not supply it.
     unreachable_sources: list[str] = []  # Those of the addresses that did not answer.
     command: CommandRecord | None = None
-    is_inconclusive: bool = False  # Slow or broken machines can have caused it, whatever its kind.
+    is_inconclusive: bool = True  # False only for a data error: exit status 65 without a sign of a machine's fault.
 
 
 class Report(Message):

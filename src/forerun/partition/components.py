@@ -86,7 +86,7 @@ class Components:
             claim, log, tasks, outputs, exports, omissions, statistics, costs, steps, instructions
         )
         self.rollbacks = rollbacks = Rollbacks(
-            tasks, attempts, outputs, deferrals, exports, commits, statistics, instructions
+            batches, tasks, attempts, outputs, deferrals, exports, commits, statistics, instructions
         )
         settings, has_commands = decode_settings(manifest.settings), bool((graph.flags & COMMAND_FLAG).any())
         self.tools = ToolChecks(settings, has_commands, specs, attempts, rollbacks, instructions)
@@ -97,7 +97,7 @@ class Components:
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.attribution = FailureAttribution(
-            specs, steps, tasks, attempts, costs, commits, instructions, manifest.may_omit_inputs
+            specs, steps, tasks, attempts, costs, rollbacks, commits, instructions, manifest.may_omit_inputs
         )
         self.failures = failures = FailureHandler(
             specs,

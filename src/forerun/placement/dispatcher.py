@@ -137,7 +137,7 @@ class Dispatcher:
         for subqueue in self._find_subqueues(
             dict.fromkeys([*(subqueue.key for subqueue in ranked), *waiting.list_keys()])
         ):
-            key, (pool, blocked, _) = subqueue.key, subqueue.candidates
+            key, (pool, blocked, *_) = subqueue.key, subqueue.candidates
             first = waiting.find_first(key)
             is_recent = first and now - first.launched_at < self._loads.horizon_s
             if is_recent and key.stage != NEW and key not in ready and (key.partition_key, key.size) in launching:

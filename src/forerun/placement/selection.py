@@ -48,14 +48,19 @@ class Pool:
 
 
 class Candidates(NamedTuple):
-    """The workers that may run an execution, busy or not: those of pool outside blocked_domains."""
+    """The workers that may run an execution, busy or not: those of pool outside blocked_domains and blocked_sites."""
 
     pool: Pool
     blocked_domains: frozenset[str]
     avoided: tuple[Site, ...]
+    blocked_sites: frozenset[Site] = frozenset()
 
     def list_loads(self) -> list[WorkerLoad]:
-        return [load for load in self.pool.loads if load.worker.site.domain not in self.blocked_domains]
+        return [
+            load
+            for load in self.pool.loads
+            if load.worker.site.domain not in self.blocked_domains and load.worker.site not in self.blocked_sites
+        ]
 
 
 class SpreadLimit(NamedTuple):
@@ -162,8 +167,15 @@ class WorkerSelector:
     def find_candidates(
         self, key: PartitionKey, size: Size, excluded_domain: str, avoided: tuple[Site, ...] = ()
     ) -> Candidates | None:
-        """excluded_domain is never used. Avoided ones are, the least recent first, if no other is healthy."""
+        """excluded_domain is never used. Avoided ones are if no other is healthy.
+
+        Their untried workers come first, however busy, and then the least recently avoided domain.
+        """
         for pool in self.get_pools(key, size):
+            if avoided and pool.domain_slots.keys() <= {excluded_domain, *(site.domain for site in avoided)}:
+                untried = Candidates(pool, frozenset([excluded_domain]), avoided, frozenset(avoided))
+                if untried.list_loads():
+                    return untried
             for blocked in self._relax_blocked_domains(excluded_domain, avoided):
                 if not pool.domain_slots.keys() <= blocked:
                     return Candidates(pool, blocked, avoided)
@@ -210,12 +222,15 @@ class WorkerSelector:
 
     def choose_worker(self, demand: DemandKey, candidates: Candidates, request: Request) -> WorkerLoad | None:
         """Return the best of the inputs' holders and a few candidates with a grant, or None to wait for one."""
-        (pool, blocked, avoided), (cpus, memory_mb, max_duration_s, is_short, inputs, limit, *_) = candidates, request
+        pool, blocked, avoided, blocked_sites = candidates
+        cpus, memory_mb, max_duration_s, is_short, inputs, limit, *_ = request
         members, idle, slow = pool.loads, self._loads.idle, self._speeds.slow
 
         def is_usable(load: WorkerLoad, may_overdraw: bool = False) -> bool:
             grant = load.grant
             if load not in members or not grant.has_space(cpus, memory_mb) or load.worker.site.domain in blocked:
+                return False
+            if blocked_sites and load.worker.site in blocked_sites:
                 return False
             if max_duration_s > grant.max_duration_s or (limit and not limit.admits_worker(load, pool)):
                 return False

@@ -17,7 +17,7 @@ class _EncodedBatch(CommitBatch):
     commands: dict[int, Raw] = field(default_factory=dict)  # type: ignore[assignment]
 
 
-BATCH_FORMAT = StoredFormat("commit-batch", 3, CommitBatch, oldest_version=1)
+BATCH_FORMAT = StoredFormat("commit-batch", 4, CommitBatch, oldest_version=1)
 PUBLISHED_LIST_FORMAT = StoredFormat("published-list", 1, list[bytes])
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)
 

@@ -98,7 +98,8 @@ class TaskFailure(Struct, frozen=True):
     attempt: int
     worker: str
     message: str
-    is_omissible: bool = False  # The task itself is at fault, so max_failed_inputs applies.
+    # max_failed_inputs applies. The stored key "is_omissible" of older entries did not require exit status 65.
+    is_omissible: bool = field(default=False, name="is_data_error")
     command: CommandRecord | None = None  # Of the last execution.
 
 
@@ -125,6 +126,8 @@ class CommitBatch(Struct):
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
     superseded: list[int] = []  # Attempt ids that can never commit.
+    # (task index, input digest) of those that had a command's result. No failure on such inputs is omissible.
+    superseded_successes: list[tuple[int, bytes]] = []
     adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
     adopted: list[int] = []  # Attempt ids.
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
@@ -132,12 +135,12 @@ class CommitBatch(Struct):
     original_attempts: dict[int, int] = {}  # Reused task -> its attempt in that job, if it differs from attempts.
     stored: list[int] = []  # Only in version 2: those of tasks whose unpublished, reused blobs the stores hold.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
-    omissions: list[tuple[int, int]] = []  # (task index, input): in this run, every attempt of the task omits input.
+    # (task index, input): in this run, every attempt of the task omits input. The older key "omissions" is ignored.
+    omissions: list[tuple[int, int]] = field(default_factory=list, name="data_error_omissions")
     step_costs: bytes = b""  # The partition's samples (costs/samples.py), unless they are those of an earlier entry.
     job_step_costs: bytes = b""  # Those of the whole job, in the entry that settles the partition.
     launches: Launches | None = None
     tool_sets: ToolSets = {}  # Of commands.
-    verified_domains: dict[int, list[str]] = {}  # Step index -> the domains that first verify one of its tasks here.
 
     def list_executed_attempts(self) -> list[int]:
         """Return the number of each task's attempt in the job that executed it."""

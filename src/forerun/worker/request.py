@@ -25,7 +25,7 @@ class ExecutionError(Exception):
         input_indices: list[int] | None = None,
         unreachable_sources: list[str] | None = None,
         *,
-        is_inconclusive: bool = False,
+        is_inconclusive: bool = True,
     ) -> None:
         super().__init__(message)
         self.kind = kind

@@ -59,4 +59,9 @@ def test_only_a_regular_file_of_the_sandbox_is_read(worker, tmp_path, replacemen
     ],
 )
 def test_lack_of_memory_or_a_machine_fault_cannot_omit_a_task(worker, line, expected, redirection):
-    assert run_failing_command(worker, f"tool {line} {redirection}").is_inconclusive is expected
+    assert run_failing_command(worker, f"tool {line} {redirection} || exit 65").is_inconclusive is expected
+
+
+@pytest.mark.parametrize("command", ["exit 1", "exit 64", "exit 255", "kill -XCPU $$", "(exit 65) | false"])
+def test_only_exit_status_65_is_a_data_error(worker, command):
+    assert worker.get_error(command).is_inconclusive

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from forerun.costs.estimates import CostEstimates
-from forerun.job.format.graph import PUBLISH_FLAG
+from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
 from forerun.outputs import Output
 from forerun.partition.commit.groups import GroupCounter, encode_task_bitmap
@@ -129,6 +129,14 @@ class CommitPipeline:
         """A rollback goes into one entry, so that no input is replaced before its consumers' supersession is logged."""
         self._superseded += attempts
         self._is_urgent |= is_urgent and bool(attempts)
+
+    def list_successes(self, attempts: list[Attempt]) -> list[tuple[int, bytes]]:
+        """Return the task index and input digest of each attempt of a command in which an execution has succeeded."""
+        return [
+            (self._tasks.get_task(each.vertex), each.input_digest)
+            for each in attempts
+            if self._tasks.flags[each.vertex] & COMMAND_FLAG and (each.worker or each.auditor)
+        ]
 
     def add_adopted(self, attempt_ids: list[int]) -> None:
         self._adopted_ids, self._is_urgent = attempt_ids, True
@@ -252,6 +260,7 @@ class CommitPipeline:
             domains=domains,
             mount_fingerprints=self._mount_fingerprints,
             superseded=[attempt.id for attempt in self._superseded],
+            superseded_successes=self.list_successes(self._superseded),
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
             commands=commands,
@@ -264,7 +273,6 @@ class CommitPipeline:
             },
             omitted_inputs=omitted_inputs,
             omissions=omissions.take_unlogged(),
-            verified_domains=self._steps.find_new_domains(attempts),
             job_step_costs=self._costs.encode_job_samples() if self._is_settlement_recorded else b"",
             step_costs=self._costs.take_unlogged_samples(),
             launches=self.launches.take_launches(vertices),
@@ -296,7 +304,7 @@ class CommitPipeline:
         committed = np.fromiter(batch.tasks, np.int32) - np.int32(self._tasks.first_task)
         superseded = [attempt.vertex for attempt in attempts[len(committed) :]]
         self._tasks.mark_committed(committed)
-        self._steps.add_verified_domains(batch)
+        self._steps.record_commits(batch)
         self._outputs.mark_committed(committed)
         self._tasks.reopen_tasks(superseded, self._min_attempt_number)
         self._is_adoption_logged |= bool(batch.adoption_epoch)

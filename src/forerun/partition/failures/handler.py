@@ -112,7 +112,6 @@ class FailureHandler:
             f"attempts on verified inputs; the last ran on {attempt.worker.worker} and {attempt.auditor.worker}."
         )
         failure = _build_failure(attempt, attempt.worker.worker, message, attempt.command)
-        history.record_final_mismatch()
         if not isinstance(primary_output, FileSet) or attempt.audit_files is None:
             self._stop_task(attempt)
             return self._attribution.add_failure(attempt.vertex, failure)
@@ -185,15 +184,11 @@ class FailureHandler:
 
     def apply_held_errors(self, attempts: list[Attempt]) -> None:
         for attempt in attempts:
-            errors = self.held.take_due_errors(attempt)
-            for _, role, site, failure, _ in errors:  # Each is evidence, even if an earlier one ends the attempt.
-                if attempt.awaits_result(role) and not self._is_speculative(attempt):
-                    is_qualified = site.domain in self._steps.get_step(attempt.vertex).verified_domains
-                    history = self._attempts.get_history(attempt.vertex)
-                    history.record_failed_domain(site.domain, not failure.is_inconclusive, is_qualified)
-            for error in errors:
+            for error in self.held.take_due_errors(attempt):
                 if attempt.awaits_result(error.role):
                     self._apply_error(*error)
+                else:  # An earlier error has ended the attempt.
+                    self._attempts.get_history(attempt.vertex).error_sites.add(error.site)
 
     def _apply_error(self, attempt: Attempt, role: int, site: Site, failure: Failure, was_speculative: bool) -> None:
         vertex, kind = attempt.vertex, failure.kind
@@ -209,7 +204,7 @@ class FailureHandler:
             return self._instructions.request_executions([attempt], role)
 
         history = self._attempts.get_history(vertex)
-        is_repeated = history.record_error(attempt.id, role, site, kind, was_speculative)
+        is_repeated = history.record_error(attempt.id, role, site, failure, was_speculative)
         confirmed_kind = history.find_confirmed_error()
         if is_speculative and confirmed_kind is not None:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")

@@ -55,4 +55,4 @@ class HeldErrors:
         if len(roles) > 1:
             # A success usually takes longer than an error, so errors in one role must not cancel the other.
             return len(set(roles)) > 1
-        return bool(step.verified_domains) or step.own_task_count == 1
+        return step.has_verified_task or step.own_task_count == 1

@@ -16,11 +16,9 @@ from forerun.partition.takeover.replay import ReplayedLog
 from forerun.sink.records import TaskFailure
 
 NOT_OMISSIBLE_MESSAGE = (
-    "The task did not run: an input is missing through a timeout, a lack of memory, a failure of its whole step "
-    "or one that machines may have caused, "
-    "which max_failed_inputs does not cover. Run `forerun retry` once that is repaired, "
-    "or submit a changed job with --reuse. To omit a bad sample when no other task of its step runs, "
-    "give its failed task a `step` of its own."
+    "The task did not run: an input is missing, and max_failed_inputs covers only a task that exits with status 65 "
+    "in every attempt. If machines caused the failure, repair them and run `forerun retry`. If the sample is bad, "
+    "make its task check the data and exit with status 65, or submit the job without that sample and with --reuse."
 )
 KEPT_FAILED_MESSAGE = (
     "A consumer has committed without this task, so `retry` does not run it. "

@@ -12,7 +12,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from forerun.lineage.tags import TASK_BITS
-from forerun.messages.worker import ErrorKind
+from forerun.messages.worker import ErrorKind, Failure
 
 # The failed attempts on verified inputs that fail a task. The other kinds are never the task's fault.
 ATTEMPT_LIMITS = {
@@ -61,9 +61,8 @@ class TaskHistory:
         self.notes: list[str] = []
         self.observations: list[Observation] = []  # Two for each failed audit.
         self.blamable_sites: dict[Site, int] = {}  # With the role in which each failed.
-        self.failed_domains: set[str] = set()  # Those in which the command has failed on verified inputs.
-        self.conclusive_domains: set[str] = set()  # Those of them whose error can be the fault of the task's data.
-        self.early_domains: set[str] = set()  # Those of them that had not verified its step at their last error.
+        self.error_sites: set[Site] = set()  # Those that have reported TASK_FAILED.
+        self.has_data_error = False  # Some execution has declared its input bad.
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
@@ -74,7 +73,9 @@ class TaskHistory:
         self._verified_error_domains: set[str] = set()  # Those of _errors that reported one on verified inputs.
         self._errors_attempt_id = 0
         self.has_succeeded = False
-        self._avoided_sites: list[Site] = []
+        self._data_error_domains: set[str] = set()  # Those of _verified_error_domains that reported a data error.
+        self._data_error_attempt_count = 0  # Counted attempts with a data error in two domains.
+        self._other_error_attempt_count = 0  # Those with TASK_FAILED and no data error.
         self._unconfirmed_doubling_count = 0
 
     @property
@@ -88,22 +89,19 @@ class TaskHistory:
     @property
     def has_retries(self) -> bool:
         """Whether the task runs again after an attempt whose error is TASK_FAILED."""
-        kind = ErrorKind.TASK_FAILED
-        return (
-            self.has_extra_attempts if self.has_succeeded else self._failed_attempt_counts[kind] < ATTEMPT_LIMITS[kind]
-        )
+        attempt_count = self._data_error_attempt_count + self._other_error_attempt_count
+        return self.has_extra_attempts and (self.has_succeeded or attempt_count < ATTEMPT_LIMITS[ErrorKind.TASK_FAILED])
+
+    @property
+    def has_only_data_errors(self) -> bool:
+        """Whether data errors alone used the retries. An attempt with one in a single domain uses an extra attempt."""
+        limit = ATTEMPT_LIMITS[ErrorKind.TASK_FAILED]
+        return self._data_error_attempt_count >= limit and not self._other_error_attempt_count
 
     @property
     def has_extra_attempts(self) -> bool:
         kind = ErrorKind.TASK_FAILED
         return self._failed_attempt_counts[kind] < ATTEMPT_LIMITS[kind] * DISPUTED_LIMIT_FACTOR
-
-    def record_final_mismatch(self) -> None:
-        """Replace the evidence of errors with that of mismatches. A repeated output suggests faulty machines."""
-        self.failed_domains = {each.site.domain for each in self.observations[-2 * self.mismatch_count :]}
-        is_distinct = len({(each.input_digest, each.signature) for each in self.observations}) == len(self.observations)
-        self.conclusive_domains = self.failed_domains.copy() if is_distinct else set()
-        self.early_domains = set()
 
     def has_audit_without(self, verified: Observation) -> bool:
         """Return whether neither execution of some failed audit on the same inputs computed the verified output."""
@@ -125,35 +123,26 @@ class TaskHistory:
         self.stall_reason = reason
 
     def list_avoided(self) -> tuple[Site, ...]:
-        """Return the sites of failures, unless another domain has reproduced their result, and those of avoid_sites."""
+        """Return the sites of failures, unless another domain has reproduced their result."""
         # Two executions that report different inputs confirm nothing, even if their outputs are equal.
         results = {(site.domain, signature) for site, input_digest, signature in self.observations if input_digest}
         domain_counts = Counter(signature for _, signature in results)
         confirmed = {each.site: each.input_digest and domain_counts[each.signature] > 1 for each in self.observations}
-        failed = [site for site in self._failed_sites if not confirmed.get(site)][-MAX_HISTORY_LENGTH:]
-        return (*(site for site in self._avoided_sites if site not in self._failed_sites), *failed)
-
-    def avoid_sites(self, sites: list[Site]) -> None:
-        self._avoided_sites = sites
-
-    def record_failed_domain(self, domain: str, is_conclusive: bool, is_qualified: bool) -> None:
-        if not is_qualified:
-            self.early_domains.add(domain)
-        elif domain in self.early_domains:
-            self.early_domains.remove(domain)
-            self.conclusive_domains.discard(domain)
-        self.failed_domains.add(domain)
-        if is_conclusive:
-            self.conclusive_domains.add(domain)
+        return tuple(site for site in self._failed_sites if not confirmed.get(site))[-MAX_HISTORY_LENGTH:]
 
     def get_error_roles(self, attempt_id: int) -> Set[int]:
         return self._error_roles if attempt_id == self._errors_attempt_id else set()
 
-    def record_error(self, attempt_id: int, role: int, site: Site, kind: ErrorKind, is_speculative: bool) -> bool:
+    def record_error(self, attempt_id: int, role: int, site: Site, failure: Failure, is_speculative: bool) -> bool:
         """Returns whether the attempt already had an error in site's domain."""
         if attempt_id != self._errors_attempt_id:
             self._errors_attempt_id, self._errors, self._error_roles = attempt_id, {}, set()
-            self._verified_error_domains = set()
+            self._verified_error_domains, self._data_error_domains = set(), set()
+        if (kind := failure.kind) is ErrorKind.TASK_FAILED:
+            self.error_sites.add(site)
+            self.has_data_error |= not failure.is_inconclusive
+            if not (failure.is_inconclusive or is_speculative):
+                self._data_error_domains.add(site.domain)
         if kind in ATTEMPT_LIMITS:
             self._error_roles.add(role)
             if not is_speculative:
@@ -183,7 +172,10 @@ class TaskHistory:
     def count_failed_attempt(self, kind: ErrorKind, has_result: bool) -> bool:
         """A confirmed error uses a retry if two domains reported it on verified inputs. Returns whether to retry."""
         self._failed_attempt_counts[kind] += len(self._verified_error_domains) > 1
-        self._errors, self._verified_error_domains = {}, set()
+        if kind is ErrorKind.TASK_FAILED and len(self._verified_error_domains) > 1:
+            self._data_error_attempt_count += len(self._data_error_domains) > 1
+            self._other_error_attempt_count += not self._data_error_domains
+        self._errors, self._verified_error_domains, self._data_error_domains = {}, set(), set()
         self.stall_count, self.stall_reason = 0, ""
         self.has_succeeded |= has_result
         limit = ATTEMPT_LIMITS[kind] * (DISPUTED_LIMIT_FACTOR if self.has_succeeded else 1)

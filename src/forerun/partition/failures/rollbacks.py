@@ -4,6 +4,7 @@ from forerun.job.format.graph import HUB_FLAG
 from forerun.lineage.tags import encode_hub
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import Cause
+from forerun.outputs import combine_input_digests
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.edges.exports import Exports
 from forerun.partition.interfaces import Instructions
@@ -11,6 +12,7 @@ from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
+from forerun.sink.records import CommitBatch
 
 
 class Rollbacks:
@@ -18,6 +20,7 @@ class Rollbacks:
 
     def __init__(
         self,
+        batches: list[CommitBatch],
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
@@ -35,6 +38,12 @@ class Rollbacks:
         self._commits = commits
         self._statistics = statistics
         self._instructions = instructions
+        self._successes = {each for batch in batches for each in batch.superseded_successes}
+
+    def has_superseded_result(self, vertex: int) -> bool:
+        """Return whether a superseded execution succeeded on the task's present inputs, which must be verified."""
+        input_digest = combine_input_digests(map(self._outputs.get_digest, self._tasks.get_inputs(vertex)))
+        return (self._tasks.get_task(vertex), input_digest) in self._successes
 
     def supersede_attempt(self, attempt: Attempt) -> None:
         """Roll back a live attempt of this partition and everything that descends from it."""
@@ -57,6 +66,7 @@ class Rollbacks:
         own = self._attempts.close_attempts(own_vertices)
         messages = self._instructions.withdraw_executions(own, cause, self._outputs.has_blobs)
         messages += self._exports.announce_superseded(own, cause)
+        self._successes.update(self._commits.list_successes(own))
         self._commits.add_superseded(own, is_urgent=bool(cause.revoked_hubs))
         self._deferrals.remove_deferrals(own_vertices)
         self._outputs.unmark_published(superseded)

@@ -1,7 +1,7 @@
 """Collects what the job's partitions know of the steps that have undecided tasks, and shares unreproducible steps.
 
-A *round* asks every partition, and ends with the last answer. An outdated answer can only make a task fail without
-being omitted, because a domain that has verified a task of a step stays qualified.
+A *round* asks every partition, and ends with the last answer. An outdated answer can only make a task fail before it
+has used its retries. No answer makes a failure omissible.
 """
 
 from itertools import islice
@@ -82,9 +82,9 @@ class StepSurvey:
         steps = {}
         for index, *evidence in zip(query.steps, *(report.steps for report in reports.values()), strict=True):
             step = self._parts.steps.by_index[index]
-            domains = {domain for each in evidence for domain in each.verified_domains}
-            is_job_idle &= domains <= step.verified_domains
-            step.record_job_evidence(sum(each.task_count for each in evidence), domains)
+            has_verified_task = any(each.has_verified_task for each in evidence)
+            is_job_idle &= step.has_verified_task or not has_verified_task
+            step.record_job_evidence(sum(each.task_count for each in evidence), has_verified_task)
             steps[step] = not any(each.open_task_count for each in evidence)
         for step, is_exhausted in steps.items():
             self._parts.attribution.review_step(step, is_exhausted or is_job_idle)
@@ -97,16 +97,18 @@ class StepSurvey:
             is_open[np.fromiter(failures, np.intp)] = False
         open_counts = np.bincount(parts.steps.indices[is_open], minlength=max(query.steps) + 1)
         evidence = [
-            StepEvidence(step.own_task_count, int(open_counts[step.index]), sorted(step.verified_domains))
+            StepEvidence(step.own_task_count, int(open_counts[step.index]), step.has_verified_task)
             if step
-            else StepEvidence(0, 0, [])
+            else StepEvidence(0, 0, False)
             for step in map(parts.steps.by_index.get, query.steps)
         ]
         blockers = np.frombuffer(tasks.missing_counts, np.int32) | np.frombuffer(tasks.unverified_counts, np.int32)
+        parts.deferrals.is_blocking_failures = bool(parts.deferrals.deferred)
         is_busy = (
             np.isin(states, (RUNNING, PRODUCED, VERIFIED, SUPERSEDED)).any()
             or ((states == WAITING) & (blockers == 0)).any()
             or parts.attempts.auxiliary
+            or parts.deferrals.deferred
             or parts.publisher.list_attempts()
             or parts.commits.has_unlogged_losses
             or any(each.state is not SubscriptionState.SYNCHRONIZED for each in parts.imports.subscriptions.values())

@@ -26,6 +26,8 @@ class Review(NamedTuple):
 class DeferralTable:
     def __init__(self, tasks: TaskTable, attempts: AttemptTable) -> None:
         self.deferred: dict[int, bool] = {}  # Vertex -> whether its bytes are requested.
+        # An undecided task of some partition waits for the job to become idle, so the next review must not wait for it.
+        self.is_blocking_failures = False
         self._tasks = tasks
         self._attempts = attempts
 

@@ -1,4 +1,4 @@
-"""What a partition has observed of each step: verdicts by worker (journal/quarantine.md), and where it has worked."""
+"""What a partition has observed of each step: verdicts by worker (journal/quarantine.md), and whether it works."""
 
 from collections import Counter, defaultdict
 from typing import Any
@@ -38,14 +38,14 @@ class Step:
         self.name = name
         self.own_task_count = own_task_count
         self.job_task_count: int | None = None  # Unknown until the other partitions have been asked.
-        self.verified_domains: set[str] = set()  # Each ran a committed attempt of one of its tasks in this job.
+        self.has_verified_task = False  # One of its tasks was executed and committed in this job.
         self.is_reproducible = True
         # Retries have another mismatch rate, and go to other workers.
         self.first_attempts, self.retries = StepVerdicts(related), StepVerdicts(related)
 
-    def record_job_evidence(self, task_count: int, verified_domains: set[str]) -> None:
+    def record_job_evidence(self, task_count: int, has_verified_task: bool) -> None:
         self.job_task_count = task_count
-        self.verified_domains |= verified_domains
+        self.has_verified_task |= has_verified_task
 
 
 class StepTable:
@@ -56,10 +56,11 @@ class StepTable:
         self.by_index = {index: Step(index, names[index], count, related) for index, count in counts if count}
         self.unreproducible_indices: list[int] = []
         self._indices = self.indices.data
+        self._first_task = graph.first_task
         for step in self.by_index.values() if manifest.partition_count == 1 else ():
             step.job_task_count = step.own_task_count
         for batch in batches:
-            self.add_verified_domains(batch)
+            self.record_commits(batch)
 
     def get_step(self, vertex: int) -> Step:
         return self.by_index[self._indices[vertex]]
@@ -73,19 +74,12 @@ class StepTable:
             step.is_reproducible = False
             self.unreproducible_indices.append(step.index)
 
-    def find_new_domains(self, attempts: list[Any]) -> dict[int, list[str]]:
-        """Return CommitBatch.verified_domains for verified attempts."""
-        steps, indices = self.by_index, self._indices
-        found: defaultdict[int, set[str]] = defaultdict(set)
-        for attempt in attempts:
-            known = steps[index := indices[attempt.vertex]].verified_domains
-            if not (attempt.worker.domain in known and attempt.auditor.domain in known) and not attempt.reused_from:
-                found[index] |= {attempt.worker.domain, attempt.auditor.domain} - known
-        return {index: sorted(domains) for index, domains in found.items()}
-
-    def add_verified_domains(self, batch: CommitBatch) -> None:
-        for index, domains in batch.verified_domains.items():
-            self.by_index[index].verified_domains.update(domains)
+    def record_commits(self, batch: CommitBatch) -> None:
+        tasks = np.array(batch.tasks, np.int64)
+        for reused_tasks in batch.reused_from.values():
+            tasks = tasks[~np.isin(tasks, reused_tasks)]
+        for index in np.unique(self.indices[tasks - self._first_task]).tolist():
+            self.by_index[index].has_verified_task = True
 
     def record_verdicts(self, compared: list[Any], failed: list[Any]) -> None:
         """Count the compared attempts, which include the failed ones."""

@@ -26,7 +26,6 @@ _mentions_lack_of_memory = re.compile(
     r"(?i)MemoryError|bad_alloc|(out of|not enough|insufficient) memory|memory exhausted|memory allocation"
     r"|(cannot|could not|couldn't|unable to|failed to) allocate|\bkilled\b|SIGKILL|signal 9\b"
 ).search
-_UNUSABLE_PROGRAM_STATUSES = (126, 127)  # A shell or a loader could not execute or find a program.
 _FULL_HEAP_MESSAGES = ("OutOfMemoryError: Java heap space", "OutOfMemoryError: GC overhead limit exceeded")
 _SIGNALS_BY_EXIT_STATUS: dict[int | None, signal.Signals] = {128 + number: number for number in signal.Signals}
 # The errors by which a sandbox differs from a plain directory.
@@ -49,9 +48,7 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
         case "invalid-outputs":
             return ExecutionError(ErrorKind.TASK_FAILED, result.detail)
         case "not-started":
-            return ExecutionError(
-                ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}", is_inconclusive=True
-            )
+            return ExecutionError(ErrorKind.TASK_FAILED, f"cannot start the command: {result.detail}")
         case "lost" | "cancelled":
             cause = f"failed: {result.detail}" if result.detail else "was killed, and not by the worker"
             return ExecutionError(ErrorKind.TERMINATED, f"the command's supervisor {cause}")
@@ -60,7 +57,7 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
             return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
         case "timeout":
             reason = f"the command exceeded timeout_s={launch.timeout_s:g}; still running: {result.detail}"
-            return ExecutionError(ErrorKind.TASK_FAILED, reason, is_inconclusive=True)
+            return ExecutionError(ErrorKind.TASK_FAILED, reason)
         case "idle":
             return ExecutionError(
                 ErrorKind.TASK_FAILED,
@@ -77,7 +74,6 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
         return ExecutionError(
             ErrorKind.OUT_OF_MEMORY,
             "probably out of memory: the command got a SIGKILL that the worker did not send",
-            is_inconclusive=True,
         )
     if fatal_signal in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         return ExecutionError(
@@ -100,11 +96,10 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
     elif fatal_signal is not None:
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
     hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_text]
-    # SIGBUS is the I/O error of a mapped file, and SIGILL means that the processor lacks an instruction.
+    # A sign of a machine's fault overrides EX_DATAERR, because a script may map every error to that status.
     is_inconclusive = (
-        fatal_signal in (signal.SIGBUS, signal.SIGILL)
+        result.exit_status != os.EX_DATAERR
         or bool(hints)
-        or result.exit_status in _UNUSABLE_PROGRAM_STATUSES
         or any(message in result.stderr_text for message in _MACHINE_FAULT_MESSAGES)
         or bool(_mentions_lack_of_memory(result.stderr_text + result.stdout_text))
     )

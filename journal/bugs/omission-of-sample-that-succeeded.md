@@ -1,0 +1,14 @@
+# A sample that had succeeded was omitted
+
+A model-run check of the core broke the hosts one at a time. A task succeeded on the last good one while its input awaited
+its audit, and was omitted later.
+
+**Cause.** Rolling back the speculative attempt discarded the result, and with it the fact of the success.
+
+**Fix.** Now [only exit status 65 omits](omission-signal-inside-pipeline.md); that file has the cost and the related cases.
+Every rollback also records the input digest of each command that had a result, and no failure on those inputs is omissible.
+A plain flag would not do, because a success on a corrupt input says nothing of the true one. The first version kept the
+digests in memory and lost them in a failover. They are now logged with the supersession, at about 40 bytes each. A success
+that no scheduler has logged is still lost if its scheduler and its worker both die.
+
+**Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted`.
