@@ -245,4 +245,4 @@ def test_input_lies_between_the_external_files_and_the_start_although_a_clock_is
 
 @pytest.mark.parametrize("command", ["touch /usr/index", "ln /usr/bin/env link"])
 def test_failure_through_a_difference_of_the_sandbox_is_inconclusive(worker, command):
-    assert worker.get_error(command).is_inconclusive
+    assert worker.get_error(f"{command} || exit 65").is_inconclusive

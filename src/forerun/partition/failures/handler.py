@@ -188,7 +188,7 @@ class FailureHandler:
                 if attempt.awaits_result(error.role):
                     self._apply_error(*error)
                 else:  # An earlier error has ended the attempt.
-                    self._attempts.get_history(attempt.vertex).error_sites.add(error.site)
+                    self._attempts.get_history(attempt.vertex).add_error_site(error.site)
 
     def _apply_error(self, attempt: Attempt, role: int, site: Site, failure: Failure, was_speculative: bool) -> None:
         vertex, kind = attempt.vertex, failure.kind

@@ -118,6 +118,9 @@ class TaskHistory:
         for site in sites:
             self._failed_sites[site] = self._failed_sites.pop(site, None)
 
+    def add_error_site(self, site: Site) -> None:
+        self.error_sites.add(site)
+
     def record_stall(self, reason: str) -> None:
         self.stall_count += 1
         self.stall_reason = reason

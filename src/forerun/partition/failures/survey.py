@@ -103,7 +103,7 @@ class StepSurvey:
             for step in map(parts.steps.by_index.get, query.steps)
         ]
         blockers = np.frombuffer(tasks.missing_counts, np.int32) | np.frombuffer(tasks.unverified_counts, np.int32)
-        parts.deferrals.is_blocking_failures = bool(parts.deferrals.deferred)
+        parts.deferrals.expedite_review()
         is_busy = (
             np.isin(states, (RUNNING, PRODUCED, VERIFIED, SUPERSEDED)).any()
             or ((states == WAITING) & (blockers == 0)).any()

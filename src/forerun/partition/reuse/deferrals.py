@@ -26,10 +26,17 @@ class Review(NamedTuple):
 class DeferralTable:
     def __init__(self, tasks: TaskTable, attempts: AttemptTable) -> None:
         self.deferred: dict[int, bool] = {}  # Vertex -> whether its bytes are requested.
-        # An undecided task of some partition waits for the job to become idle, so the next review must not wait for it.
-        self.is_blocking_failures = False
+        self._is_expedited = False
         self._tasks = tasks
         self._attempts = attempts
+
+    def expedite_review(self) -> None:
+        """An undecided task of some partition waits for the job to become idle, so the next review must not wait."""
+        self._is_expedited = bool(self.deferred)
+
+    def take_is_expedited(self) -> bool:
+        is_expedited, self._is_expedited = self._is_expedited, False
+        return is_expedited
 
     def defer_commit(self, vertex: int) -> None:
         self.deferred[vertex] = False

@@ -220,8 +220,7 @@ class ResultReuse:
         self._next_review_at = now + max(MIN_REVIEW_INTERVAL_S, tasks.live_count * MIN_REVIEW_INTERVAL_PER_ATTEMPT_S)
         released, boundary = parts.deferrals.review_deferrals()
         parts.frontier.release_attempts(released)
-        may_wait = not parts.deferrals.is_blocking_failures and (bool(released) or self._expects_progress())
-        parts.deferrals.is_blocking_failures = False
+        may_wait = not parts.deferrals.take_is_expedited() and (bool(released) or self._expects_progress())
         self._needed += [vertex for vertex in boundary if not may_wait or self._has_certain_reader(vertex)]
 
     def _has_certain_reader(self, vertex: int) -> bool:
