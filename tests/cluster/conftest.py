@@ -1,5 +1,6 @@
 """Fixtures for tests on real processes. tests/harness/support.py has the plain functions."""
 
+import os
 from contextlib import ExitStack
 from itertools import count
 
@@ -47,3 +48,16 @@ def state_directory(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     monkeypatch.delenv("FORERUN_CLUSTER", raising=False)
     return tmp_path / "state" / "forerun" / "runs"
+
+
+@pytest.fixture
+def flushed_inodes(monkeypatch):
+    """The inode numbers that this process passes to fsync, which is the only flush that FUSE honors."""
+    inodes, fsync = set(), os.fsync
+
+    def record_fsync(descriptor):
+        fsync(descriptor)
+        inodes.add(os.fstat(descriptor).st_ino)
+
+    monkeypatch.setattr(os, "fsync", record_fsync)
+    return inodes

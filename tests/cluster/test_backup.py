@@ -1,10 +1,14 @@
 """forerun backup and restore, between real clusters."""
 
+import errno
 import os
 import re
 from hashlib import sha256
 
+import pytest
+
 from forerun import Client
+from forerun.cli.backup import create_backup
 from forerun.sink.backup_directory import BackupDirectory
 from tests.harness.support import find_violations, run_forerun, wait_until, write_job_file
 
@@ -69,3 +73,21 @@ def test_backup_is_incremental_and_restores_finished_and_running_jobs(tmp_path, 
         client.delete("files")
         assert "restored 1 jobs from backup 4" in run_command("restore", target, "--job=files")
         assert export_job(client, "files", tmp_path / "undeleted") == expected
+
+
+def test_blob_is_named_only_after_its_own_fsync(client, shared_cluster, tmp_path, monkeypatch, flushed_inodes):
+    client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", [{"id": "a", "synthetic": {}}])))
+    backup, fsync = tmp_path / "backup", os.fsync
+
+    def fail_fsync(_):
+        raise OSError(errno.EIO, "the page cache keeps the content, and the next fsync succeeds")
+
+    monkeypatch.setattr(os, "fsync", fail_fsync)
+    with pytest.raises(OSError, match="page cache"):
+        create_backup(backup, shared_cluster.directory)
+    assert list(backup.glob("blobs/*/[!.]*")) == []
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    create_backup(backup, shared_cluster.directory)
+    blobs = list(backup.glob("blobs/*/*"))
+    assert blobs and all(path.stat().st_ino in flushed_inodes for path in [*blobs, *(each.parent for each in blobs)])

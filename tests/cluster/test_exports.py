@@ -3,6 +3,8 @@
 import fcntl
 import os
 import stat
+import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -176,3 +178,50 @@ def test_followed_ledger_is_flushed_before_a_group_is_reported(client, tmp_path,
     monkeypatch.setattr(os, "fsync", record_fsync)
     client.export_results(client.submit(job), ledger=ledger, follow=True, on_group_released=record_release)
     assert observed == [ledger.stat().st_size]
+
+
+def test_every_exported_file_and_directory_gets_its_own_fsync(export_and_verify, output, flushed_inodes):
+    export_and_verify()
+    assert [path for path in output.rglob("*") if path.stat().st_ino not in flushed_inodes] == []
+
+
+def test_file_is_staged_in_the_nearest_existing_directory_of_its_destination(export_and_verify, output, monkeypatch):
+    for name in ("s1/align", "s2"):
+        (output / name).mkdir(parents=True, mode=0o700)
+    parents, replace_file = set(), os.replace
+
+    def record_parent(source, destination):
+        if Path(destination).is_relative_to(output) and ".forerun-staging" not in Path(destination).parts:
+            task_id = "/".join(Path(destination).relative_to(output).parts[:2])
+            parents.add((task_id, str(Path(source).parents[2].relative_to(output))))
+        replace_file(source, destination)
+
+    monkeypatch.setattr(os, "replace", record_parent)
+    export_and_verify()
+    assert parents == {("s1/align", "s1/align"), ("s1/index", "s1"), ("s2/split", "s2")}
+
+
+def test_deeply_nested_path_is_exported_and_verified(client, tmp_path, output):
+    job, path = Job(), "/".join("d" * 512)
+    job.add_command(path, "mkdir -p $(dirname {path}); touch {path}", path=path, outputs=path)
+    job_id = client.wait(client.submit(job), timeout_s=TIMEOUT_S).job_id
+    try:
+        client.export_results(job_id, ledger=tmp_path / "ledger", output_directory=output)
+        assert (output / path / path).exists() and verify_ledger(tmp_path / "ledger", output).passed
+    finally:
+        subprocess.run(["rm", "-rf", output], check=True)  # shutil.rmtree recurses.
+
+
+def test_ledger_named_gz_is_compressed(client, job_id, tmp_path):
+    client.export_results(job_id, ledger=tmp_path / "ledger.gz")
+    assert verify_ledger(tmp_path / "ledger.gz").record_count == 3
+
+
+@pytest.mark.usefixtures("require_mount_namespaces")
+def test_full_output_disk_exits_2_unlike_a_failed_sample(shared_cluster, job_id, output):
+    output.mkdir()
+    script = 'mount -t tmpfs -o size=1m tmpfs "$0" && exec "$@" --output-dir "$0"'
+    export = [sys.executable, "-m", "forerun", "results", job_id, "--follow", "--cluster", shared_cluster.directory]
+    command = ["unshare", "--map-root-user", "--mount", "bash", "-c", script, output, *export]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+    assert result.returncode == 2 and "disk full" in result.stderr, result.stderr

@@ -317,3 +317,42 @@ def test_group_with_an_empty_name_is_reported_as_released(client, tmp_path):
     job_id = client.submit(write_job_file(tmp_path / "job.jsonl", tasks))
     assert list(client.iterate_released_groups(job_id)) == [""]
     assert client.get_report(job_id).released_group_count == 1
+
+
+def test_crate_and_followed_ledger_of_a_deleted_job_with_the_same_id_are_not_continued(client, tmp_path):
+    def run_job(task_id):
+        job = write_job_file(tmp_path / "job.jsonl", [create_task(task_id, "touch out")])
+        return client.wait(client.submit(job, job_id="corrected")).job_id
+
+    client.export_group(run_job("bob/first"), "bob", ro_crate="crate", ledger="ledger")
+    client.delete("corrected")
+    ledger = Path("ledger").read_bytes()
+    with pytest.raises(InvalidInputError, match="neither empty nor the crate"):
+        client.export_group(run_job("bob/second"), "bob", ro_crate="crate")
+    run_forerun("results", "corrected", "--group", "bob", "--follow", "--ledger", "ledger", expected_status=2)
+    assert Path("ledger").read_bytes() == ledger
+
+
+def test_script_is_kept_if_only_the_digest_of_its_input_contains_a_name(client, tmp_path):
+    wells = [f"{row}{column}" for row in "ABCDEF" for column in range(1, 10)]
+    tasks = [create_task(f"{well}/align", "touch out", group=well) for well in wells]
+    tasks.append(create_task("A1/somatic", "cat inputs/F9/align/out > out", "F9/align", group="A1"))
+    job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
+    (entry,) = (each for each in client.export_group(job_id, "A1").entries if each.id == "A1/somatic")
+    assert entry.command == f"cat inputs/{entry.inputs[0]}/out > out"
+
+
+def test_sample_is_blocked_without_a_scheduler(start_cluster, tmp_path):
+    cluster = start_cluster(schedulers=1)
+    tasks = [
+        create_task("reference", "exit 1"),
+        create_task("index", "touch out", "reference"),
+        create_task("bob/align", "touch out", "index"),
+        create_task("carol/align", "sleep 600"),
+    ]
+    with Client(cluster.directory) as client:
+        job_id = client.submit(write_job_file(tmp_path / "job.jsonl", tasks))
+        assert client.wait_for_group(job_id, "bob", timeout_s=180).state == "failed"
+        cluster.kill_node("scheduler-0")
+        assert [client.get_group_status(job_id, name).state for name in ("bob", "carol")] == ["failed", "waiting"]
+        assert client.explain_task(job_id, "bob/align").task.state == "blocked"

@@ -22,6 +22,8 @@ from forerun.sink.formats import SEGMENT_FORMAT
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
 
+_BLOBS_PER_FLUSH = 1000
+
 
 class _BlobSource(Protocol):
     async def download_blobs(self, digests: Mapping[Path, bytes]) -> None: ...
@@ -111,10 +113,12 @@ class _BackupWriter:
     async def _copy_blobs(self, digests: Collection[bytes]) -> None:
         directory = self._directory
         missing = await asyncio.to_thread(lambda: [each for each in digests if not directory.is_blob_intact(each)])
-        paths = {directory.get_path(digest): digest for digest in missing}
-        await self._sink.blobs.download_blobs(paths)
-        self.summary.copied_blob_count += len(paths)
-        self.summary.copied_bytes += sum(path.stat().st_size for path in paths)
+        for start in range(0, len(missing), _BLOBS_PER_FLUSH):
+            paths = {directory.get_staging_path(digest): digest for digest in missing[start : start + _BLOBS_PER_FLUSH]}
+            await self._sink.blobs.download_blobs(paths)
+            self.summary.copied_blob_count += len(paths)
+            self.summary.copied_bytes += sum(path.stat().st_size for path in paths)
+            await asyncio.to_thread(directory.install_blobs, paths)
 
     def _write_segments(self, log: list[LogEntry]) -> list[Segment]:
         parts = {start: log[start : start + SEGMENT_LENGTH] for start in range(0, len(log), SEGMENT_LENGTH)}

@@ -1,7 +1,7 @@
 """A directory of backups: blobs by digest, and one numbered index for each backup. Every method blocks."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from hashlib import file_digest, sha256
 from pathlib import Path
@@ -67,7 +67,7 @@ class BackupDirectory:
         return _INDEX_FORMAT.decode(data[_CHECKSUM_BYTES:])
 
     def write_index(self, number: int, index: Index) -> None:
-        # The blobs must precede the index, including those that a killed backup left unflushed.
+        # The blobs must precede the index, including those that a killed backup of an earlier release left unflushed.
         paths = list(filter(Path.is_file, map(self.get_path, self._checked_digests)))
         sync_paths({*paths, *(path.parent for path in paths), self.root / "blobs", self.root})
         data = _INDEX_FORMAT.encode(index)
@@ -76,6 +76,15 @@ class BackupDirectory:
 
     def get_path(self, digest: bytes) -> Path:
         return self.root / "blobs" / digest[:1].hex() / digest.hex()
+
+    def get_staging_path(self, digest: bytes) -> Path:
+        return self.get_path(digest).with_name(f".partial-{digest.hex()}")
+
+    def install_blobs(self, digests: Mapping[Path, bytes]) -> None:
+        """Flush staged blobs, and then name them. After a failed flush, only the page cache may have their content."""
+        sync_paths(digests)
+        for path, digest in digests.items():
+            path.replace(self.get_path(digest))
 
     def is_blob_intact(self, digest: bytes) -> bool:
         self._checked_digests.add(digest)
@@ -93,7 +102,8 @@ class BackupDirectory:
 
     def write_blob(self, data: bytes) -> bytes:
         if not self.is_blob_intact(digest := sha256(data).digest()):
-            self.get_path(digest).write_bytes(data)
+            self.get_staging_path(digest).write_bytes(data)
+            self.install_blobs({self.get_staging_path(digest): digest})
         return digest
 
     def list_indirect_digests(self, job: JobRecord, entries: list[LogEntry]) -> set[bytes]:

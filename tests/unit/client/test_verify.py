@@ -134,3 +134,9 @@ def test_omitted_input_enters_the_input_digest_and_must_have_no_line(records, ve
     assert verify(records) == {"missing input"}
     records[3] = create_record("join", b"", [records[2], create_record("failed", b"")], omitted_inputs=["failed"])
     assert verify(records) == {"wrong input digest"}
+
+
+@pytest.mark.parametrize("field", ['"variant": "BRCA1"', '"worker": "other"', '"tools": {"variant": 1}'])
+def test_unknown_or_repeated_field_is_found(records, verify, field):
+    line = "{" + field + ", " + json.dumps(records[-1])[1:]
+    assert "malformed line" in verify(records[:-1], line.encode())

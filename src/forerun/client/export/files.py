@@ -58,8 +58,8 @@ class FileExporter:
         if self._downloads:
             await self._download_blobs(self._downloads)
             self._downloads = {}
-        while self._staged:
-            await run_blocking(self._install_files, *self._staged.popitem())
+        staged, self._staged = self._staged, defaultdict(list)
+        await run_blocking(self._install_files, staged)
         await run_blocking(sync_paths, [self._output_directory / path for path in self._unsynced_paths])
         self._unsynced_paths.clear()
         self._staged_count = self._staged_bytes = 0
@@ -93,21 +93,23 @@ class FileExporter:
         self._digests_by_inode[status.st_dev, status.st_ino] = file.digest
         return True
 
-    def _install_files(self, staging_directory: Path, entries: list[_StagedFile]) -> None:
-        # The directory was created under the umask, which cannot be read without a race between threads.
-        status = staging_directory.stat()
-        files = [entry for entry in entries if not entry.file.is_directory]
-        for name, _, file in files:
-            staging_path = os.path.join(staging_directory, name)
-            os.chmod(staging_path, status.st_mode & (0o777 if file.executable else 0o666))
-            os.utime(staging_path, (status.st_mtime, self._mtime))
-        sync_paths(staging_directory / entry.name for entry in files)
+    def _install_files(self, staged: dict[Path, list[_StagedFile]]) -> None:
+        files: dict[Path, _StagedFile] = {}  # By staging path.
+        for staging_directory, entries in staged.items():
+            # The directory was created under the umask, which cannot be read without a race between threads.
+            status = staging_directory.stat()
+            for entry in entries:
+                if not entry.file.is_directory:
+                    files[path := staging_directory / entry.name] = entry
+                    os.chmod(path, status.st_mode & (0o777 if entry.file.executable else 0o666))
+                    os.utime(path, (status.st_mtime, self._mtime))
+        sync_paths(files)
+        relative_paths = [entry.relative_path for entries in staged.values() for entry in entries]
         # In sorted order, a parent precedes its children. os.makedirs would recurse once for each segment.
-        for directory in sorted({each for entry in entries for each in iterate_ancestors(entry.relative_path)}):
+        for directory in sorted({each for path in relative_paths for each in iterate_ancestors(path)}):
             (self._output_directory / directory).mkdir(exist_ok=True)
-        for name, relative_path, file in files:
-            path = os.path.join(self._output_directory, relative_path)
-            self._replace_file(os.path.join(staging_directory, name), path, file.digest)
+        for path, (_, relative_path, file) in files.items():
+            self._replace_file(str(path), os.path.join(self._output_directory, relative_path), file.digest)
 
     def _replace_file(self, staging_path: str, path: str, digest: bytes) -> None:
         with suppress(FileNotFoundError):

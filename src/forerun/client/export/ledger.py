@@ -1,6 +1,8 @@
 """The ledger format: JSON Lines with one line per commit record. docs/results.md describes the fields."""
 
+from collections import Counter
 from hashlib import sha256
+from json import loads
 from typing import NamedTuple
 
 from msgspec import DecodeError, Struct, json
@@ -143,6 +145,18 @@ def decode_entry(line: bytes) -> LedgerEntry:
         raise
     _check_version(entry.format_version)
     return entry
+
+
+def check_unique_keys(line: bytes, entry: LedgerEntry) -> None:
+    """Raise ValueError if line, which decodes to entry, repeats a key: another reader might take the other value."""
+    if line.strip() != _ENCODER.encode(entry):
+        loads(line, object_pairs_hook=_check_pairs)
+
+
+def _check_pairs(pairs: list[tuple[str, object]]) -> None:
+    for key, count in Counter(key for key, _ in pairs).items():
+        if count > 1:
+            raise ValueError(f"the key {key!r} is repeated")
 
 
 def _check_version(version: int) -> None:

@@ -2,11 +2,9 @@
 
 import os
 import shutil
-import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
 
 from forerun.client.export.destinations import create_output_directory, describe_broken_link
 from forerun.errors import InvalidInputError
@@ -16,50 +14,41 @@ from forerun.locks import hold_lock_file
 _LOCK_FILE_NAME = "lock"
 
 
-class _Inheritance(NamedTuple):
-    """What a new file takes from its directory, and a rename cannot change."""
-
-    mount_id: str
-    device: int
-    setgid_group: int | None
-    default_acl: bytes
-
-
 class StagingArea:
-    """Provides, for each destination, a temporary directory in which a file is created as it would be there.
+    """Provides, for each destination, a temporary directory in the nearest directory that existed before.
 
-    A subdirectory of the output directory may be a link to another filesystem, or have its own group or default ACL.
-    Its files are staged inside it, and a link in the main staging directory lets the next export remove them.
-    No other files are staged there, because it may belong to one recipient.
+    A file is thus created with the filesystem, group and ACL that it would get in its destination, and only those who
+    may read it there can reach it. A link in the main staging directory lets the next export remove it.
     """
 
     def __init__(self, output_directory: Path) -> None:
         self._output_directory = output_directory
         # Even where the lock has no effect, as on NFS mounted with nolock, two exports never share a temporary file.
         self._name = os.urandom(8).hex()
-        self._by_destination = {"": (self._create_directory(output_directory), _read_inheritance(output_directory))}
+        self._existing_ancestors = {"": ""}  # By destination.
+        self._directories: dict[str, Path] = {}  # By existing ancestor.
 
     def get_directory(self, destination: str) -> Path:
         """Return the temporary directory for destination, a directory relative to the output directory."""
         descendants = []
-        while destination not in self._by_destination:
+        while destination not in self._existing_ancestors:
             descendants.append(destination)
             destination = destination.rpartition("/")[0]
-        directory, inheritance = self._by_destination[destination]
+        ancestor = self._existing_ancestors[destination]
         for descendant in reversed(descendants):
             if os.path.lexists(path := self._output_directory / descendant):
                 if not os.path.exists(path):
                     raise InvalidInputError(f"cannot export into {str(path)!r}: {describe_broken_link(path)}")
-                parent_inheritance, inheritance = inheritance, _read_inheritance(path)
-                if inheritance != parent_inheritance:
-                    directory = self._create_directory(path)
-            self._by_destination[descendant] = directory, inheritance
-        return directory
+                ancestor = descendant
+            self._existing_ancestors[descendant] = ancestor
+        if ancestor not in self._directories:
+            self._directories[ancestor] = self._create_directory(self._output_directory / ancestor)
+        return self._directories[ancestor]
 
     def _create_directory(self, destination: Path) -> Path:
         directory = destination / STAGING_DIRECTORY_NAME / self._name
         if destination != self._output_directory:
-            link = self._output_directory / STAGING_DIRECTORY_NAME / f"{self._name}-{len(self._by_destination)}"
+            link = self._output_directory / STAGING_DIRECTORY_NAME / f"{self._name}-{len(self._directories)}"
             directory = directory.with_name(link.name)  # Two destinations may be links to one directory.
             link.symlink_to(".." / directory.relative_to(self._output_directory))
         directory.mkdir(parents=True)
@@ -93,17 +82,3 @@ def _remove_temporary_files(root: Path) -> None:
         if path.name != _LOCK_FILE_NAME:
             with suppress(OSError):
                 path.unlink()
-
-
-def _read_inheritance(directory: Path) -> _Inheritance:
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        status = os.fstat(descriptor)
-        # Two bind mounts of one filesystem have the same device, but a rename between them fails.
-        mount_id = Path(f"/proc/self/fdinfo/{descriptor}").read_text().partition("mnt_id:")[2].partition("\n")[0]
-        default_acl = b""
-        with suppress(OSError):
-            default_acl = os.getxattr(descriptor, "system.posix_acl_default")
-    finally:
-        os.close(descriptor)
-    return _Inheritance(mount_id, status.st_dev, status.st_gid if status.st_mode & stat.S_ISGID else None, default_acl)

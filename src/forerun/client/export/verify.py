@@ -18,6 +18,7 @@ from forerun.client.export.ledger import (
     VERSION_WITHOUT_DOMAINS,
     LedgerEntry,
     ListedFile,
+    check_unique_keys,
     compute_record_digest,
     decode_entry,
 )
@@ -87,7 +88,8 @@ class _LedgerChecker:
     def check_lines(self, lines: Iterable[bytes]) -> None:
         for line_number, line in enumerate(lines, 1):
             try:
-                self._check_entry(decode_entry(line))
+                check_unique_keys(line, entry := decode_entry(line))
+                self._check_entry(entry)
             except ValueError as error:
                 if line.strip():
                     self.verification.add_difference("malformed line", f"line {line_number}: {error}")

@@ -63,7 +63,7 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         else:
             inherited = (paired_groups.get(each, ()) for each in inputs[task])
             paired_groups[task] = set(filter(None, names.groups[hidden])).union(*inherited)
-            _mask_command(shown, aliases, OtherNames([group], NameTable(paired_groups[task])))
+            _mask_command(shown, aliases, OtherNames([group], NameTable(paired_groups[task])), unrelated_names)
             _redact_own_task(shown, unrelated_names)
         if entry.group == group and entry.published:
             published_files[entry.id] = files
@@ -108,9 +108,7 @@ def _redact_shared_task(entry: LedgerEntry, other_names: OtherNames, is_mixed: b
 
 
 def _redact_own_task(entry: LedgerEntry, other_names: OtherNames) -> None:
-    """Remove what still names another group. A script goes entirely, because it may hold that group's data too."""
-    if entry.command and other_names.may_occur_in(entry.command):
-        entry.command = None
+    """Remove the paths that name another group."""
     sources = {}
     for index, (name, file) in enumerate((entry.external_files or {}).items()):
         is_foreign = any(map(other_names.may_occur_in, (name, file.path or "")))
@@ -140,15 +138,20 @@ def _mask_tools(entry: LedgerEntry, other_names: OtherNames) -> None:
     )
 
 
-def _mask_command(entry: LedgerEntry, aliases: dict[str, str], input_names: OtherNames) -> None:
-    """In the command of one of the group's own tasks, mask the ids and the groups of its hidden inputs."""
+def _mask_command(
+    entry: LedgerEntry, aliases: dict[str, str], input_names: OtherNames, other_names: OtherNames
+) -> None:
+    """In the command of one of the group's own tasks, mask the ids and the groups of its hidden inputs.
+
+    If the rest still names another group, the script goes entirely, because it may hold that group's data too.
+    """
     if entry.command is None:
         return
     ids = "|".join(map(re.escape, sorted(aliases, key=len, reverse=True)))
     parts = re.split(rf"(?<={INPUTS_DIRECTORY}/)({ids})(?![\w.-])", entry.command) if aliases else [entry.command]
-    entry.command = "".join(
-        aliases[part] if position % 2 else input_names.mask_text(part) for position, part in enumerate(parts)
-    )
+    parts = [aliases[part] if position % 2 else input_names.mask_text(part) for position, part in enumerate(parts)]
+    is_foreign = any(other_names.may_occur_in(text) for part in parts[::2] for text in part.split(MASK))
+    entry.command = None if is_foreign else "".join(parts)
 
 
 def _record_redactions(shown: LedgerEntry, original: LedgerEntry, scope: Scope) -> LedgerEntry:

@@ -50,16 +50,14 @@ async def get_group_status(monitor: ClusterMonitor, index: JobIndex, group: str)
     )
     if status.released:
         return status
-    failures, listed = state.failures, state.awaited[:MAX_LISTED_TASKS]
-    status.failures = list(failures.values())
-    # Only a scheduler knows whether a failure blocks a task, which max_failed_inputs may prevent.
+    listed, is_blocked = state.awaited[:MAX_LISTED_TASKS], state.is_blocked
+    status.failures = list(state.failures.values())
     live, report = await asyncio.gather(
-        query_owners(monitor, job, [*listed, *(uncommitted if failures else ())], include_tags=False),
+        query_owners(monitor, job, listed, include_tags=False),
         monitor.create_count_report(job, summaries),
     )
     status.waiting_for_count = len(state.awaited)
     status.waiting_for = [TaskStatus.create(await index.catalog.get_task_id(task), live.get(task)) for task in listed]
-    is_blocked = any(task in failures or (task in live and live[task].state == "blocked") for task in uncommitted)
     if is_blocked or job.state != "running":
         status.state = "cancelled" if job.state == "cancelled" and not is_blocked else "failed"
     else:

@@ -34,6 +34,7 @@ class PartitionInputs:
         self.first_task = stored.first_task
         self.flags = unpack_column(stored.flags, np.uint8)
         self.step_indices = unpack_column(stored.step_indices, np.uint16)  # Empty before partition-graph 4.
+        self.max_failed_inputs = stored.max_failed_inputs  # By vertex.
         self.offsets = compute_offsets(unpack_column(stored.input_counts), np.int32)
         own_tasks = np.arange(self.first_task, self.first_task + len(self.flags), dtype=np.int32)
         self.inputs = np.concatenate([own_tasks, unpack_column(stored.remote_tasks)])[unpack_column(stored.inputs)]
@@ -189,6 +190,10 @@ class JobCatalog:
             consumers.append(indices.repeat(np.diff(ends, prepend=0)))
             producers.append(inputs)
         return np.concatenate(consumers), np.concatenate(producers)
+
+    async def get_max_failed_inputs(self, task: int) -> int:
+        inputs = await self.load_inputs(self.find_partition(task))
+        return inputs.max_failed_inputs.get(task - inputs.first_task, 0)
 
     async def list_group_tasks(self, group: str) -> list[int]:
         parts = zip(self._manifest.partition_starts, await self._load_name_indexes(), strict=False)

@@ -104,10 +104,10 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
         else:
             ancestry = await read_release_state(monitor, index, job, summaries, [task])
             failed_ancestors = [failure.id for failure in ancestry.failures.values()]
+            if status.state == "uncommitted" and ancestry.is_blocked:
+                status.state = "blocked"
         lost_count = sum(statuses[each].state in ("failed", "blocked") for each in inputs)
-        limit = await _read_max_failed_inputs(catalog, task) if lost_count else 0
-        if status.state == "uncommitted" and lost_count > limit:
-            status.state = "blocked"
+        limit = await catalog.get_max_failed_inputs(task)
         if status.state != "uncommitted" and (status.attempt or status.state != "failed"):
             reasons.append(STATE_REASONS[status.state])
         if lost_count > limit > 0:
@@ -118,11 +118,6 @@ async def explain_task(monitor: ClusterMonitor, index: JobIndex, task_id: str) -
     explanation.failed_ancestors = failed_ancestors
     await _add_provenance(index, task, explanation)
     return explanation
-
-
-async def _read_max_failed_inputs(catalog: JobCatalog, task: int) -> int:
-    graph = await catalog.read_graph(catalog.find_partition(task))
-    return graph.max_failed_inputs.get(task - graph.first_task, 0)
 
 
 async def _add_provenance(index: JobIndex, task: int, explanation: Explanation) -> None:

@@ -95,7 +95,7 @@ async def _look_up_task(monitor: ClusterMonitor, index: JobIndex, task: int) -> 
     status = TaskStatus.create(task_id, live.get(task))
     if task in state.failures:
         status.state = "failed"
-    elif job.state == "failed":
+    elif job.state == "failed" or state.is_blocked:
         status.state = "blocked"
     reasons = [] if status.state == "uncommitted" or status.state == "committed" else [STATE_REASONS[status.state]]
     if job.state == "cancelled":

@@ -1,6 +1,7 @@
 """Finds whether some tasks are committed, and what they wait for, usually without reading the job's logs."""
 
 import zlib
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ class ReleaseState(NamedTuple):
     # The uncommitted tasks and ancestors that wait for no other task, the given ones first.
     awaited: list[int]
     failures: dict[int, Failure]
+    is_blocked: bool  # Whether one of the given tasks has failed, or cannot run because of a failure.
 
 
 class _CommittedTasks:
@@ -67,7 +69,7 @@ async def read_release_state(
     committed = _CommittedTasks(monitor, index, job, summaries)
     uncommitted = frontier = await committed.select_uncommitted(np.array(tasks, np.int64))
     if not len(uncommitted):
-        return ReleaseState([], [], {})
+        return ReleaseState([], [], {}, False)
     is_visited, is_uncommitted, is_failed, has_awaited_input = np.zeros((4, job.task_count), np.bool_)
     is_visited[tasks] = is_uncommitted[uncommitted] = True
     edges: list[tuple[Array, Array]] = []
@@ -86,4 +88,21 @@ async def read_release_state(
     roots = np.flatnonzero(is_uncommitted & (is_failed | ~has_awaited_input))
     roots = roots[np.argsort(~np.isin(roots, uncommitted), kind="stable")]
     failed = {task: failures[task] for task in roots[is_failed[roots]].tolist()}
-    return ReleaseState(uncommitted.tolist(), roots[~is_failed[roots]].tolist(), failed)
+    is_blocked = not (await _find_blocked_tasks(index, edges, list(failed))).isdisjoint(uncommitted.tolist())
+    return ReleaseState(uncommitted.tolist(), roots[~is_failed[roots]].tolist(), failed, is_blocked)
+
+
+async def _find_blocked_tasks(index: JobIndex, edges: list[tuple[Array, Array]], failed: list[int]) -> set[int]:
+    """Return failed, and the consumers in edges that lose more inputs than their max_failed_inputs."""
+    blocked, frontier, lost_counts = set(failed), failed, Counter[int]()
+    consumers, inputs = map(np.concatenate, zip(*edges, strict=True))
+    while frontier:
+        affected = consumers[np.isin(inputs, frontier)].tolist()
+        lost_counts.update(affected)
+        frontier = [
+            task
+            for task in set(affected) - blocked
+            if lost_counts[task] > await index.catalog.get_max_failed_inputs(task)
+        ]
+        blocked.update(frontier)
+    return blocked
