@@ -15,7 +15,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import IO, Any, NamedTuple, TypeVar
+from typing import IO, Any, NamedTuple, Self, TypeVar
 
 from msgspec import DecodeError, Struct, json
 
@@ -113,14 +113,33 @@ class LayerEntry(NamedTuple):
     is_opaque: bool
 
 
-class _HashingReader(io.RawIOBase):
+class _LayerReader(io.RawIOBase):
+    """Hashes and counts the bytes of file. They are followed by the final padding, which some writers omit."""
+
     def __init__(self, file: IO[bytes]) -> None:
         self.hasher = hashlib.sha256()
+        self.byte_count = 0
         self._file = file
+        self._padding = io.BytesIO(bytes(tarfile.RECORDSIZE))
 
     def read(self, size: int = -1) -> bytes:
         self.hasher.update(data := self._file.read(size))
-        return data
+        self.byte_count += len(data)
+        return data or self._padding.read(size)
+
+
+class _StrictMember(tarfile.TarInfo):
+    """Only two zero blocks end a layer. By default, tarfile takes any invalid header for the end."""
+
+    @classmethod
+    def fromtarfile(cls, archive: tarfile.TarFile) -> Self:
+        try:
+            return super().fromtarfile(archive)
+        except tarfile.HeaderError as error:
+            is_zero_block = isinstance(error, tarfile.EOFHeaderError)  # type: ignore[attr-defined]
+            if is_zero_block and archive.fileobj and not any(archive.fileobj.read(tarfile.BLOCKSIZE)):
+                raise
+            raise tarfile.ReadError(f"invalid header at offset {archive.offset}") from None
 
 
 class ImageArchive:
@@ -150,8 +169,9 @@ class ImageArchive:
     def read_layer(self, name: str, digest: str) -> Iterator[LayerEntry]:
         """Yield the entries of a layer. They count only if no ValueError follows the last."""
         try:
-            reader = _HashingReader(_decompress_file(self._open_member(name)))
-            with tarfile.open(fileobj=reader, mode="r|", bufsize=_ARCHIVE_BUFFER_BYTES) as layer:
+            reader = _LayerReader(_decompress_file(self._open_member(name)))
+            content_end = 0
+            with tarfile.open(fileobj=reader, mode="r|", bufsize=_ARCHIVE_BUFFER_BYTES, tarinfo=_StrictMember) as layer:
                 for member in layer:
                     directory, _, base_name = (path := normalize_member_path(member.name)).rpartition("/")
                     is_whiteout, is_opaque = base_name.startswith(_WHITEOUT_PREFIX), base_name == _OPAQUE_WHITEOUT
@@ -159,9 +179,12 @@ class ImageArchive:
                         hidden_name = "" if is_opaque else base_name.removeprefix(_WHITEOUT_PREFIX)
                         path = normalize_member_path(f"{directory}/{hidden_name}")
                     content = layer.extractfile(member) if member.isreg() else None
+                    content_end = member.offset_data + (_get_stored_size(member) if member.isreg() else 0)
                     yield LayerEntry(path, member, content, is_whiteout, is_opaque)
             while reader.read(_ARCHIVE_BUFFER_BYTES):
                 pass
+            if content_end > reader.byte_count:
+                raise tarfile.ReadError("it is not a complete tar archive")
         except _FORMAT_ERRORS as error:
             raise ValueError(f"the layer {name!r} with digest {digest} is damaged: {error}") from None
         _check_digest(name, reader.hasher.hexdigest(), digest.removeprefix("sha256:"))
@@ -235,6 +258,11 @@ def normalize_member_path(name: str) -> str:
     if ".." in (names := name.split("/")):
         raise ValueError(f"the path {name!r} in a layer contains '..'")
     return "".join(f"/{each}" for each in names if each not in ("", "."))
+
+
+def _get_stored_size(member: tarfile.TarInfo) -> int:
+    extents: Any = member.sparse  # (offset, size) pairs, which typeshed declares as bytes.
+    return member.size if extents is None else sum(size for _, size in extents)
 
 
 def _decompress_file(file: IO[bytes]) -> IO[bytes]:

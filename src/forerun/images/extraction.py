@@ -150,6 +150,7 @@ def _extract_image(archive_path: Path, directory: Path, configuration: dict[str,
             raise ValueError(f"it is built for {' and '.join(images)}, and this worker is {ARCHITECTURE}")
         for layer in image.layers:
             root_directory.apply_layer(archive.read_layer(*layer))
+    _remove_entry(f"{root}/forerun")  # As a layer, it would show through the task's directory.
     shell = next((path for path in SHELL_PATHS if os.path.isfile(root + resolve_path(root, path))), None)
     if shell is None:
         raise ValueError(MISSING_SHELL_MESSAGE)

@@ -169,3 +169,32 @@ def test_scratch_purge_by_access_time_finds_nothing_of_an_image(harness):
     worker.run_command(": > out", image=store_image(harness, {"unread": b"", "link": "unread"}))
     (root,) = {Path(parent) for parent, _, names in os.walk(worker.data_dir) if "unread" in names}
     assert min(path.lstat().st_atime for path in root.rglob("*")) > time.time() - 3600
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 100, 504, 1016])
+def test_layer_may_end_without_padding(harness, worker, padding_bytes):
+    layer = create_tar({"version": b"depth=30"}).rstrip(b"\0") + bytes(padding_bytes)
+    image = harness.store_file("image", create_image([create_base_layer(), layer]))
+    assert worker.read_stdout("cat /version", image=image) == "depth=30"
+
+
+@pytest.mark.parametrize(
+    "damage_layer",
+    [
+        pytest.param(lambda layer: layer[:1024] + b"x" + layer[1025:], id="checksum"),
+        pytest.param(lambda layer: layer[:1024] + bytes(512) + layer[1024:], id="single-zero-block"),
+        pytest.param(lambda layer: layer[:1100], id="truncated-header"),
+        pytest.param(lambda layer: layer[:1540], id="truncated-content"),
+    ],
+)
+def test_malformed_layer_with_a_correct_digest_is_refused(harness, worker, damage_layer):
+    layer = damage_layer(create_tar({"first": b"depth=30", "second": b"depth=40"}))
+    image = harness.store_file("image", create_image([create_base_layer(), layer]))
+    assert "is damaged" in str(worker.get_error(": > out", image=image))
+
+
+def test_every_method_shows_the_same_temporary_directories(harness, method):
+    files = {"tmp/a": b"1", "tmp/d/b": b"2", "var/tmp/c": b"3", "forerun/work/x": b"", "dev/x": b"", "proc/x": b""}
+    image, worker = store_image(harness, files), harness.start_worker(disk_mb=None)
+    command = "echo * /dev/x* /proc/x*; echo 4 >> /tmp/d/b; echo 5 >> /var/tmp/c; cat /tmp/a ~/d/b /var/tmp/c"
+    assert [worker.read_stdout(command, image=image) for _ in range(2)] == ["out /dev/x* /proc/x*\n124\n35\n"] * 2

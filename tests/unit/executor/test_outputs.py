@@ -1,7 +1,9 @@
 """Output collection, synthetic outputs, injected corruption and the diagnosis of a difference."""
 
 import errno
+import random
 from hashlib import sha256
+from pathlib import Path
 from shlex import quote
 
 import pytest
@@ -13,6 +15,7 @@ from forerun.outputs import combine_input_digests, compute_output_digest
 from forerun.worker.request import ExecutionError
 from forerun.worker.synthetic.outputs import compute_output, corrupt_output
 from forerun.worker.transfer.inputs import list_output_files
+from tests.differential.plain_bash import expand_pattern, run_inspection
 from tests.unit.executor.harness import create_command, create_inline_input, create_request
 
 CORRUPTION = bytes(range(1, 17))
@@ -108,6 +111,50 @@ def test_pattern_matches_an_external_file_that_the_command_replaced(harness, wor
     files = [harness.store_file("a.bed", b"chr1"), harness.store_file("b.bed", b"chr2"), ExternalFile("d/", b"", 0)]
     options = {"outputs": [OutputRule("**/*.bed", True)], "files": files, "confined": confined}
     assert worker.read_outputs("sed -i s/chr// a.bed; cp b.bed d", **options) == {"a.bed": b"1", "d/b.bed": b"chr2"}
+
+
+@pytest.mark.parametrize("size", [10, 5_000_000])
+def test_external_file_matches_only_if_its_content_or_its_inode_is_new(harness, method, size):
+    names = ("touched", "mode", "linked", "moved", "edited", "replaced", "recreated")
+    files = [harness.store_file(name, name.encode().ljust(size)) for name in names]
+    files += [ExternalFile("empty/", b"", 0), harness.store_file("emptied/file", bytes(size))]
+    command = """
+        touch touched empty; chmod 0 mode; ln linked /tmp/link; mv moved /tmp; mv /tmp/moved .; rm emptied/file
+        touch -r edited /tmp/time; printf x 1<> edited; touch -r /tmp/time edited
+        cp -p replaced /tmp; mv /tmp/replaced .; cp -p recreated /tmp; rm recreated; cp -p /tmp/recreated .
+    """
+    output = harness.start_worker().run_command(command, files=files, outputs=[OutputRule("*", True)])
+    assert [file.path for file in output.files] == ["edited", "emptied/", "recreated", "replaced"]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_patterns_match_as_in_bash_in_generated_trees(worker, tmp_path, seed):
+    generator = random.Random(seed)
+
+    def generate_statements(directory, depth):
+        for name in generator.sample(["a", "ab", "b", "c", ".a"], 4):
+            path = f"{directory}/{name}"
+            match generator.choice(["file", "directory", "directory", "link"] if depth else ["file"]):
+                case "file":
+                    yield f"touch {path}"
+                case "directory":
+                    yield from (f"mkdir {path}", *generate_statements(path, depth - 1))
+                case "link":
+                    target = f".target-{generator.getrandbits(32)}"
+                    yield from (f"mkdir {target}", f"ln -sr {target} {path}", *generate_statements(target, depth - 1))
+
+    script = "; ".join(generate_statements(".", 3))
+    (root := tmp_path / "plain").mkdir()
+    run_inspection(script, root)
+
+    def list_files(path):
+        return [file for child in path.iterdir() for file in list_files(child)] if path.is_dir() else [path]
+
+    for _ in range(25):
+        pattern = "/".join(generator.choices(["**", "**", "*", "a", "a*", "?", "b", ".a"], k=generator.randint(1, 4)))
+        expected = {file.relative_to(root) for path in expand_pattern(pattern, root) for file in list_files(path)}
+        output = worker.run_command(script, outputs=[OutputRule(pattern, True, True)])
+        assert {Path(file.path) for file in output.files} == expected, pattern
 
 
 def test_file_count_is_limited(worker):

@@ -2,6 +2,7 @@
 
 from fnmatch import fnmatchcase
 from functools import reduce
+from itertools import pairwise
 
 # The indices of the pattern segments that the next path segment may match. Empty if no longer path can match.
 MatchState = frozenset[int]
@@ -13,19 +14,31 @@ class PathPattern:
     """Matches a relative path one segment at a time, so that a directory walk can skip what cannot match."""
 
     def __init__(self, pattern: str) -> None:
-        self._segments = pattern.replace("[^", "[!").split("/")
-        self.initial_state = self._skip_any_depth({0})
+        segments = pattern.replace("[^", "[!").split("/")
+        self._segments = [each for previous, each in pairwise(["", *segments]) if not previous == each == _ANY_DEPTH]
+        self.initial_state = frozenset(self._skip_any_depth(0))
 
-    def match_segment(self, state: MatchState, name: str, is_link: bool = False) -> MatchState:
-        """Return the state after name. "**" does not descend into a symbolic link."""
-        indices = set()
+    def match_segment(
+        self, state: MatchState, name: str, is_link: bool = False, is_directory: bool = True
+    ) -> MatchState:
+        """Return the state after name. is_directory follows links.
+
+        A symbolic link can only be the last name that "**" matches, and no name of a leading "**/".
+        """
+        indices: set[int] = set()
         for index in state - {len(self._segments)}:
             segment = self._segments[index]
-            if is_link and segment == _ANY_DEPTH:
+            if not fnmatchcase(name, segment) or (name.startswith(".") and not segment.startswith(".")):
                 continue
-            if fnmatchcase(name, segment) and (segment.startswith(".") or not name.startswith(".")):
-                indices.add(index if segment == _ANY_DEPTH else index + 1)
-        return self._skip_any_depth(indices)
+            if not is_directory:
+                indices |= {index + 1} & {len(self._segments)}
+            elif segment != _ANY_DEPTH:
+                indices |= self._skip_any_depth(index + 1)
+            elif not is_link:
+                indices |= {index, index + 1}
+            elif index > 0 or len(self._segments) == 1:
+                indices.add(index + 1)
+        return frozenset(indices)
 
     def is_complete(self, state: MatchState) -> bool:
         return len(self._segments) in state
@@ -42,9 +55,6 @@ class PathPattern:
                 break
         return bool(state)
 
-    def _skip_any_depth(self, indices: set[int]) -> MatchState:
-        """Add the indices that are reached if "**" matches no further segment."""
-        for index, segment in enumerate(self._segments):
-            if index in indices and segment == _ANY_DEPTH:
-                indices.add(index + 1)
-        return frozenset(indices)
+    def _skip_any_depth(self, index: int) -> set[int]:
+        """Return index, and the next one if the segment is "**", which may match no name."""
+        return {index, index + 1} if self._segments[index : index + 1] == [_ANY_DEPTH] else {index}

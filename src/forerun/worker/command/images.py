@@ -44,9 +44,10 @@ async def hold_image(cache: BlobCache, trees: SharedTrees, archive: ExternalFile
 def plan_image_root(image: Image, mounts: list[Mount], is_layer: bool) -> tuple[list[Entry], list[Mount]]:
     """Return the entries of the staged root, and all mounts. Blocks.
 
-    Unless the image is a layer of an overlay, its directories are mounted read-only, and its home is copied.
+    Unless the image is a layer of an overlay, its directories are mounted read-only, and the writable ones are copied.
     """
-    own_paths = ["/proc", "/dev", "/tmp", resolve_path(image.root, "/var/tmp")]
+    temporary_paths = ["/tmp", resolve_path(image.root, "/var/tmp")]
+    own_paths = ["/proc", "/dev", *temporary_paths]
     if is_layer:
         return list_directory_entries(own_paths), mounts
     covered_paths = {*own_paths, f"/{TASK_DIRECTORY}", *(destination for _, _, destination in mounts)}
@@ -54,13 +55,15 @@ def plan_image_root(image: Image, mounts: list[Mount], is_layer: bool) -> tuple[
     ancestors = {ancestor for path in (*covered_paths, image.home) for ancestor in iterate_ancestors(path)}
     entries = {entry[0]: entry for entry in list_directory_entries(own_paths)}
     image_mounts: list[Mount] = []
-    pending = [""]
+    copied_prefixes = tuple(f"{path}/" for path in (image.home, *temporary_paths))
+    existing_paths = {path for path in temporary_paths if os.path.isdir(image.root + path)}
+    pending = ["", *(path for path in existing_paths if resolve_path(image.root, path) == path)]
     while pending:
         for path, status in _list_children(image.root, pending.pop(), covered_paths):
             source, mode = image.root + path, status.st_mode
             if stat.S_ISLNK(mode):
                 entries[path[1:]] = path[1:], mode, os.readlink(source), status.st_mtime_ns
-            elif path not in ancestors and not f"{path}/".startswith(f"{image.home}/"):
+            elif path not in ancestors and not f"{path}/".startswith(copied_prefixes):
                 image_mounts.append(("read-only", source, path))
             elif stat.S_ISDIR(mode):
                 entries[path[1:]] = path[1:], mode | stat.S_IRWXU, b"", status.st_mtime_ns

@@ -73,13 +73,14 @@ class OutputLister:
         while pending:
             prefix, directory, directory_state = pending.pop()
             for name in self._list_names(prefix, directory):
-                path = prefix + name
-                if pattern.is_complete(pattern.match_segment(directory_state, name)):
+                path, real_path = prefix + name, f"{directory.real_path}/{name}"
+                state = pattern.match_segment(
+                    directory_state, name, os.path.islink(real_path), os.path.isdir(real_path)
+                )
+                if pattern.is_complete(state):
                     if node := self._find_child(directory, path):
                         matches.append((path, node))
-                    continue
-                is_link = os.path.islink(f"{directory.real_path}/{name}")
-                if state := pattern.match_segment(directory_state, name, is_link):
+                elif state:
                     node = None
                     with suppress(OutputError):
                         node = self._resolve_child(directory, path)

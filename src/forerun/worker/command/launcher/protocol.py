@@ -40,7 +40,8 @@ TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 # (kind, source on the host, destination in the sandbox). A "mask" has no source.
 Mount = tuple[Literal["read-only", "mask"], str, str]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
-# is a file's bytes, the path of a file that has them, or a link's target.
+# is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
+# ends in the content's digest.
 Entry = tuple[str, int, bytes | str, int | None]
 # The fields of an OutputFile. Content that is not inline is in the execution's directory, named by its digest.
 CollectedFile = tuple[str, bytes, int, bool, bytes | None]

@@ -156,7 +156,8 @@ class _Session:
         parent, name = os.path.split(launch.directory)
         os.makedirs(launch.directory)
         cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
-        staged_versions = create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
+        create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
+        collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
         if confinement:
             self._error_outcome = "no-sandbox"
             confinement.mount_root(launch)
@@ -169,7 +170,6 @@ class _Session:
             supervisor.start_script(self._standard_fds)
             self._error_outcome = "lost"
             if self._exchange_messages(result := supervisor.wait_for_result()):
-                collector = OutputCollector(launch, scratch_fd, staged_versions, self._raise_if_closed)
                 self._exchange_messages(collector.collect_outputs(result))
 
     def _exchange_messages(self, message: tuple[object, ...]) -> tuple[Any, ...]:

@@ -6,6 +6,7 @@ import stat
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from hashlib import sha256
 
 from forerun.worker.command.launcher.protocol import Entry
 
@@ -13,18 +14,13 @@ from forerun.worker.command.launcher.protocol import Entry
 MIN_LAYER_BYTES = 4 << 20
 
 _COPY_CHUNK_BYTES = 64 << 20
+_HASH_CHUNK_BYTES = 64 << 10  # A larger buffer would cost each supervisor more page faults.
 _FICLONE = 0x4004_9409
 _DIRECTORY_FLAGS = os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW
 
-StagedVersion = tuple[int, int, int, int]  # Inode, size, mode and mtime_ns.
 
-
-def get_staged_version(status: os.stat_result) -> StagedVersion:
-    return status.st_ino, status.st_size, status.st_mode, status.st_mtime_ns
-
-
-def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[], None]) -> dict[str, StagedVersion]:
-    """Create the directory root with entries, whatever the umask is. Return their versions by name."""
+def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[], None]) -> None:
+    """Create the directory root with entries, whatever the umask is."""
     os.makedirs(root)
     for name, mode, content, _ in entries:
         check_cancellation()
@@ -37,18 +33,15 @@ def create_tree(root: str, entries: list[Entry], check_cancellation: Callable[[]
         else:
             write_file(path, content, check_cancellation)
         os.chmod(path, stat.S_IMODE(mode))
-    return date_entries(root, entries)
+    date_entries(root, entries)
 
 
-def date_entries(root: str, entries: list[Entry]) -> dict[str, StagedVersion]:
+def date_entries(root: str, entries: list[Entry]) -> None:
     """Set the modification times. Access times are the present, because sites purge scratch space by them."""
     now_ns = time.time_ns()
-    versions = {}
     for name, _, _, mtime_ns in entries:
         if mtime_ns is not None:
-            os.utime(path := f"{root}/{name}", ns=(now_ns, mtime_ns), follow_symlinks=False)
-            versions[name] = get_staged_version(os.lstat(path))
-    return versions
+            os.utime(f"{root}/{name}", ns=(now_ns, mtime_ns), follow_symlinks=False)
 
 
 def write_file(
@@ -72,6 +65,15 @@ def _copy_content(source_fd: int, destination_fd: int, check_cancellation: Calla
         return
     while os.sendfile(destination_fd, source_fd, None, _COPY_CHUNK_BYTES):
         check_cancellation()
+
+
+def hash_file(path: str, check_cancellation: Callable[[], None], dir_fd: int | None = None) -> bytes:
+    hasher = sha256()
+    with open(os.open(path, os.O_RDONLY, dir_fd=dir_fd), "rb", buffering=0) as file:
+        while chunk := file.read(_HASH_CHUNK_BYTES):
+            check_cancellation()
+            hasher.update(chunk)
+    return hasher.digest()
 
 
 def clone_file(source_fd: int, destination_fd: int) -> bool:
