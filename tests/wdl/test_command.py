@@ -3,12 +3,19 @@
 import json
 import subprocess
 import sys
+from functools import cache, partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from threading import Thread
 
 import pytest
 
+from forerun import ForerunError
 from forerun.cluster.ports import is_port_free, reserve_ports
 from forerun.programs import find_program
+from forerun.wdl import run_wdl
+from forerun.wdl.document import Invocation
+from forerun.wdl.images import ImageTable
 from tests.harness.support import wait_until
 from tests.images import create_base_layer, create_image, create_tar
 from tests.wdl.test_workflows import read_ledger, write_wdl
@@ -57,6 +64,64 @@ def test_local_cluster_runs_a_lone_task_without_its_image(tmp_path):
     assert Path(result["outputs"]["show.release"]).read_text() == "host\n"
     assert list((tmp_path / "runs").iterdir()) == [Path(result["dir"])]
     assert not Path(result["dir"], "cluster").exists()
+
+
+@pytest.mark.parametrize(
+    "calls",
+    [
+        "call show { input: image, text = count.text }",
+        "scatter (text in read_lines(count.file)) { if (text != '') { call show { input: image, text } } }",
+    ],
+    ids=["call", "scatter"],
+)
+def test_image_of_a_further_job_is_resolved_at_the_start(client, tmp_path, push_image, calls):
+    text = f"""
+        task count {{ command <<< echo 1 >>> output {{ File file = stdout() String text = read_string(file) }} }}
+        task show {{
+          input {{ String image String text }}
+          command <<< cat /release # ~{{text}} >>>
+          runtime {{ container: image }}
+          output {{ String release = read_string(stdout()) }}
+        }}
+        workflow main {{ input {{ String image }} call count {calls} }}"""
+    inputs, push_once = {"image": push_image(b"old")}, cache(push_image)
+
+    result = run_wdl(
+        write_wdl(tmp_path, text), inputs, tmp_path, client=client, on_progress=lambda report: push_once(b"new")
+    )
+
+    assert result.outputs["main.show.release"] in ("old", ["old"])
+
+
+def test_repetition_of_a_failed_run_uses_the_repaired_image(client, tmp_path, push_image):
+    path = write_wdl(tmp_path, IMAGE_TASK.replace("cat /release || echo host", "[ $(cat /release) = repaired ]"))
+    inputs = {"image": push_image(b"broken")}
+    with pytest.raises(ForerunError, match="exit status: 1"):
+        run_wdl(path, inputs, tmp_path / "runs", client=client)
+    push_image(b"repaired")
+
+    assert [run_wdl(path, inputs, tmp_path / "runs", client=client).directory] == list(tmp_path.glob("runs/*-show"))
+
+
+def test_truncated_archive_is_pulled_again(tmp_path, push_image):
+    reference = push_image(b"1")
+    archive = ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference)
+    content = archive.read_bytes()
+    for size in 0, len(content) // 2:
+        archive.write_bytes(content[:size])
+
+        assert ImageTable(tmp_path / "images.json", keeps_pins=True).fetch_image(reference).read_bytes() == content
+
+
+def test_import_by_url(tmp_path):
+    write_wdl(tmp_path, IMAGE_TASK).rename(tmp_path / "library.wdl")
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        path = write_wdl(tmp_path, f'import "http://127.0.0.1:{server.server_port}/library.wdl" workflow main {{}}')
+        try:
+            assert Invocation(path, {}).task_names == {"show"}
+        finally:
+            server.shutdown()
 
 
 def test_each_run_pins_the_image_that_its_tag_names(shared_cluster, tmp_path, push_image):

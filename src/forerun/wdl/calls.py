@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -41,7 +41,7 @@ class CallOptions:
 
 
 class TaskCall:
-    """The constructor raises PendingError unless the line is known. The line never depends on the call's own result."""
+    """The constructor raises PendingError unless the line is known. The line does not depend on the call's result."""
 
     def __init__(
         self,
@@ -51,8 +51,9 @@ class TaskCall:
         task_id: str,
         inputs: Mapping[str, PartialValue],
         unused_names: Set[str],
+        added_outputs: Iterable[CallOutput] = (),
     ) -> None:
-        """unused_names are the outputs that the calling workflow never refers to."""
+        """unused_names are the outputs that the calling workflow never refers to. added_outputs are kept too."""
         self._evaluator, self._task = evaluator, task
         self._scope = scope = TaskScope(evaluator, task, task_id, inputs)
         environment = self._evaluate_declarations()
@@ -61,10 +62,11 @@ class TaskCall:
         self.command: str = require_value(evaluator.evaluate(task.command, scope)).value
         input_paths, external_files = dict(scope.input_paths), dict(scope.external_files)
         scope.start_outputs()
-        self._certain_outputs: dict[str, list[CallOutput]] = {}  # Of each output whose value needs the result.
+        self._unknowns: dict[str, Unknown] = {}  # For each output whose value needs the result.
         with evaluator.files.hide_result(task_id):
             self._discarded = self._find_discarded_outputs(unused_names)
             kept = self._find_kept_outputs()
+        kept |= {output: False for output in sorted(added_outputs) if output not in kept}
         evaluator.files.declare_outputs(task_id, kept)
         outputs = format_outputs(kept)
         required = (*filter(None, self._discarded.values()), *(output for output in kept if kept[output]))
@@ -94,15 +96,17 @@ class TaskCall:
             self.line["image"] = str(options.fetch_image(runtime.image))
 
     def evaluate_outputs(self) -> dict[str, PartialValue]:
-        scope, outputs = self._scope, dict[str, PartialValue]()
-        if self._evaluator.files.is_committed(scope.task_id):
+        scope, files, outputs = self._scope, self._evaluator.files, dict[str, PartialValue]()
+        if files.is_committed(scope.task_id):
             scope.forget_outputs()
             self._set_exit_status()
         for name in (each.name for each in self._task.outputs if each.name not in self._discarded):
-            if isinstance(value := scope.get_value(name), Unknown):
-                outputs[name] = Unknown(self._certain_outputs.get(name, ()))
-            elif not (self._evaluator.files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
-                outputs[name] = Unknown()  # No file would make a consumer of this constant depend on the call.
+            with files.record_uncollected_outputs(scope.task_id):
+                value = scope.get_value(name)
+            if isinstance(value, Unknown):
+                outputs[name] = self._unknowns.get(name, Unknown())
+            elif not (files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
+                outputs[name] = Unknown(is_listed=True)  # No file would make a consumer depend on the call.
             else:
                 outputs[name] = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
         return outputs
@@ -122,12 +126,8 @@ class TaskCall:
         return environment
 
     def _evaluate_runtime(self, inputs: Mapping[str, PartialValue], options: CallOptions) -> Runtime:
-        prefixes = ("runtime.", "requirements.")
-        values = {name.partition(".")[2]: value for name, value in inputs.items() if name.startswith(prefixes)}
         used_keys = USED_KEYS if options.fetch_image else USED_KEYS - IMAGE_KEYS
-        for key, expression in self._task.runtime.items():
-            if key in used_keys and key not in values:
-                values[key] = self._evaluator.evaluate(expression, self._scope)
+        values = evaluate_runtime_values(self._evaluator, self._scope, self._task, inputs, used_keys)
         runtime = parse_runtime({key: require_value(value).json for key, value in values.items()})
         if not options.max_size:
             return runtime
@@ -186,13 +186,31 @@ class TaskCall:
             named: dict[CallOutput, bool] = {}
             if isinstance(value := scope.get_value(declaration.name), Unknown) or has_optional_paths(declaration.type):
                 named = find_named_outputs(evaluator, scope, declaration.expr, declaration.type)
-                self._certain_outputs[declaration.name] = [output for output in named if named[output]]
+                certain = [output for output in named if named[output]]
+                is_listed = {each._replace(match_index=None) for each in certain} >= {
+                    each._replace(match_index=None) for each in named
+                }
+                self._unknowns[declaration.name] = Unknown(
+                    certain, is_listed=(bool(named) and is_listed) or not has_paths(declaration.type)
+                )
             else:
                 kept |= dict.fromkeys(list_own_outputs(scope, value), True)
             for part in list_inspected_arguments(declaration.expr):
                 named |= find_named_outputs(evaluator, scope, *part)
             kept |= {output: kept.get(output, False) for output in named if output.match_index is None}
         return kept
+
+
+def evaluate_runtime_values(
+    evaluator: Evaluator, scope: TaskScope, task: Tree.Task, inputs: Mapping[str, PartialValue], keys: Set[str]
+) -> dict[str, PartialValue]:
+    """Return the runtime values among inputs, and the task's own for the other keys."""
+    prefixes = ("runtime.", "requirements.")
+    values = {name.partition(".")[2]: value for name, value in inputs.items() if name.startswith(prefixes)}
+    for key, expression in task.runtime.items():
+        if key in keys and key not in values:
+            values[key] = evaluator.evaluate(expression, scope)
+    return values
 
 
 def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:

@@ -11,10 +11,9 @@ from WDL import Error, Expr, Tree, Value
 from WDL.CLI import make_read_source
 
 from forerun.errors import InvalidInputError
-from forerun.wdl.evaluation import compile_nodes, iterate_nodes
+from forerun.wdl.evaluation import compile_nodes
 from forerun.wdl.host_paths import HostPaths
 from forerun.wdl.paths import is_uri, resolve_host_path
-from forerun.wdl.runtime import ANY_VALUE, IMAGE_KEYS
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import PathValue, rewrite_paths
 
@@ -48,12 +47,6 @@ class Invocation:
             raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
         self.host_paths.add_strings(chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())))
 
-    def list_image_references(self) -> list[str]:
-        """Return the images that the target's tasks name with a literal."""
-        tasks = _iterate_tasks(self.target)
-        literals = (task.runtime[key].literal for task in tasks for key in IMAGE_KEYS & task.runtime.keys())
-        return sorted({each.value for each in literals if isinstance(each, Value.String)} - {ANY_VALUE, ""})
-
     def _add_host_path(self, value: PathValue) -> str:
         path = resolve_host_path(os.getcwd(), os.path.expanduser(value.value))
         if is_uri(path):
@@ -84,14 +77,6 @@ def _select_target(document: Tree.Document, task_name: str | None) -> Tree.Workf
             f"{document.pos.uri} must have a workflow, or --task must name one of its tasks {names}"
         )
     return tasks[0]
-
-
-def _iterate_tasks(target: Tree.Workflow | Tree.Task) -> Iterator[Tree.Task]:
-    for node in iterate_nodes(target):
-        if isinstance(node, Tree.Task):
-            yield node
-        elif isinstance(node, Tree.Call) and node.callee:
-            yield from _iterate_tasks(node.callee)
 
 
 def _iterate_strings(node: Error.SourceNode | Value.Base) -> Iterator[str]:

@@ -1,6 +1,7 @@
 """Evaluates expressions as far as the committed results allow. miniwdl supplies the semantics."""
 
 import io
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -13,11 +14,12 @@ from WDL._util import byte_size_units
 
 from forerun.errors import ForerunError
 from forerun.wdl.files import RunFiles
-from forerun.wdl.paths import select_match
+from forerun.wdl.paths import parse_output_path, select_match
 from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    are_outputs_listed,
     cache_by_identity,
     coerce_known_value,
     convert_parts,
@@ -49,6 +51,10 @@ class Scope(Env.Bindings[Value.Base], ABC):
     def localize_path(self, path: str) -> str:
         """The inverse of resolve_path."""
         return path
+
+    def resolve_content(self, content: bytes) -> bytes:
+        """Translate the paths in a file that a `write_` function creates, if only other scopes will read it."""
+        return content
 
     def call_output_function(self, name: str, argument: str = "") -> Value.Base:
         """Evaluate glob, stdout or stderr. miniwdl's type check confines them to a task's outputs."""
@@ -138,7 +144,10 @@ class _Library(StdLib.Base):
 
     def _resolve_source_relative_path(self, filename: str) -> str:
         scope = self._scopes[-1]
-        return filename if filename.startswith("/") else scope.localize_path(scope.resolve_path(filename))
+        if filename.startswith("/"):
+            return filename
+        path = scope.resolve_path(filename)  # An operand of a comparison need not exist.
+        return scope.localize_path(path) if parse_output_path(path) or os.path.exists(path) else path
 
     def _join_paths_default_directory(self) -> str:
         return self._scopes[-1].directory
@@ -146,8 +155,9 @@ class _Library(StdLib.Base):
     def _write(self, serialize: Callable[[Value.Base, IO[bytes]], None]) -> Callable[[Value.Base], Value.File]:
         def write_value(value: Value.Base) -> Value.File:
             serialize(value, content := io.BytesIO())
-            path = self._files.write_file(content.getvalue(), self._call_sites[-1])
-            return Value.File(self._scopes[-1].localize_path(path))
+            scope = self._scopes[-1]
+            path = self._files.write_file(scope.resolve_content(content.getvalue()), self._call_sites[-1])
+            return Value.File(scope.localize_path(path))
 
         return write_value
 
@@ -284,7 +294,7 @@ class Evaluator:
             return Unknown(items=[item for row in rows for item in row or ()])
         if name == "zip" and first_items is not None and last_items is not None and len(first_items) == len(last_items):
             return Unknown(items=list(map(_create_pair, first_items, last_items)))
-        return Unknown(chain.from_iterable(map(iterate_outputs, parts)))
+        return Unknown(chain.from_iterable(map(iterate_outputs, parts)), is_listed=all(map(are_outputs_listed, parts)))
 
     def _get_item(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         container, key = (self.evaluate(argument, scope) for argument in expression.arguments)
@@ -299,7 +309,8 @@ class Evaluator:
         if not isinstance(container, Unknown):
             return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
         if container.items is None:
-            return Unknown(select_match(container.outputs, key.value))
+            matches = select_match(container.outputs, key.value)
+            return Unknown(matches, is_listed=container.is_listed and len(matches) == len(container.outputs))
         if not 0 <= (index := int(key.value)) < len(container.items):
             raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")
         return container.items[index]

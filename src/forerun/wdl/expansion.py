@@ -12,13 +12,14 @@ from forerun.wdl.calls import CallOptions, TaskCall, TaskLine
 from forerun.wdl.document import describe_error
 from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
-from forerun.wdl.labels import LabelTable, format_segment
-from forerun.wdl.paths import resolve_host_path
+from forerun.wdl.labels import LabelTable, can_name_group, format_segment
+from forerun.wdl.paths import CallOutput, resolve_host_path
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import (
     PartialValue,
     PendingError,
     Unknown,
+    are_outputs_listed,
     cache_by_identity,
     coerce_known_value,
     convert_parts,
@@ -56,6 +57,8 @@ class Position(NamedTuple):
 class Expansion:
     """The constructor evaluates the whole target. What fails is recorded in errors, and is Unknown to the rest."""
 
+    visits_pending_nodes = False  # Ignores `after`, and gives a pending scatter or conditional one iteration.
+
     def __init__(
         self,
         target: Tree.Workflow | Tree.Task,
@@ -63,7 +66,10 @@ class Expansion:
         files: RunFiles,
         options: CallOptions,
         labels: LabelTable,
+        added_outputs: Mapping[str, Set[CallOutput]] | None = None,
     ) -> None:
+        """added_outputs are the paths that each task keeps besides those which its output section is known to name."""
+        self._added_outputs = added_outputs or {}
         self.evaluator = Evaluator(files)
         self.labels = labels
         self.lines: list[TaskLine] = []
@@ -90,7 +96,7 @@ class Expansion:
         }
         if isinstance(callee, Tree.Task):
             outputs = self.catch_errors(position, lambda: self._expand_task(callee, inputs, position, unused_names))
-            return {each.name: Unknown() for each in callee.outputs} if outputs is None else outputs
+            return {each.name: Unknown(is_listed=True) for each in callee.outputs} if outputs is None else outputs
         scope = _WorkflowScope(self, callee, callee, inputs, position)
         for path in _sort_nodes(callee):
             scope.expand_node(*path)
@@ -102,6 +108,11 @@ class Expansion:
         """Return the groups that have a failed expression or may lack a call."""
         groups = {line["group"] for line in self.lines if "group" in line} if self.has_unexpanded_scatter else ()
         return self._incomplete_groups.union(filter(self.labels.is_shareable, groups))
+
+    @property
+    def has_undecided_outputs(self) -> bool:
+        """Whether a result may yet make another file of an expanded call an output of the workflow."""
+        return not all(map(are_outputs_listed, self.outputs.values()))
 
     def catch_errors(self, position: Position, evaluate: Callable[[], T]) -> T | None:
         try:
@@ -116,7 +127,8 @@ class Expansion:
         return None
 
     def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
-        call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names)
+        added_outputs = self._added_outputs.get(position.task_id, ())
+        call = TaskCall(self.evaluator, self._options, task, position.task_id, inputs, unused_names, added_outputs)
         call.line["inputs"] = list(dict.fromkeys([*call.line["inputs"], *position.predecessor_ids]))
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         self.commands[position.task_id] = call.command
@@ -137,13 +149,14 @@ def _iterate_node_paths(block: Block) -> Iterator[NodePath]:
 
 
 @cache_by_identity
-def _has_scatter(root: Error.SourceNode) -> bool:
-    """Return whether root or a workflow that it calls has a scatter with a call."""
-    return any(
-        (isinstance(node, Tree.Scatter) and any(isinstance(each, Tree.Call) for each in iterate_nodes(node)))
-        or (isinstance(node, Tree.Call) and isinstance(node.callee, Tree.Workflow) and _has_scatter(node.callee))
-        for node in iterate_nodes(root)
-    )
+def _has_named_scatter(node: Error.SourceNode) -> bool:
+    """Return whether node is or contains an outermost scatter with a call, whose items can name its groups."""
+    if isinstance(node, Tree.Scatter):
+        has_call = any(isinstance(each, Tree.Call) for each in iterate_nodes(node))
+        return has_call and can_name_group(*node.expr.type.parameters)
+    if isinstance(node, Tree.Call):
+        return isinstance(node.callee, Tree.Workflow) and _has_named_scatter(node.callee)
+    return isinstance(node, Tree.Workflow | Tree.Conditional) and any(map(_has_named_scatter, node.body))
 
 
 @cache_by_identity
@@ -216,6 +229,7 @@ class _WorkflowScope(Scope):
         self._call_outputs: dict[str, Values] = {}
         self._task_ids: dict[str, list[str]] = {}  # Of each call that is completely expanded.
         self._iterations: dict[int, list[_WorkflowScope] | None] = {}
+        self._pending_sections: set[int] = set()  # Whose one iteration only stands for the unknown ones.
 
     def expand_node(self, node: Tree.WorkflowNode, *descendants: Tree.WorkflowNode) -> None:
         """The arguments are a NodePath. Its last node is evaluated in every iteration of the others."""
@@ -242,12 +256,14 @@ class _WorkflowScope(Scope):
             assert self._parent is not None, name
             return self._parent.get_value(name)
         if isinstance(node, Tree.Call):
-            return self._get_call_outputs(node).get(output_name, Unknown())
+            return self._get_call_outputs(node).get(output_name, Unknown(is_listed=True))
         if isinstance(node, Tree.Decl):
             value = self._expansion.catch_errors(self._position, lambda: self._evaluate_declaration(node))
             return Unknown() if value is None else value
         assert isinstance(node, Tree.WorkflowSection)
         if (iterations := self._get_iterations(node)) is None:
+            return Unknown(is_listed=bool(output_name))
+        if id(node) in self._pending_sections:
             return Unknown()
         items = [iteration.get_value(name) for iteration in iterations]
         return create_array(items) if isinstance(node, Tree.Scatter) else next(iter(items), Value.Null())
@@ -293,7 +309,8 @@ class _WorkflowScope(Scope):
         }
         prefix = f"{call.name}."
         inputs |= {name.removeprefix(prefix): value for name, value in self._inputs.items() if name.startswith(prefix)}
-        predecessor_ids = [task_id for name in call.after for task_id in self._list_task_ids(name)]
+        predecessor_names = () if self._expansion.visits_pending_nodes else call.after
+        predecessor_ids = [task_id for name in predecessor_names for task_id in self._list_task_ids(name)]
         position = position._replace(predecessor_ids=(*position.predecessor_ids, *predecessor_ids))
         expansion = self._expansion
         line_count, gap_count = len(expansion.lines), expansion.gap_count
@@ -319,7 +336,7 @@ class _WorkflowScope(Scope):
         return [task_id for iteration in iterations for task_id in iteration._list_task_ids(call_name)]
 
     def _record_unexpanded_node(self, node: Tree.WorkflowNode) -> None:
-        if self._position.group is None and _has_scatter(node):
+        if self._position.group is None and _has_named_scatter(node):
             self._expansion.has_unexpanded_scatter = True
 
     def _get_iterations(self, section: Tree.WorkflowSection) -> "list[_WorkflowScope] | None":
@@ -336,6 +353,9 @@ class _WorkflowScope(Scope):
 
         assert isinstance(section, Tree.Scatter | Tree.Conditional)
         value, position = self._expansion.evaluator.evaluate(section.expr, self), self._position
+        if self._expansion.visits_pending_nodes and isinstance(value, Unknown) and value.items is None:
+            self._pending_sections.add(id(section))
+            return [create_scope(position, {section.variable: Unknown()} if isinstance(section, Tree.Scatter) else {})]
         if not isinstance(section, Tree.Scatter):
             return [create_scope(position, {})] if require_value(value).value else []
         if (items := list_items(value)) is None:

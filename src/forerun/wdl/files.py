@@ -1,7 +1,7 @@
 """The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
 
 import os
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -43,6 +43,9 @@ class RunFiles:
         self._hidden_task_id: str | None = None
         self._stored_paths: dict[str, str] = {}  # By name.
         self._missed_reads: dict[CallOutput, None] = {}
+        self._written_paths: set[str] = set()
+        self._evaluated_task_id: str | None = None
+        self.uncollected_outputs: set[CallOutput] = set()  # Named by the output section of their committed task.
 
     def list_source_digests(self) -> dict[str, str]:
         """Return the output digest of each task from which a value was taken."""
@@ -85,17 +88,58 @@ class RunFiles:
     def declare_outputs(self, task_id: str, outputs: Collection[CallOutput]) -> None:
         self._kept_outputs[task_id] = outputs
 
-    def is_collected(self, output: CallOutput) -> bool:
-        """Return whether the task keeps output if it exists. That holds for any path until declare_outputs."""
-        kept, ancestors = self._kept_outputs.get(output.task_id), list_ancestors(output.path)
+    @contextmanager
+    def record_uncollected_outputs(self, task_id: str) -> Iterator[None]:
+        """Meanwhile, a question about a path that the committed task did not keep is pending instead of an error."""
+        self._evaluated_task_id = task_id
+        try:
+            yield
+        finally:
+            self._evaluated_task_id = None
+
+    @contextmanager
+    def discard_reads(self) -> Iterator[None]:
+        """The files that expressions read meanwhile are not published."""
+        missed_reads = self._missed_reads
+        self._missed_reads = {}
+        try:
+            yield
+        finally:
+            self._missed_reads = missed_reads
+
+    def require_collected(self, outputs: Iterable[CallOutput]) -> None:
+        if uncollected := [
+            each
+            for each in outputs
+            if each.task_id == self._evaluated_task_id
+            and self.is_committed(each.task_id)
+            and not self._is_collected(each)
+        ]:
+            self.uncollected_outputs.update(uncollected)
+            raise PendingError
+
+    def _is_collected(self, output: CallOutput) -> bool:
+        """Return whether the task keeps output if it exists."""
+        kept = self._kept_outputs.get(output.task_id, ())
         return (
-            kept is None
-            or output in kept
-            or any(
-                each.path in ancestors or (each.is_pattern and PathPattern(each.path).matches(output.path))
-                for each in kept
+            output in kept
+            or any(CallOutput(output.task_id, path) in kept for path in list_ancestors(output.path))
+            or (
+                not output.is_pattern
+                and any(PathPattern(each.path).matches(output.path) for each in kept if each.is_pattern)
             )
         )
+
+    def is_known_output(self, output: CallOutput) -> bool:
+        """Return whether output is a file of a committed task, or a path that its task declares and may create."""
+        is_declared = output in self._kept_outputs.get(output.task_id, ())
+        if not self.is_committed(output.task_id):
+            return is_declared
+        entries = self._get_listing(output.task_id).get(output.path)
+        return entries is not None and (is_declared or entries[0].path == output.path)
+
+    def is_written(self, path: str) -> bool:
+        return path in self._written_paths
 
     def check_host_path(self, path: str) -> str:
         return self._host_paths.check_path(path)
@@ -113,13 +157,14 @@ class RunFiles:
 
     def has_path(self, path: str, is_directory: bool) -> bool:
         if output := parse_output_path(path):
+            self.require_collected([output])
             if output not in self._expected_outputs:
                 entries = self.list_entries(output)
             elif self.is_committed(output.task_id):
                 entries = self._get_listing(output.task_id).get(output.path, [])
             else:
                 return True
-            if not (entries or self.is_collected(output)):
+            if not (entries or self._is_collected(output)):
                 raise Error.InputError(
                     f"{output.path!r} is not an output of the call {output.task_id!r}, so it was not collected; "
                     "name it in the task's output section"
@@ -146,6 +191,7 @@ class RunFiles:
         """Return a path of this host that has the file's content."""
         if not (output := parse_output_path(path)):
             return self._host_paths.check_path(path)
+        self.require_collected([output])
         self._missed_reads[output] = None
         files = [file for file in self.list_entries(output) if file.path == output.path]
         if not files:
@@ -159,7 +205,9 @@ class RunFiles:
     def write_file(self, content: bytes, call_site: str = "") -> str:
         """Equal content from another call_site gets another path, because a command may move or edit either file."""
         digest = sha256(content).digest()
-        return self._store_content(sha256(digest + call_site.encode()).hexdigest(), digest, lambda: content)
+        path = self._store_content(sha256(digest + call_site.encode()).hexdigest(), digest, lambda: content)
+        self._written_paths.add(path)
+        return path
 
     def _store_content(self, name: str, digest: bytes, read_content: Callable[[], bytes]) -> str:
         """Two fsyncs would take longer than the rest of a call's expansion, so an existing file is checked instead."""

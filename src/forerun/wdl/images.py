@@ -19,11 +19,15 @@ _ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 
 
 class ImageTable:
-    """Resolves each reference once in a run, also if the run is resumed. pin_file maps references to digests."""
+    """Resolves each reference once. pin_file maps references to digests.
 
-    def __init__(self, pin_file: Path) -> None:
+    Without keeps_pins, an earlier invocation's digest is used only if the registry does not supply the current one.
+    """
+
+    def __init__(self, pin_file: Path, keeps_pins: bool) -> None:
         self._pin_file = pin_file
         self._digests: dict[str, str] = json.loads(pin_file.read_bytes()) if pin_file.exists() else {}
+        self._resolved_references = set(self._digests if keeps_pins else ())
         self._archives: dict[str, Path | str] = {}  # Or the reason why there is none.
 
     def fetch_image(self, reference: str) -> Path:
@@ -42,8 +46,13 @@ class ImageTable:
                 self._resolve_digest(reference.removeprefix("docker://"))
 
     def _resolve_digest(self, reference: str) -> str:
-        if reference not in self._digests:
-            self._digests[reference] = _run_crane("digest", reference)
+        if reference not in self._resolved_references:
+            try:
+                self._digests[reference] = _run_crane("digest", reference)
+            except subprocess.CalledProcessError:
+                if reference not in self._digests:
+                    raise
+            self._resolved_references.add(reference)
             with open_atomically(self._pin_file) as file:
                 file.write(json.dumps(self._digests, indent=2).encode())
         return self._digests[reference]
@@ -58,6 +67,7 @@ class ImageTable:
                 _run_crane("pull", f"{reference.partition('@')[0]}@{digest}", str(partial))
                 sync_path(partial)
                 partial.rename(archive)
+                sync_path(archive.parent)
         return archive
 
 

@@ -4,8 +4,11 @@ An expansion sees the results of the latest job alone. So when the series ends, 
 job comes from a result that this job committed, whether it was reused or executed again.
 """
 
-from collections import Counter
+import time
+import warnings
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from hashlib import sha256
 from itertools import chain
 from shlex import quote
@@ -14,22 +17,26 @@ from typing import NamedTuple
 from msgspec import json
 
 from forerun.atomic import open_atomically
-from forerun.client.api import Client, prepare_job
+from forerun.client.api import Client, PreparedJob, prepare_job
 from forerun.client.status.report import Report
-from forerun.errors import ForerunError, InvalidInputError
+from forerun.errors import BlobUnavailableError, ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.job.compile.parser import Chunk, parse_chunk
 from forerun.job.format.schema import LineError
 from forerun.wdl.calls import CallOptions, TaskLine
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.files import JobResults, RunFiles
+from forerun.wdl.image_search import ImageSearch
 from forerun.wdl.labels import LabelTable, format_segment
+from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.paths import CallOutput
 from forerun.wdl.publications import Publications, list_publisher_ids
-from forerun.wdl.run_directory import RunDirectory
+from forerun.wdl.run_directory import RunDirectory, iterate_file_versions
 from forerun.wdl.values import iterate_outputs
 from forerun.worker.command.failure import format_failure
 
 MAX_VERSIONS_OF_A_VALUE = 4
+RESUBMISSION_DELAY_S = 1.0
 _UNEXPANDED_STEP = "unexpanded+calls"
 
 
@@ -44,11 +51,20 @@ class JobSeries:
 
     def __init__(self, invocation: Invocation, options: CallOptions, directory: RunDirectory) -> None:
         self._invocation, self._options, self._directory = invocation, options, directory
+        self._is_local = options.max_size is not None
         self._publications, self._labels = Publications(), LabelTable()
         self._source_digests: set[tuple[str, str]] = set()
+        self._added_outputs: defaultdict[str, set[CallOutput]] = defaultdict(set)  # By task id. It only grows.
         self.job_ids: list[str] = []
         self.failures: dict[str, FailedCall] = {}  # Those of the latest job, by task id.
         self._expand_workflow(JobResults())
+
+    def list_pending_images(self) -> list[str]:
+        """Return the known names of the images of calls that the first expansion may lack."""
+        if self.expansion.gap_count == 0:
+            return []
+        invocation = self._invocation
+        return sorted(ImageSearch(invocation.target, invocation.inputs, self._create_files(JobResults())).references)
 
     def run_jobs(
         self, client: Client, reuse: Sequence[str], priority: int, on_progress: Callable[[Report], object] | None
@@ -64,21 +80,29 @@ class JobSeries:
             file_sets = client.list_outputs(job_id)
             self._expand_workflow(JobResults(file_sets, list_publisher_ids(lines, file_sets), client.read_file))
             self._check_convergence()
+        if self.job_ids:
+            self._supersede_earlier_jobs(client)
         return report
 
-    def _list_lines(self, submitted: list[TaskLine]) -> list[TaskLine]:
-        """Return the next job's lines, with which no group that lacks a call can be released.
+    def list_unexported_jobs(self, client: Client) -> list[str]:
+        """Return the jobs of interrupted invocations that this one has not continued."""
+        return self._list_other_jobs(client, self._directory.unexported_job_ids)
 
-        While a further job may complete such a group, its lines have no group. Otherwise one of its lines fails.
+    def _list_lines(self, submitted: list[TaskLine]) -> list[TaskLine]:
+        """Return the next job's lines, with which no group that lacks a call or a published file can be released.
+
+        While a further job may complete such a group, its lines have no group. In the end, one that lacks a call fails.
         """
         lines = list(self._publications.iterate_lines(self.expansion.lines))
-        incomplete_groups = self.expansion.list_incomplete_groups()
-        incomplete_groups -= {line.get("group") for line in lines if self._find_failure(line)}
-        if not incomplete_groups:
+        failed_groups = {line.get("group") for line in lines if self._find_failure(line)}
+        deferred_groups = incomplete_groups = self.expansion.list_incomplete_groups() - failed_groups
+        if self.expansion.has_undecided_outputs:
+            deferred_groups = incomplete_groups | {line["group"] for line in lines if "group" in line} - failed_groups
+        if not deferred_groups:
             return lines
         calls = [_omit_fields(line, "group") for line in submitted if line["step"] != _UNEXPANDED_STEP]
         if calls != [_omit_fields(line, "group") for line in lines]:
-            return [_omit_fields(line, "group") if line.get("group") in incomplete_groups else line for line in lines]
+            return [_omit_fields(line, "group") if line.get("group") in deferred_groups else line for line in lines]
         for group in sorted(incomplete_groups):
             line = {"id": f"{format_segment(group)}/{_UNEXPANDED_STEP}", "step": _UNEXPANDED_STEP, "group": group}
             message = "A call or an expression that this group needs has failed."
@@ -111,49 +135,103 @@ class JobSeries:
         command = self.expansion.commands.get(line["id"], script)
         return message.replace(format_failure("", script, None), format_failure("", command, None), 1)
 
+    def _create_files(self, results: JobResults) -> RunFiles:
+        return RunFiles(self._directory.path / "files", self._invocation.host_paths, results)
+
     def _expand_workflow(self, results: JobResults) -> None:
-        invocation = self._invocation
-        files = RunFiles(self._directory.path / "files", invocation.host_paths, results)
-        self.expansion = Expansion(invocation.target, invocation.inputs, files, self._options, self._labels)
-        outputs = chain(files.unavailable_outputs, *map(iterate_outputs, self.expansion.outputs.values()))
+        """A task that did not keep a file which its outputs name gets a line that does, and counts as uncommitted."""
+        target, inputs = self._invocation.target, self._invocation.inputs
+        while True:
+            files = self._create_files(results)
+            self.expansion = Expansion(target, inputs, files, self._options, self._labels, self._added_outputs)
+            if not files.uncollected_outputs:
+                break
+            file_sets = dict(results.file_sets)
+            for output in files.uncollected_outputs:
+                self._added_outputs[output.task_id].add(output)
+                file_sets.pop(output.task_id, None)
+            results = replace(results, file_sets=file_sets)
+        values = self.expansion.outputs.values()
+        referenced = (iterate_referenced_outputs(value, files) for value in values)
+        outputs = chain(files.unavailable_outputs, *map(iterate_outputs, values), *referenced)
         self._publications.add_outputs(output for output in outputs if not files.is_published(output))
 
     def _submit_job(self, client: Client, lines: list[TaskLine], reuse: Sequence[str], priority: int) -> str:
-        """The id follows from the content, so a repeated run finds the jobs that it has submitted."""
+        """The id ends in a digest of the job, so an interrupted invocation's jobs are found again."""
         header = {"job": {"name": self._invocation.target.name, "entrypoint": False}}
         with open_atomically(job_file := self._directory.path / "job.jsonl") as file:
             file.writelines([json.encode(header), b"\n", *_encode_lines(lines)])
         job = prepare_job(job_file, client.scheduler_count)
-        content = sha256(job.compiled.manifest.content_digest).hexdigest()[:8]
-        if any(each.endswith(content) for each in self.job_ids):
+        suffix = _compute_job_digest(job, lines)
+        if any(each.endswith(suffix) for each in self.job_ids):
+            self._directory.record_failure()
             raise ForerunError(
                 f"the results of the jobs {self.job_ids} alternate; make the calls' outputs reproducible"
             )
-        directory = self._directory
-        job_id = f"{directory.run_id}-{directory.job_offset + len(self.job_ids) + 1}-{content}"
-        state = client.get_report(job_id).state if _has_job(client, job_id) else None
-        earlier_ids = [each for each in directory.earlier_job_ids if each != job_id and _has_job(client, each)]
-        if state != "succeeded":
-            directory.record_job(job_id)
-            for earlier_id in earlier_ids:  # A superseded job would keep its slots.
-                if earlier_id.startswith(directory.run_id) or self._options.max_size:
-                    client.cancel(earlier_id)
-        if state is None:
-            reuse = list(dict.fromkeys([*self.job_ids[-1:], *earlier_ids, *reuse]))
-            client.submit(job, job_id=job_id, priority=priority, reuse=reuse)
-        elif state in ("failed", "cancelled"):
-            client.retry(job_id)
+        job_id = self._find_interrupted_job(client, suffix) or self._directory.create_job_id(suffix)
         self.job_ids.append(job_id)
+        if not _has_job(client, job_id):
+            earlier_ids = self._supersede_earlier_jobs(client)
+            _submit_with_retries(client, job, job_id, priority, [*self.job_ids[-2:-1], *earlier_ids, *reuse])
         return job_id
+
+    def _find_interrupted_job(self, client: Client, suffix: str) -> str | None:
+        """A failed job is replaced, because a tool may have been repaired, unless its successor is executing calls."""
+        job_ids, index = self._directory.interrupted_job_ids, len(self.job_ids)
+        if index >= len(job_ids) or job_ids[:index] != self.job_ids or not job_ids[index].endswith(suffix):
+            return None
+        state = _get_job_state(client, job_ids[index])
+        if state == "failed" and not self._is_local and _get_job_state(client, job_ids[-1]) == "running":
+            return job_ids[index]
+        return None if state in ("failed", "cancelled") else job_ids[index]
+
+    def _supersede_earlier_jobs(self, client: Client) -> list[str]:
+        """Return the jobs of earlier invocations. Cancel those of this run or a local cluster, to free the slots."""
+        self._directory.record_jobs(self.job_ids)
+        earlier_ids = self._list_other_jobs(client, self._directory.earlier_job_ids)
+        for job_id in earlier_ids:
+            if self._is_local or job_id.startswith(self._directory.run_id):
+                client.cancel(job_id)
+        return earlier_ids
+
+    def _list_other_jobs(self, client: Client, job_ids: list[str]) -> list[str]:
+        return [each for each in job_ids if each not in self.job_ids and _has_job(client, each)]
 
     def _check_convergence(self) -> None:
         self._source_digests.update(self.expansion.evaluator.files.list_source_digests().items())
         for task_id, count in Counter(task_id for task_id, _ in self._source_digests).most_common(1):
             if count > MAX_VERSIONS_OF_A_VALUE:
+                self._directory.record_failure()
                 raise ForerunError(
                     f"the call {task_id!r} was not reused and had {count} different outputs in as many jobs, so the "
                     "commands that depend on its values keep changing; make its output reproducible"
                 )
+
+
+def _compute_job_digest(job: PreparedJob, lines: list[TaskLine]) -> str:
+    """A job's content_digest omits mtimes, by which a command may reject an index."""
+    sources = (source for line in lines for source in line.get("files", {}).values())
+    versions = list(iterate_file_versions(each if isinstance(each, str) else each["path"] for each in sources))
+    return sha256(job.compiled.manifest.content_digest + ascii(versions).encode()).hexdigest()[:8]
+
+
+def _submit_with_retries(client: Client, job: PreparedJob, job_id: str, priority: int, reuse: list[str]) -> None:
+    """Reuse asks the workers for their tools. Wait for them as a running job does, for as long as the stores answer."""
+    while True:
+        try:
+            client.submit(job, job_id=job_id, priority=priority, reuse=list(dict.fromkeys(reuse)))
+            return
+        except ClusterUnavailableError as error:
+            if not reuse or isinstance(error, BlobUnavailableError):
+                raise
+            if _has_job(client, job_id):
+                return
+            warnings.warn(f"the submission of job {job_id!r} is repeated until it succeeds: {error}", stacklevel=1)
+            time.sleep(RESUBMISSION_DELAY_S)
+
+
+def _get_job_state(client: Client, job_id: str) -> str | None:
+    return client.get_report(job_id).state if _has_job(client, job_id) else None
 
 
 def _omit_fields(line: TaskLine, *names: str) -> TaskLine:

@@ -63,13 +63,30 @@ def find_named_outputs(
             parts = [(array, Type.Array(value_type))]
         case Expr.Get(expr=Expr.Ident()), _ if not has_type(expression.type, (Type.String, Type.Any)):
             return {}  # Another output, whose files are kept already.
+        case Expr.Apply(function_name=name), _ if name.startswith("write_"):
+            return {}
         case _:
-            return {CallOutput(scope.task_id, WORK_DIRECTORY): False}  # The command decides the names.
+            return dict.fromkeys(_predict_outputs(evaluator, scope, expression, value_type), False)
     outputs = {output: False for part in candidates for output in find_named_outputs(evaluator, scope, *part)}
     for part in parts:
         for output, is_certain in find_named_outputs(evaluator, scope, *part).items():
             outputs[output] = is_certain or outputs.get(output, False)
     return outputs
+
+
+def _predict_outputs(
+    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base
+) -> list[CallOutput]:
+    """Predict names that depend on the result. For a missed file, a further job executes the call again."""
+    try:
+        with evaluator.files.discard_reads():
+            value = evaluator.evaluate(expression, scope.substitute_patterns())
+        if isinstance(value, Unknown):
+            return [CallOutput(scope.task_id, WORK_DIRECTORY)]  # The command prints the names.
+        paths = iterate_paths(value.coerce(value_type.copy(optional=True)))
+        return list(filter(None, (scope.find_own_pattern(path.value) for path in paths)))
+    except Error.RuntimeError:
+        return []
 
 
 @cache_by_identity

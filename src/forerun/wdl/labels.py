@@ -4,9 +4,9 @@ import posixpath
 import re
 from collections.abc import Iterator, Sequence
 
-from WDL import Value
+from WDL import Type, Value
 
-from forerun.wdl.values import PartialValue, PathValue, Unknown, iterate_outputs
+from forerun.wdl.values import PartialValue, PathValue, Unknown, has_type, iterate_outputs
 
 MAX_SEGMENT_LENGTH = 100
 
@@ -47,6 +47,10 @@ class LabelTable:
                     return label
             number += 1
             label = f"{name}+{number}"
+
+
+def can_name_group(item_type: Type.Base) -> bool:
+    return has_type(item_type, (Type.String, Type.File, Type.Directory, Type.Any, Type.Object))
 
 
 def format_segment(label: str) -> str:

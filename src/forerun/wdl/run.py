@@ -11,7 +11,7 @@ from typing import Any
 
 from WDL import Value
 
-from forerun.atomic import open_atomically, sync_existing_paths
+from forerun.atomic import open_atomically, sync_paths
 from forerun.client.api import Client, StrPath, start_local_cluster
 from forerun.client.status.report import Report
 from forerun.cluster.options import ClusterOptions
@@ -20,9 +20,11 @@ from forerun.errors import ForerunError, InvalidInputError
 from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
 from forerun.wdl.expansion import Expansion
+from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.images import ImageTable
 from forerun.wdl.jobs import FailedCall, JobSeries
-from forerun.wdl.paths import parse_output_path
+from forerun.wdl.manifests import rewrite_references
+from forerun.wdl.paths import CallOutput, parse_output_path
 from forerun.wdl.run_directory import open_run_directory
 from forerun.wdl.values import PathValue, iterate_paths, require_value
 
@@ -79,9 +81,7 @@ def run_wdl(
     with open_run_directory(Path(directory).resolve(), name, key, input_paths) as run, ExitStack() as stack:
         if (run.cluster_path / STATE_FILE_NAME).exists():  # An existing cluster keeps its size.
             local_size = read_state(run.cluster_path).size
-        image_table = ImageTable(run.path / "images.json")
-        if images:
-            image_table.pin_images(invocation.list_image_references())
+        image_table = ImageTable(run.path / "images.json", keeps_pins=bool(run.interrupted_job_ids))
         options = CallOptions(
             fetch_image=image_table.fetch_image if images else None,
             postprocess=postprocess or {},
@@ -91,16 +91,19 @@ def run_wdl(
         series = JobSeries(invocation, options, run)
         if series.expansion.errors:
             raise InvalidInputError(_format_errors(series.expansion.errors))
+        if images:
+            image_table.pin_images(series.list_pending_images())
         report = None
         if series.expansion.lines:
             client = client or stack.enter_context(start_local_cluster(run.cluster_path, workers=LOCAL_WORKER_COUNT))
             report = series.run_jobs(client, reuse, priority, on_progress)
-            with run.preserve_export():
-                client.export_results(
-                    series.job_ids[-1], ledger=run.path / "ledger.jsonl", output_directory=run.path / "calls"
-                )
+            replace_export(client, series.job_ids[-1], run.path)
+            archived_ids = series.list_unexported_jobs(client) if is_local else []
+            for job_id in archived_ids:
+                archive_job(client, job_id, run.locate_job(job_id))
+            run.record_exports(series.job_ids + archived_ids)
         if errors := _list_failures(report, series.failures) + series.expansion.errors:
-            run.record_failure(series.job_ids)
+            run.record_failure()
             raise ForerunError(
                 f"{_format_errors(errors)}\nThe finished outputs are in {str(run.path)!r}. Repeat to continue."
             )
@@ -109,25 +112,31 @@ def run_wdl(
             with open_atomically(run.path / f"{file_name}.json") as file:
                 file.write(json.dumps(data, indent=2).encode())
         stack.close()
-        run.end_run(series.job_ids if is_local else [])
+        run.end_run(deletes_cluster=is_local and bool(series.job_ids))
     return WdlResult(outputs, run.path, series.job_ids)
 
 
 def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> dict[str, Any]:
-    def locate_file(path: PathValue) -> str:
-        if not (output := parse_output_path(path.value)):
-            if path.value.startswith(f"{directory}/"):
-                sync_existing_paths([Path(path.value), Path(path.value).parent])
-            return str(path.value)
-        publisher_id = expansion.evaluator.files.find_publisher_id(output)
+    files = expansion.evaluator.files
+
+    def locate_directory(output: CallOutput) -> str:
+        publisher_id = files.find_publisher_id(output)
         assert publisher_id, output
-        return str(directory / "calls" / publisher_id / output.path)
+        return str(directory / "calls" / publisher_id)
+
+    def locate_file(path: PathValue) -> str:
+        if output := parse_output_path(path.value):
+            return f"{locate_directory(output)}/{output.path}"
+        if files.is_written(path.value):
+            sync_paths([Path(path.value), Path(path.value).parent])
+        return str(path.value)
 
     assert expansion.is_complete
-    return {
-        f"{namespace}.{name}": Value.rewrite_paths(require_value(value), locate_file).json
-        for name, value in expansion.outputs.items()
+    values = {
+        name: rewrite_references(require_value(each), files, locate_directory)
+        for name, each in expansion.outputs.items()
     }
+    return {f"{namespace}.{name}": Value.rewrite_paths(value, locate_file).json for name, value in values.items()}
 
 
 def _list_failures(report: Report | None, failures: Mapping[str, FailedCall]) -> list[str]:

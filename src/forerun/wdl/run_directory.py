@@ -1,6 +1,5 @@
-"""The directory of one run. Until the run has succeeded, the same invocation finds it again."""
+"""The directory of one run. Until the run has succeeded, the same invocation with the same files finds it again."""
 
-import filecmp
 import json
 import shutil
 from collections.abc import Iterable, Iterator
@@ -8,107 +7,126 @@ from contextlib import contextmanager
 from hashlib import sha256
 from pathlib import Path
 
+import msgspec
+from msgspec import Struct
+
 from forerun.atomic import open_atomically, sync_path
 from forerun.client.api import generate_job_id
 from forerun.client.export.destinations import create_output_directory
+from forerun.errors import InvalidInputError
 from forerun.locks import hold_lock_file
 from forerun.wdl.host_paths import MAX_SAMPLE_SHEET_BYTES
 
+STATE_VERSION = 2
+
+
+class RunState(Struct):
+    run_id: str
+    version: int = 1  # Version 1 has only run_id and job_ids.
+    job_ids: list[str] = []  # The last two of each invocation, newest first, of this run and the one before.
+    interrupted_job_ids: list[str] = []  # Those of the latest invocation, in order, unless it has failed.
+    unexported_job_ids: list[str] = []  # Those of job_ids whose results may be only in the sink.
+    job_count: int = 0
+    input_digest: str = ""
+    cluster_run_id: str = ""  # Of the run whose directory holds the local cluster, if that is an earlier one.
+
 
 class RunDirectory:
+    """Other input content starts a new run, which takes over the local cluster and reuses the earlier run's jobs."""
+
     def __init__(self, state_file: Path, name: str, input_digest: str) -> None:
-        self._state_file, self._input_digest = state_file, input_digest
-        state = json.loads(state_file.read_bytes()) if state_file.exists() else {}
-        if state and (state_file.with_name(f"{state['run_id']}-{name}") / "outputs.json").exists():
-            state = {}
-        if state.get("input_digest", input_digest) != input_digest:
-            del state["run_id"]  # Other input content starts a new run, which reuses the earlier one's jobs.
-        self.run_id: str = state.get("run_id") or generate_job_id()
-        self.earlier_job_ids: list[str] = state.get("job_ids", [])  # The last of each earlier invocation, newest first.
-        self.job_offset: int = state.get("job_offset", 0)  # The number of jobs in the invocations that failed.
-        self._job_ids = self.earlier_job_ids
-        self._exported_job_ids: list[str] = state.get("exported_job_ids", [])
-        self.path = state_file.with_name(f"{self.run_id}-{name}")
-        self.cluster_path = state_file.with_name(state.get("cluster_parent", self.path.name)) / "cluster"
-        if not self.cluster_path.exists():
-            self.cluster_path = self.path / "cluster"
+        self._state_file, self._name = state_file, name
+        state = _read_state(state_file)
+        if not state or (self._locate_run(state.run_id) / "outputs.json").exists():
+            state = RunState(generate_job_id())
+        elif state.input_digest not in ("", input_digest):
+            own_ids = [each for each in state.job_ids if each.startswith(state.run_id)]
+            state = RunState(
+                generate_job_id(),
+                job_ids=own_ids or state.job_ids,
+                unexported_job_ids=state.unexported_job_ids,
+                cluster_run_id=state.cluster_run_id or state.run_id,
+            )
+        if not (self._locate_run(state.cluster_run_id) / "cluster").exists():
+            state.cluster_run_id = ""
+        state.version, state.input_digest = STATE_VERSION, input_digest
+        self._state, self.run_id, self.path = state, state.run_id, self._locate_run(state.run_id)
+        self.cluster_path = self._locate_run(state.cluster_run_id or state.run_id) / "cluster"
+        # These three describe the earlier invocations.
+        self.earlier_job_ids, self.interrupted_job_ids = state.job_ids, state.interrupted_job_ids
+        self.unexported_job_ids = state.unexported_job_ids
         self.path.mkdir(exist_ok=True)
         self._write_state()
 
-    def record_job(self, job_id: str) -> None:
-        self._job_ids = list(dict.fromkeys([job_id, *self.earlier_job_ids]))
+    def create_job_id(self, suffix: str) -> str:
+        self._state.job_count += 1
+        return f"{self.run_id}-{self._state.job_count}-{suffix}"
+
+    def locate_job(self, job_id: str) -> Path:
+        """Return the directory of the run that submitted a job."""
+        return self._locate_run(job_id.rsplit("-", 2)[0])
+
+    def record_jobs(self, job_ids: list[str]) -> None:
+        """job_ids are those of this invocation. The last one may not be submitted yet."""
+        self._state.interrupted_job_ids = list(job_ids)
+        latest_ids = job_ids[:-3:-1]  # The last may end before it has committed what it reuses from the one before.
+        self._state.job_ids = list(dict.fromkeys([*latest_ids, *self.earlier_job_ids]))
+        self._state.unexported_job_ids = list(dict.fromkeys([*latest_ids, *self.unexported_job_ids]))
         self._write_state()
 
-    def record_failure(self, job_ids: list[str]) -> None:
-        """Make the next invocation submit new jobs, because only a submission compares the hosts' programs."""
-        self.job_offset += len(job_ids)
-        self._exported_job_ids += job_ids
+    def record_exports(self, job_ids: list[str]) -> None:
+        self._state.unexported_job_ids = [each for each in self._state.unexported_job_ids if each not in job_ids]
         self._write_state()
 
-    @contextmanager
-    def preserve_export(self) -> Iterator[None]:
-        """Move an existing export to previous/. It stays there unless the block exports all of its results again."""
-        paths = [path for path in (self.path / "ledger.jsonl", self.path / "calls") if path.exists()]
-        archive = self.path / "previous" / generate_job_id()
-        if paths:
-            archive.mkdir(parents=True)
-            for path in paths:
-                path.rename(archive / path.name)
-            for path in archive, archive.parent, self.path:
-                sync_path(path)
-        yield
-        if paths and _contains_export(self.path, archive):
-            shutil.rmtree(archive)
-            if not any(archive.parent.iterdir()):
-                archive.parent.rmdir()
+    def record_failure(self) -> None:
+        """Make the next invocation submit new jobs, because only a submission compares the tools."""
+        self._state.interrupted_job_ids = []
+        self._write_state()
 
-    def end_run(self, job_ids: list[str]) -> None:
-        """Let the same invocation start a new run, and delete the local cluster if all its results are exported.
-
-        job_ids are the jobs that this invocation ran on the local cluster.
-        """
+    def end_run(self, deletes_cluster: bool) -> None:
+        """Let the same invocation start a new run."""
         self._state_file.unlink()
         sync_path(self._state_file.parent)
-        if job_ids and {*job_ids, *self._exported_job_ids}.issuperset(self.earlier_job_ids):
-            shutil.rmtree(self.path / "cluster", ignore_errors=True)
+        if deletes_cluster:
+            shutil.rmtree(self.cluster_path, ignore_errors=True)
+
+    def _locate_run(self, run_id: str) -> Path:
+        return self._state_file.with_name(f"{run_id}-{self._name}")
 
     def _write_state(self) -> None:
-        state = {
-            "version": 2,  # Version 1 has only run_id and job_ids.
-            "run_id": self.run_id,
-            "job_ids": self._job_ids,
-            "job_offset": self.job_offset,
-            "exported_job_ids": self._exported_job_ids,
-            "input_digest": self._input_digest,
-            "cluster_parent": self.cluster_path.parent.name,
-        }
         with open_atomically(self._state_file) as file:
-            file.write(json.dumps(state).encode())
+            file.write(msgspec.json.encode(self._state))
 
 
-def _contains_export(directory: Path, archive: Path) -> bool:
-    return _read_digests(archive) <= _read_digests(directory) and all(
-        (copy := directory / path.relative_to(archive)).is_file() and filecmp.cmp(path, copy, shallow=False)
-        for path in (archive / "calls").rglob("*")
-        if not path.is_dir()
-    )
+def _read_state(state_file: Path) -> RunState | None:
+    if not state_file.exists():
+        return None
+    try:
+        state = msgspec.json.decode(state_file.read_bytes(), type=RunState)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{str(state_file)!r} is invalid; delete it to start a new run: {error}") from None
+    if state.version > STATE_VERSION:
+        raise InvalidInputError(f"{str(state_file)!r} has version {state.version}, which needs a newer release")
+    if state.version == 1:
+        state.unexported_job_ids = state.job_ids
+        state.job_count = max((int(each.split("-")[-2]) for each in state.job_ids), default=0)
+    return state
 
 
-def _read_digests(directory: Path) -> set[tuple[str, str]]:
-    ledger = directory / "ledger.jsonl"
-    lines = map(json.loads, ledger.read_bytes().splitlines() if ledger.exists() else ())
-    return {(line.get("id"), line.get("digest")) for line in lines}
+def iterate_file_versions(paths: Iterable[str]) -> Iterator[tuple[str, int, int]]:
+    """Yield the path, size and mtime of each file at or below paths."""
+    for root in map(Path, sorted(set(paths))):
+        for path in filter(Path.is_file, [root, *sorted(root.rglob("*"))]):
+            yield str(path), (stat := path.stat()).st_size, stat.st_mtime_ns
 
 
 def _compute_input_digest(paths: Iterable[str]) -> str:
     """Covers the content of each file that can be a sample sheet, and the size and mtime of the other files."""
-    digest = sha256()
-    for root in map(Path, sorted(set(paths))):
-        for path in filter(Path.is_file, [root, *sorted(root.rglob("*"))]):
-            stat = path.stat()
-            is_hashed = path == root and stat.st_size <= MAX_SAMPLE_SHEET_BYTES
-            version = sha256(path.read_bytes()).hexdigest() if is_hashed else stat.st_mtime_ns
-            digest.update(json.dumps([str(path), stat.st_size, version]).encode())
+    digest, roots = sha256(), set(paths)
+    for path, size, mtime_ns in iterate_file_versions(roots):
+        is_hashed = path in roots and size <= MAX_SAMPLE_SHEET_BYTES
+        version = sha256(Path(path).read_bytes()).hexdigest() if is_hashed else mtime_ns
+        digest.update(json.dumps([path, size, version]).encode())
     return digest.hexdigest()
 
 

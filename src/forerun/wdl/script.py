@@ -111,7 +111,7 @@ def _iterate_link_copies(kept: Collection[CallOutput]) -> Iterator[str]:
         return
     yield from ("_has_directory=", *checks, "if [[ $_has_directory ]]; then (shopt -s globstar dotglob || :")
     copy = '{ cp -RL "$match" ../@copy; rm "$match"; mv ../@copy "$match"; }'
-    for output in (each for each in kept if each.path.startswith(WORK_DIRECTORY)):
+    for output in (each for each in kept if each.path.startswith((WORK_DIRECTORY, SANDBOX_LINK))):
         word = f"../{format_word(output)}"
         parents = [f"../{format_word(output._replace(path=path))}" for path in list_ancestors(output.path)[1:-1]]
         loops = [(parent, "-d") for parent in reversed(parents)]
@@ -137,12 +137,8 @@ def format_word(output: CallOutput) -> str:
     return _PATTERN_LITERAL.sub(lambda match: quote(match[0]), output.path) if output.is_pattern else quote(output.path)
 
 
-def _exclude_ambiguous_files(files: list[tuple[str, str]]) -> list[tuple[str, str]]:
-    """Exclude each repeated name, such as a.bam, and its possible indexes, such as a.bam.bai and a.bai."""
-    counts = Counter(name for _, name in files)
-    stems = (posixpath.splitext(name.removesuffix(".gz"))[0] for name, count in counts.items() if count > 1)
-    prefixes = tuple(f"{stem}." for stem in stems)
-    return [(directory, name) for directory, name in files if not f"{name}.".startswith(prefixes)]
+def _get_stem(name: str) -> str:
+    return posixpath.splitext(name.removesuffix(".gz"))[0]
 
 
 def _link_companions(
@@ -150,21 +146,30 @@ def _link_companions(
 ) -> Iterator[str]:
     """Link a.bam and an a.bam.bai from another directory beside each other, where miniwdl also puts them.
 
-    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names,
-    and no two have one name, or a sample could get another's index. Nothing is added to given_directories.
+    inputs are directories and names. Companions share the first prefix_length dot-separated parts of their names.
+    A repeated name is not linked and gets no link that could be its index, which may be another sample's.
+    Nothing is added to given_directories.
     """
     groups = defaultdict(list)
     for directory, name in inputs:
         groups[tuple(name.split(".")[:prefix_length])].append((directory, name))
     for prefix, files in groups.items():
-        directories = dict.fromkeys(directory for directory, _ in files)
-        if len(directories) > MAX_COMPANION_DIRECTORIES or len({name for _, name in files}) < len(files):
-            if len(prefix) == prefix_length:
-                yield from _link_companions(files, given_directories, prefix_length + 1)
-            if len(unambiguous := _exclude_ambiguous_files(files)) < len(files):
-                yield from _link_companions(unambiguous, given_directories, prefix_length)
-        elif len(directories) > 1:
-            for (directory, name), other in product(files, directories):
-                if other != directory and other not in given_directories:
-                    link = quote(f"{other}/{name}")
-                    yield f"[ -e {link} ] || ln -s {quote(f'{directory}/{name}')} {link}"
+        counts = Counter(name for _, name in files)
+        ambiguous_stems = defaultdict(set)  # By directory.
+        for directory, name in (each for each in files if counts[each[1]] > 1):
+            ambiguous_stems[directory].add(f"{_get_stem(name)}.")
+        if len(prefix) == prefix_length and (ambiguous_stems or _has_many_directories(files)):
+            yield from _link_companions(files, given_directories, prefix_length + 1)
+        companions = [each for each in files if counts[each[1]] == 1]
+        if _has_many_directories(companions):
+            companions = [each for each in companions if _get_stem(each[1]) == ".".join(prefix)]
+        if _has_many_directories(companions):
+            continue
+        for (directory, name), other in product(companions, dict.fromkeys(each[0] for each in companions)):
+            if not (other == directory or other in given_directories or name.startswith((*ambiguous_stems[other],))):
+                link = quote(f"{other}/{name}")
+                yield f"[ -e {link} ] || ln -s {quote(f'{directory}/{name}')} {link}"
+
+
+def _has_many_directories(files: list[tuple[str, str]]) -> bool:
+    return len({directory for directory, _ in files}) > MAX_COMPANION_DIRECTORIES

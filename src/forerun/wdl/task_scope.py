@@ -4,6 +4,7 @@ import os
 import posixpath
 import re
 from collections.abc import Mapping
+from copy import copy
 
 from WDL import Error, Tree, Type, Value
 
@@ -17,7 +18,6 @@ from forerun.wdl.paths import (
     STDOUT_PATH,
     WORK_DIRECTORY,
     CallOutput,
-    list_ancestors,
     parse_output_path,
 )
 from forerun.wdl.values import (
@@ -56,6 +56,8 @@ class TaskScope(Scope):
         self._host_directories: dict[str, int] = {}
         self._is_after_command = False
         self._command_paths: set[str] = set()  # input_paths when the command starts.
+        self._listed_host_paths: set[str] = set()  # In the files that the output section has written.
+        self._substitutes_patterns = False
 
     def set_task_value(self, value: PartialValue) -> None:
         """Define the name `task` of WDL 1.2."""
@@ -90,15 +92,16 @@ class TaskScope(Scope):
         if not (self._is_after_command or path.startswith("/")) and has_source_relative_paths(self.wdl_version):
             return os.path.normpath(os.path.join(self._task.source_dir, path))
         path = posixpath.normpath(path if path.startswith("/") else f"{self.directory}/{path}")
-        if self._is_after_command and path.startswith((INPUT_PREFIX, _FILE_PREFIX)):
-            output = CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY))
-            ancestors = list_ancestors(path)
-            # The command may have edited an input, so the output section sees the sandbox's version of it.
-            if not any(each in self.input_paths for each in ancestors) or (
-                not self._command_paths.isdisjoint(ancestors) and self._evaluator.files.is_collected(output)
-            ):
-                return output.format_path()
-        if parse_output_path(path):
+        output = parse_output_path(path)
+        if (output and output.task_id == self.task_id) or (self._is_after_command and path in self._listed_host_paths):
+            return path  # From a file that the output section has written.
+        if (
+            self._is_after_command
+            and path.startswith((INPUT_PREFIX, _FILE_PREFIX))
+            and (path in self._command_paths or path not in self.input_paths)
+        ):  # The command may have edited an input, so the output section sees the sandbox's version of it.
+            return CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY)).format_path()
+        if output:
             return path
         if path.startswith(f"{SANDBOX_DIRECTORY}/@"):
             return CallOutput(self.task_id, path.removeprefix(f"{SANDBOX_DIRECTORY}/")).format_path()
@@ -107,6 +110,29 @@ class TaskScope(Scope):
         if host_path := self.external_files.get(f"files/{index}/{first_segment}"):
             return host_path + separator + rest
         raise Error.InputError(f"{path!r} is neither an input of the task nor in its working directory")
+
+    def resolve_content(self, content: bytes) -> bytes:
+        """In the output section, replace the paths that are valid only in this call's sandbox."""
+        if not self._is_after_command:
+            return content
+        values = [value for name in self._outputs if isinstance(value := self._values.get(name), Value.Base)]
+        output_paths = (path.value for value in values for path in iterate_paths(value))
+        staged_paths = (path for path in output_paths if path.startswith((INPUT_PREFIX, _FILE_PREFIX)))
+        replacements = {f"{SANDBOX_DIRECTORY}/@": f"{INPUT_PREFIX}{self.task_id}/@"}
+        replacements |= {
+            f"{_FILE_PREFIX}{index}/": os.path.join(path, "") for path, index in self._host_directories.items()
+        }
+        replacements |= {path: self.resolve_path(path) for path in staged_paths}
+        self._listed_host_paths.update(self.external_files.values())
+        pattern = "|".join(map(re.escape, sorted(replacements, key=len, reverse=True)))
+        return re.sub(pattern, lambda match: replacements[match[0]], content.decode()).encode()
+
+    def substitute_patterns(self) -> "TaskScope":
+        """Return a scope in which the only match of a glob is its pattern, so that derived names are patterns too."""
+        scope = copy(self)
+        scope._values, scope._substitutes_patterns = dict(self._values), True
+        scope.forget_outputs()
+        return scope
 
     def is_input_path(self, path: str) -> bool:
         return path in self._command_paths
@@ -126,6 +152,9 @@ class TaskScope(Scope):
             return Value.File(f"{SANDBOX_DIRECTORY}/{STDOUT_PATH if name == 'stdout' else STDERR_PATH}")
         if not (output := self.find_own_pattern(argument)):
             raise Error.InputError(f"the pattern {argument!r} leaves the working directory")
+        if self._substitutes_patterns:
+            return Value.Array(Type.File(), [Value.File(f"{SANDBOX_DIRECTORY}/{output.path}")])
+        self._evaluator.files.require_collected([output])
         pattern = PathPattern(output.path)
         entries = self._evaluator.files.list_entries(CallOutput(self.task_id, output.path.partition("/")[0]))
         paths = sorted(entry.path for entry in entries if not entry.is_directory and pattern.matches(entry.path))
@@ -148,12 +177,14 @@ class TaskScope(Scope):
 
     def _evaluate_output(self, declaration: Tree.Decl) -> PartialValue:
         value = self._evaluate_expression(declaration)
-        if isinstance(value, Unknown) or not has_paths(declaration.type):
+        if isinstance(value, Unknown) or not has_paths(declaration.type) or self._substitutes_patterns:
             return value
+        outputs = list(filter(None, (self.find_own_output(path.value) for path in iterate_paths(value))))
         if not has_optional_paths(declaration.type):
-            for output in filter(None, (self.find_own_output(path.value) for path in iterate_paths(value))):
+            for output in outputs:
                 self._evaluator.files.expect_output(output)
         try:
+            self._evaluator.files.require_collected(outputs)
             return self._evaluator.check_paths(value, declaration.type, self)
         except PendingError:
             return Unknown()

@@ -35,10 +35,12 @@ class Unknown:
         outputs: Iterable[CallOutput] = (),
         items: "Sequence[PartialValue] | None" = None,
         members: "Mapping[str, PartialValue] | None" = None,
+        is_listed: bool = False,
     ) -> None:
         self.outputs = list(outputs)  # It contains each that exists. An omission only costs a further job.
         self.items = items  # Of an array whose length is known.
         self.members = members or {}  # Of a struct or a pair.
+        self.is_listed = is_listed  # Of the calls that are expanded so far, it can contain no other output.
 
     @property
     def is_defined(self) -> bool:
@@ -91,7 +93,17 @@ def convert_parts(
     if value.members and types:
         members = {name: convert(each, types[name]) for name, each in value.members.items() if name in types}
         return Unknown(members=members)
-    return Unknown(iterate_outputs(value) if has_paths(value_type) else ())
+    if not has_paths(value_type):
+        return Unknown(is_listed=True)
+    return Unknown(iterate_outputs(value), is_listed=are_outputs_listed(value))
+
+
+def are_outputs_listed(value: PartialValue) -> bool:
+    """Return whether iterate_outputs yields each output that value can contain."""
+    if not isinstance(value, Unknown):
+        return True
+    parts = (*(value.items or ()), *value.members.values())
+    return all(map(are_outputs_listed, parts)) if value.is_defined else value.is_listed
 
 
 def has_type(value_type: Type.Base, classes: tuple[type[Type.Base], ...]) -> bool:

@@ -1,0 +1,30 @@
+"""Finds the names of images that are known before the calls that use them can be expanded."""
+
+from collections.abc import Set
+
+from WDL import Tree
+
+from forerun.wdl.calls import CallOptions, evaluate_runtime_values
+from forerun.wdl.expansion import Expansion, Position, Values
+from forerun.wdl.files import RunFiles
+from forerun.wdl.labels import LabelTable
+from forerun.wdl.runtime import IMAGE_KEYS, parse_runtime
+from forerun.wdl.task_scope import TaskScope
+from forerun.wdl.values import Unknown, require_value
+
+
+class ImageSearch(Expansion):
+    """Visits every call that may run, and evaluates only its image."""
+
+    visits_pending_nodes = True
+
+    def __init__(self, target: Tree.Workflow | Tree.Task, inputs: Values, files: RunFiles) -> None:
+        self.references: set[str] = set()
+        super().__init__(target, inputs, files, CallOptions(), LabelTable())
+
+    def _expand_task(self, task: Tree.Task, inputs: Values, position: Position, unused_names: Set[str]) -> Values:
+        scope = TaskScope(self.evaluator, task, position.task_id, inputs)
+        values = evaluate_runtime_values(self.evaluator, scope, task, inputs, IMAGE_KEYS)
+        data = {key: require_value(value).json for key, value in values.items() if key in IMAGE_KEYS}
+        self.references.update(filter(None, [parse_runtime(data).image]))
+        return {each.name: Unknown() for each in task.outputs}

@@ -1,0 +1,164 @@
+"""Repeating a run: it sees every repair, and deletes no finished output."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from forerun import Client, ClusterUnavailableError, ForerunError, verify_ledger
+from forerun.cluster.options import ClusterOptions
+from forerun.wdl.run_directory import RunDirectory
+from tests.wdl.test_groups import ECHO
+from tests.wdl.test_workflows import read_ledger
+
+NIGHT = ECHO + "workflow w { input { File f } scatter (s in read_lines(f)) { call echo { s } } }"
+
+
+@pytest.fixture
+def run_night(run_source, tmp_path):
+    def run_sheet(content, text=NIGHT, **options):
+        (sheet := tmp_path / "sheet").write_text(content)
+        return run_source(text, {"f": str(sheet)}, **options)
+
+    return run_sheet
+
+
+def interrupt_when(condition):
+    def handle_report(report):
+        if condition(report):
+            raise KeyboardInterrupt
+
+    return handle_report
+
+
+def test_other_sheet_or_edit_keeps_finished_outputs(run_night, tmp_path):
+    edited = NIGHT.replace("read_lines(f)", '["bad"]')
+    for content, text in ("alice\nbad", NIGHT), ("bob\nbad", NIGHT), ("bob\nbad", edited):
+        with pytest.raises(ForerunError, match="bad/echo"):
+            run_night(content, text)
+
+    assert list(tmp_path.glob("runs/*/calls/alice/echo/@work/alice"))
+    (archive,) = tmp_path.glob("runs/*/previous/*")
+    assert (archive / "calls/bob/echo/@work/bob").exists()
+    assert verify_ledger(archive / "ledger.jsonl", archive / "calls", partial=True).passed
+
+
+def test_interrupted_local_run_is_exported_before_its_cluster_is_deleted(run_night, tmp_path):
+    with pytest.raises(KeyboardInterrupt):
+        run_night("alice\nbob", client=None, on_progress=interrupt_when(lambda report: report.state == "succeeded"))
+
+    result = run_night("bob\ncarol", client=None)
+
+    assert list(tmp_path.glob("runs/*/previous/*/calls/alice/echo/@work/alice"))
+    assert not list(result.directory.rglob("alice")) and not list(tmp_path.glob("runs/*/cluster"))
+    assert read_ledger(result.directory)["bob/echo"]["reused_from"]
+
+
+def test_succeeded_run_is_not_reopened_by_its_state_file(run_night, monkeypatch):
+    monkeypatch.setattr(RunDirectory, "end_run", lambda *arguments, **keywords: None)  # As after a power cut.
+
+    first, second, third = run_night("alice"), run_night("alice"), run_night("bob")
+
+    assert len({first.directory, second.directory, third.directory}) == 3
+    assert Path(first.outputs["w.echo.f"][0]).read_text() == "alice\n"
+
+
+def test_state_file_of_version_1_is_continued(run_night, tmp_path):
+    with pytest.raises(ForerunError, match="bad/echo"):
+        run_night("alice\nbob\nbad")
+    (directory,) = tmp_path.glob("runs/*-w")
+    (state_file,) = tmp_path.glob("runs/.forerun-*")
+    state = json.loads(state_file.read_text())
+    state_file.write_text(json.dumps({name: state[name] for name in ("run_id", "job_ids")}))
+
+    result = run_night("bob")
+
+    assert result.directory == directory and read_ledger(directory)["bob/echo"]["reused_from"] in state["job_ids"]
+    assert list(directory.glob("previous/*/calls/alice/echo/@work/alice"))
+
+
+def test_edit_cancels_the_interrupted_job(run_source, client):
+    reports = []
+    with pytest.raises(KeyboardInterrupt):
+        run_source(
+            "task t { command { sleep 3600 } }", on_progress=interrupt_when(lambda each: not reports.append(each))
+        )
+    assert client.get_report(reports[0].job_id).state == "running"
+
+    run_source("task t { command {} }")
+
+    assert client.get_report(reports[0].job_id).state == "cancelled"
+
+
+@pytest.mark.parametrize("error_type", [ForerunError, KeyboardInterrupt])
+def test_failed_job_is_submitted_anew_so_that_its_tools_are_compared(run_source, error_type):
+    job_ids = {}
+
+    def handle_report(report):
+        job_ids[report.job_id] = None
+        if error_type is KeyboardInterrupt and report.state == "failed":
+            raise KeyboardInterrupt
+
+    for _ in range(2):
+        with pytest.raises(error_type):
+            run_source("task t { command { false } }", on_progress=handle_report)
+
+    assert len(job_ids) == 2
+
+
+@pytest.mark.parametrize(("rejection", "error_type"), [("false", ForerunError), ("sleep 3600", KeyboardInterrupt)])
+def test_repetition_sees_a_touched_index(run_source, tmp_path, rejection, error_type):
+    inputs = {name: str(tmp_path / f"a.{name}") for name in ("bai", "bam")}
+    for mtime, path in enumerate(inputs.values(), 1_700_000_000):
+        Path(path).touch()
+        os.utime(path, (mtime, mtime))
+    text = f"task t {{ input {{ File bam File bai }} command <<< [ ~{{bai}} -nt ~{{bam}} ] || {rejection} >>> }}"
+    job_ids = set()
+
+    def handle_report(report):
+        job_ids.add(report.job_id)
+        if error_type is KeyboardInterrupt:
+            raise KeyboardInterrupt
+
+    with pytest.raises(error_type):
+        run_source(text, inputs, on_progress=handle_report)
+    os.utime(inputs["bai"])
+
+    def check_job_id(report):
+        assert report.job_id not in job_ids
+
+    assert run_source(text, inputs, on_progress=check_job_id).outputs == {}
+
+
+def test_local_run_continues_on_a_larger_machine(run_source, monkeypatch):
+    text = "task t { command { nproc } runtime { cpu: 16 } output { Int count = read_int(stdout()) } }"
+    resolve_defaults = ClusterOptions.resolve_defaults
+
+    def set_default_slots(slot_count):
+        def resolve_options(options):
+            return resolve_defaults(ClusterOptions(workers=options.workers, slots=slot_count))
+
+        monkeypatch.setattr(ClusterOptions, "resolve_defaults", resolve_options)
+
+    set_default_slots(1)
+    with pytest.raises(KeyboardInterrupt):
+        run_source(text, client=None, on_progress=interrupt_when(lambda report: True))
+    set_default_slots(2)
+
+    assert run_source(text, client=None).outputs == {"t.count": 1}
+
+
+def test_further_job_waits_until_a_worker_answers(run_source, monkeypatch):
+    plan_reuse, errors = Client._plan_reuse, [ClusterUnavailableError("no worker answers")] * 2
+
+    def plan_after_errors(*arguments):
+        if errors:
+            raise errors.pop()
+        return plan_reuse(*arguments)
+
+    monkeypatch.setattr(Client, "_plan_reuse", plan_after_errors)
+    text = 'workflow w { call echo { s = "1" } call echo as next { s = read_string(echo.f) } }'
+
+    with pytest.warns(UserWarning, match="no worker answers"):
+        assert len(run_source(ECHO + text).job_ids) == 2

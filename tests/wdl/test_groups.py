@@ -1,0 +1,112 @@
+"""A group holds one sample, and no job of a run releases it without one of its calls or outputs."""
+
+import pytest
+
+from forerun import ForerunError
+from tests.wdl.test_workflows import read_ledger
+
+ECHO = """task echo {
+  input { String s }
+  command <<< [ ~{s} != bad ] && echo ~{s} > ~{s} >>>
+  output { File f = s Int constant = 1 }
+}
+"""
+
+
+@pytest.fixture
+def list_releases(run_source, client):
+    """A function that runs a workflow and returns, for each job, the published tasks of each released group."""
+
+    def run_workflow(text):
+        job_ids = {}
+        try:
+            run_source(ECHO + text, on_progress=lambda report: job_ids.setdefault(report.job_id))
+        except ForerunError as error:
+            assert "Repeat to continue" in str(error)
+        return [
+            {
+                group: {each.id for each in client.iterate_results(job_id) if each.group == group}
+                for group in client.iterate_released_groups(job_id)
+            }
+            for job_id in job_ids
+        ]
+
+    return run_workflow
+
+
+def test_indexed_scatters_share_no_group(run_source):
+    text = """workflow w { scatter (i in [0]) { call echo { s = "a" } }
+      scatter (i in [0]) { call echo as other { s = "b" } } }"""
+
+    assert {line["group"] for line in read_ledger(run_source(ECHO + text).directory).values()} == {"i-0", "i-0+2"}
+
+
+@pytest.mark.parametrize("call", ['after echo { s = "report" }', '{ s = "report~{echo.constant}" }'])
+def test_call_is_blocked_by_its_failed_predecessor(run_source, tmp_path, call):
+    with pytest.raises(ForerunError, match="echo"):
+        run_source(ECHO + f'workflow w {{ call echo {{ s = "bad" }} call echo as last {call} }}')
+
+    assert not list(tmp_path.rglob("report*"))
+
+
+def test_group_without_its_last_call_is_not_released(list_releases):
+    *earlier, last = list_releases("""workflow w {
+      scatter (s in ["1", "NA"]) { call echo { s } call echo as last { s = "~{read_int(echo.f)}" } }
+      output { Array[File] files = last.f } }""")
+
+    assert set(last) == {"1"} and "1/last" in last["1"]
+    assert all(each in ({}, last) for each in earlier)
+
+
+def test_group_waits_for_a_second_scatter_over_its_sample(list_releases):
+    first, second = list_releases("""workflow w {
+      scatter (s in ["a"]) { call echo { s } }
+      scatter (s in read_lines(echo.f[0])) { call echo as last { s } } }""")
+
+    assert first == {} and "a/last" in second["a"]
+
+
+def test_group_does_not_wait_for_a_scatter_over_numbers(list_releases):
+    (releases,) = list_releases("""workflow w {
+      scatter (s in ["1", "bad"]) { call echo { s } }
+      scatter (i in range(read_int(echo.f[1]))) { call echo as last { s = "a" } } }""")
+
+    assert set(releases) == {"1"}
+
+
+def test_group_is_released_with_the_output_that_a_result_chooses(list_releases):
+    *earlier, last = list_releases("""workflow w {
+      scatter (s in ["a"]) {
+        call echo { s }
+        call echo as other { s = "b" }
+        File chosen = if size(echo.f) > 0 then other.f else echo.f
+      }
+      output { Array[File] files = chosen } }""")
+
+    assert (earlier, last) == ([{}], {"a": {"a/other"}})
+
+
+def test_outputs_that_are_known_in_advance_cost_no_job(list_releases):
+    releases = list_releases("""
+      task t { command <<< touch a.x >>>
+        output { Array[File] all = glob("*.x") File first = glob("*.x")[0] File? y = "y" Float n = size("a.x") } }
+      workflow w { scatter (s in ["a"]) { call t }
+        output { Array[File] all = flatten(t.all) Array[File] firsts = t.first Array[File] ys = select_all(t.y)
+          Array[Float] sizes = t.n } }""")
+
+    assert list(map(set, releases)) == [{"a"}]
+
+
+def test_failed_call_does_not_run_again_when_it_is_published_later(run_source):
+    reports = {}
+    text = """workflow w {
+      call echo { s = "1" }
+      call echo as next { s = "~{read_int(echo.f)}" }
+      call echo as failing { s = "bad" }
+      output { File? file = if read_int(echo.f) == 1 then failing.f else None } }"""
+
+    with pytest.raises(ForerunError):
+        run_source(ECHO + text, on_progress=lambda report: reports.update({report.job_id: report}))
+
+    first, second = reports.values()
+    assert first.job_id in second.failures[0].message

@@ -1,0 +1,150 @@
+"""A task's outputs are the files as its command left them, wherever they lie and however they are named."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from forerun import ClusterUnavailableError, ForerunError
+
+TEXT = "String text = read_string(stdout())"
+INPUT = 'File f = write_lines(["no"])'
+READ_G = "String text = read_string(g)"
+DATED_BAM = "echo no > a.bam; echo ok | tee a.bam.bai > a.bai; date +%N > log"
+# The declarations, the command, the outputs, and the number of jobs.
+CASES = {
+    "linked_match": (
+        "",
+        "mkdir a.d; echo ok > a.d/v; ln -s a.d/v a.vcf",
+        'String text = read_string(glob("a.*")[0])',
+        1,
+    ),
+    "link_beside_an_input_into_a_matched_directory": (
+        INPUT,
+        "mkdir a.d; echo ok > a.d/v; ln -s $PWD/a.d/v ~{f}.i",
+        f'Array[File] all = glob("*") File g = "~{{f}}.i" {READ_G}',
+        1,
+    ),
+    "env_status": ('env String status = "ok"', "echo $status", f'{TEXT} File? log = "log"', 1),
+    "equal_writes": ("", 'rm ~{write_lines(["ok"])}; cat ~{write_lines(["ok"])}', TEXT, 1),
+    "edited_input": (INPUT, "sed -i s/no/ok/ ~{f}", f"File g = f {READ_G}", 1),
+    "edited_input_with_printed_path": (
+        INPUT,
+        "sed -i s/no/ok/ ~{f}; echo ~{f}",
+        f"File g = read_string(stdout()) {READ_G}",
+        3,
+    ),
+    "optional_file_beside_an_input_with_printed_path": (
+        INPUT,
+        "echo ok > ~{f}.csi; echo ~{f}.csi",
+        "File? g = read_string(stdout()) String text = read_string(select_first([g]))",
+        3,
+    ),
+    "printed_pattern_beside_an_input": (
+        INPUT,
+        "echo ok > ~{f}.csi; echo '~{f}.*'",
+        f"File g = glob(read_string(stdout()))[0] {READ_G}",
+        3,
+    ),
+    "suffix_of_a_match": ("", DATED_BAM, f'File bam = glob("*.bam")[0] File g = bam + ".bai" {READ_G}', 2),
+    "substitution_in_a_match": ("", DATED_BAM, f'File g = sub(glob("*.bam")[0], "bam$", "bai") {READ_G}', 2),
+    "name_that_no_pattern_predicts": ("", DATED_BAM, f'File g = sub(glob("*m")[0], "bam$", "bai") {READ_G}', 3),
+    "comparison_with_a_missing_file": (INPUT, 'echo ~{if contains([f], "absent") then "no" else "ok"}', TEXT, 1),
+}
+
+
+@pytest.mark.parametrize(("declarations", "command", "outputs", "job_count"), CASES.values(), ids=CASES)
+def test_task_output(run_source, declarations, command, outputs, job_count):
+    result = run_source(f"task t {{ {declarations} command <<< {command} >>> output {{ {outputs} }} }}")
+
+    assert result.outputs["t.text"] == "ok"
+    assert "t.g" not in result.outputs or Path(result.outputs["t.g"]).read_text() == "ok\n"
+    assert len(result.job_ids) <= job_count
+
+
+@pytest.mark.parametrize(
+    ("command", "outputs", "message"),
+    [
+        ("mkdir g", 'File? g = "g"', "is not a file"),
+        ("echo ~{f}.csi", "File g = read_string(stdout())", r"no such file .*\.csi"),
+        ('echo ~{contains([f], "../sec" + "ret")}', "", "neither among"),
+    ],
+)
+def test_invalid_path_is_an_error(run_source, tmp_path, command, outputs, message):
+    (tmp_path / "secret").touch()
+
+    with pytest.raises(ForerunError, match=message):
+        run_source(f"task t {{ {INPUT} command <<< {command} >>> output {{ {outputs} }} }}")
+
+
+def test_unused_optional_output_is_not_audited(run_source):
+    text = """task t { command <<< date +%N > log; echo ok >>> output { File? log = "log" File out = stdout() } }
+        workflow w { call t output { String text = read_string(t.out) } }"""
+
+    assert run_source(text).outputs == {"w.text": "ok"}
+
+
+def test_input_directory_is_published_with_the_added_file(run_source, tmp_path):
+    (directory := tmp_path / "genome").mkdir()
+    (directory / "a.fa").touch()
+    text = "task t { input { Directory d } command <<< touch ~{d}/a.fai >>> output { Directory out = d } }"
+
+    output_directory = Path(run_source(text, {"d": str(directory)}).outputs["t.out"])
+
+    assert sorted(path.name for path in output_directory.iterdir()) == ["a.fa", "a.fai"]
+
+
+def test_manifest_lists_paths_of_the_client(run_source, tmp_path):
+    (reads := tmp_path / "reads.fq").write_text("reads\n")
+    text = """
+        task t {
+          input { File reads }
+          command <<< echo a > 'a, é.vcf'; echo b > b.bam; echo c > c.txt; echo index > ~{reads}.i; date +%N > log >>>
+          output {
+            File bam = "b.bam"
+            File txt = "c.txt"
+            File index = reads + ".i"
+            Array[File] vcfs = glob("*.vcf")
+            File manifest = write_lines(flatten([vcfs, [reads, index]]))
+          }
+        }
+        workflow w {
+          input { File reads }
+          call t { reads }
+          output { File of_task = t.manifest File json = write_json([t.bam, t.vcfs[0]]) String path = t.txt }
+        }"""
+
+    outputs = run_source(text, {"reads": str(reads)}).outputs
+
+    paths = Path(outputs["w.of_task"]).read_text().splitlines() + json.loads(Path(outputs["w.json"]).read_text())
+    contents = [Path(path).read_text().strip() for path in (*paths, outputs["w.path"])]
+    assert contents == ["a", "reads", "index", "b", "a", "c"]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [["a.recal.csv"] * 2, ["a.csv"] * 2, [f"a.{index}.csv" for index in range(9)]],
+    ids=["equal_names", "equal_stems", "many_directories"],
+)
+def test_index_is_linked_beside_its_file_among_shards(run_source, tmp_path, names):
+    paths = [tmp_path / str(index) / name for index, name in enumerate(["a.bam", "a.bai", *names])]
+    for path in paths:
+        path.parent.mkdir()
+        path.write_text(path.name)
+    text = f"""task t {{
+        input {{ Array[File] files }} command <<< cat ~{{sub(files[0], "m$", "i")}} >>> output {{ {TEXT} }} }}"""
+
+    assert run_source(text, {"files": list(map(str, paths))}).outputs == {"t.text": "a.bai"}
+
+
+def test_outage_during_a_read_is_no_error_of_the_expression(run_source, client, monkeypatch):
+    def raise_outage(file):
+        raise ClusterUnavailableError("no majority of stores answers")
+
+    text = """task t { command <<< echo 1 >>> output { File out = stdout() } }
+        workflow w { call t output { Int number = length([read_int(t.out)]) + 1 } }"""
+    with monkeypatch.context() as patch, pytest.raises(ClusterUnavailableError):
+        patch.setattr(client, "read_file", raise_outage)
+        run_source(text)
+
+    assert run_source(text).outputs == {"w.number": 2}
