@@ -7,6 +7,7 @@ import sys
 from shlex import quote
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
 from forerun.worker.command import sandbox
@@ -198,3 +199,42 @@ def test_unavailable_confinement_is_refused_with_the_remedy(worker, tmp_path, mo
 
     program.unlink()
     assert worker.read_stdout("pwd") == "/forerun/work\n"
+
+
+@pytest.mark.parametrize("renewal", ["file", "directory", "link"])
+def test_key_that_is_renewed_by_a_rename_stays_masked(harness, tmp_path, monkeypatch, renewal):
+    def write_keys(directory):
+        directory.mkdir(parents=True)
+        (directory / "worker.json").write_text("PRIVATE KEY")
+        (directory / "notes").write_text("public")
+        return directory
+
+    directory, renewed = write_keys(tmp_path / "usr/etc/keys"), write_keys(tmp_path / "renewed")
+    (link := tmp_path / "usr/current").symlink_to(directory)
+    harness.config = replace(harness.config, path=link / "worker.json")
+    monkeypatch.setattr(sandbox, "SYSTEM_DIRECTORIES", (*sandbox.SYSTEM_DIRECTORIES, str(link.parent)))
+    worker = harness.start_worker()
+    command = f"grep -rhs . {quote(str(directory.parent))} | sort -u > /tmp/seen || :; cp /tmp/seen out"
+    with harness.pause_command(worker, "true", command) as task:
+        if renewal == "directory":
+            directory.rename(directory.with_name("previous"))
+            renewed.rename(directory)
+        elif renewal == "link":
+            link.unlink()
+            link.symlink_to(renewed.rename(directory.with_name("next")))
+            (directory / "worker.json").unlink()
+        else:
+            (renewed / "worker.json").rename(directory / "worker.json")
+    assert task.result().output.files[0].data == b"public\n"
+    if renewal == "directory":
+        directory.with_name("previous").joinpath("worker.json").unlink()
+    assert worker.read_outputs(command) == {"out": b"public\n"}
+
+
+def test_key_file_in_a_mount_is_masked_in_a_rebuilt_directory(harness, tmp_path):
+    (directory := tmp_path / "mount").mkdir()
+    (directory / "worker.json").write_text("PRIVATE KEY")
+    (directory / "notes").write_text("public\n")
+    harness.config = replace(harness.config, path=directory / "worker.json")
+    command = f"cd {quote(str(directory))}; stat -fc %T .; cat * || :"
+    assert harness.start_worker().read_stdout(command, mounts=[str(directory)]) == "tmpfs\npublic\n"

@@ -74,7 +74,7 @@ def test_timeout_kills_the_process_tree(worker, confined):
     sleep_command = create_sleep_command()
     error = worker.get_error(f"touch out; {create_process_tree(sleep_command)}; wait", timeout_s=0.3, confined=confined)
     assert error.kind == ErrorKind.TASK_FAILED
-    assert "exceeded timeout_s=0.3; still running: '/bin/bash" in str(error)
+    assert "exceeded timeout_s=0.3; still running: 'bash'" in str(error)
     assert count_processes(sleep_command) == 0
 
 
@@ -97,7 +97,7 @@ def test_idle_background_processes_fail_the_task_and_are_named(worker, confined,
     error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out", confined=confined)
     assert error.kind == ErrorKind.TASK_FAILED
     assert "idle for 1 s" in str(error)
-    assert str(error).splitlines()[0].count(repr(sleep_command)) == 3
+    assert str(error).splitlines()[0].count("'sleep'") == 3
     assert count_processes(sleep_command) == 0
 
 
@@ -279,3 +279,34 @@ def test_directory_that_its_supervisor_cannot_delete_is_deleted(harness, worker,
     worker.run_command(f"{script}; touch out", confined=confined)
     root = worker.data_dir / "executor/executions"
     harness.wait_until(lambda: not any(name.isdigit() for name in os.listdir(root)))
+
+
+@pytest.mark.parametrize("ending", ["wait", "touch out"], ids=["timeout", "idle"])
+def test_report_of_remaining_processes_has_no_value_of_the_environment(worker, monkeypatch, ending):
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 0.5)
+    command = f'mkfifo fifo; exec -a "$PASSWORD" cat fifo "$PASSWORD" & {ending}'
+    message = str(worker.get_error(command, environment={"PASSWORD": "Zx81"}, timeout_s=3))
+    assert "'cat'" in message and "Zx81" not in message
+
+
+SHARED_MEMORY_PROLOGUE = "import ctypes, mmap, os, time; block = b'a' * 2**20; libc = ctypes.CDLL(None)"
+FILL_FILE = "[os.write(fd, block) for _ in range(70)]"
+FILL_MAPPING = "[mapping.write(block) for _ in range(70)]"
+SHARED_MEMORY_PROGRAMS = {
+    "memfd": f"fd = os.memfd_create('a'); {FILL_FILE}",
+    "mapped-memfd": f"fd = os.memfd_create('a'); {FILL_FILE}; mapping = mmap.mmap(fd, 0); {FILL_MAPPING}",
+    "mapped-file": f"fd = os.open('/dev/shm/a', 66); {FILL_FILE}; mapping = mmap.mmap(fd, 0); {FILL_MAPPING}",
+    "detached-segment": "libc.shmat.restype = ctypes.c_void_p; "
+    "address = ctypes.c_void_p(libc.shmat(libc.shmget(0, 70 << 20, 0o600), None, 0)); "
+    "ctypes.memset(address, 1, 70 << 20); libc.shmdt(address)",
+}
+
+
+@pytest.mark.parametrize("name", SHARED_MEMORY_PROGRAMS)
+def test_each_kind_of_shared_memory_counts_once(worker, name):
+    require_programs("python3")
+    code = f"{SHARED_MEMORY_PROLOGUE}; {SHARED_MEMORY_PROGRAMS[name]}; other = mmap.mmap(-1, 70 << 20)"
+    command = f'python3 -c "{code}; [other.write(block) for _ in range(70)]; time.sleep($DURATION_S)"'
+    error = worker.get_error(command, environment={"DURATION_S": "20"}, memory_mb=120)
+    assert error.kind == ErrorKind.OUT_OF_MEMORY
+    worker.run_command(command, outputs=[], environment={"DURATION_S": "1"}, memory_mb=190)

@@ -35,16 +35,20 @@ class Sandbox:
     """The mounts of one worker's confined commands, none of which reveals private_paths. All methods block."""
 
     def __init__(self, private_paths: Iterable[Path]) -> None:
-        resolved_paths = {path.resolve() for path in private_paths}
-        self._private_paths = sorted(path for path in resolved_paths if resolved_paths.isdisjoint(path.parents))
+        self._given_paths = list(private_paths)
+        self._private_paths: list[Path] = []
+        self._system_mounts: list[Mount] = []
+        self._resolve_private_paths()
 
-    @cached_property
+    @property
     def system_mounts(self) -> list[Mount]:
-        mounts: list[Mount] = [("read-only", CONFIGURATION_COPY, "/etc")]
-        for path in SYSTEM_DIRECTORIES:
-            if os.path.exists(path) and not _is_root_link(path):
-                mounts += self._list_host_mounts(Path(path).resolve(), Path(path))
-        return mounts
+        if self._resolve_private_paths() or not self._system_mounts:
+            mounts: list[Mount] = [("read-only", CONFIGURATION_COPY, "/etc")]
+            for path in SYSTEM_DIRECTORIES:
+                if os.path.exists(path) and not _is_root_link(path):
+                    mounts += self._list_host_mounts(Path(path).resolve(), Path(path), is_system=True)
+            self._system_mounts = mounts
+        return self._system_mounts
 
     @cached_property
     def system_entries(self) -> list[Entry]:
@@ -68,15 +72,29 @@ class Sandbox:
             mounts += self._list_host_mounts(Path(source), Path(destination))
         return mounts
 
-    def _list_host_mounts(self, source: Path, destination: Path) -> list[Mount]:
-        """Return the mounts that show source read-only and mask the private paths below it."""
+    def _resolve_private_paths(self) -> bool:
+        """Add the present targets of links, which a renewal may redirect. Returns whether there was a new one."""
+        paths = {*self._private_paths, *(Path(os.path.realpath(path)) for path in self._given_paths)}
+        previous, self._private_paths = (
+            self._private_paths,
+            sorted(each for each in paths if paths.isdisjoint(each.parents)),
+        )
+        return previous != self._private_paths
+
+    def _list_host_mounts(self, source: Path, destination: Path, is_system: bool = False) -> list[Mount]:
+        """Return the mounts that show source read-only and mask the private paths below it.
+
+        In a user's mount, only the directory of a key file is rebuilt, because `find -xdev` skips its entries.
+        """
         mounts: list[Mount] = [("read-only", str(source), str(destination))]
         for private_path in self._private_paths:
             if source.is_relative_to(private_path):
                 reason = f"cannot mount {str(destination)!r}: {str(private_path)!r} holds the cluster's keys or data"
                 raise ExecutionError(ErrorKind.PERMANENT, reason)
             if private_path.is_relative_to(source):
-                mounts.append(("mask", "", str(destination / private_path.relative_to(source))))
+                path = destination / private_path.relative_to(source)
+                top = destination if is_system else path.parent if os.path.isfile(private_path) else ""
+                mounts.append(("mask", str(top), str(path)))
         return mounts
 
 

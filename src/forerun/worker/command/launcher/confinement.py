@@ -12,6 +12,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import groupby
 
 from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.configuration import copy_configuration
@@ -117,8 +118,12 @@ class Confinement:
     def enter_sandbox(self, launch: Launch) -> None:
         """Add launch.mounts, and give up the host's files and all capabilities."""
         linux.mount_filesystem("proc", f"{_ROOT}/proc")
-        for mount in launch.mounts:
-            _add_mount(mount)
+        for kind, group in groupby(launch.mounts, lambda mount: mount[0]):
+            if kind == "mask":
+                _add_masks(list(group))
+            else:
+                for _, source, destination in group:
+                    _add_mount(source, _ROOT + destination)
         self._limit_processors(launch.cpus)
         # This covers /proc, where the root user needs no capability to change the kernel's settings.
         linux.restrict_tree(_ROOT, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID | linux.MOUNT_ATTR_NODEV)
@@ -189,19 +194,48 @@ def _create_device_directory(path: str) -> None:
     linux.restrict_tree(path, linux.MOUNT_ATTR_RDONLY | linux.MOUNT_ATTR_NOSUID)
 
 
-def _add_mount(mount: Mount) -> None:
-    kind, source, destination = mount
-    path = _ROOT + destination
-    if kind == "mask":
+def _add_masks(masks: list[Mount]) -> None:
+    """The kernel detaches a mount when the host replaces its mount point, so masks lie in rebuilt directories."""
+    masked_paths = {_ROOT + destination for _, _, destination in masks}
+    directories = set()
+    for _, top, path in masks:
+        while top and path != top:
+            directories.add(_ROOT + (path := os.path.dirname(path)))
+    for directory in sorted(directories):
+        if os.path.isdir(directory) and not os.path.islink(directory):
+            _rebuild_directory(directory, masked_paths)
+    for path in masked_paths:
         if os.path.isdir(path):
             linux.mount_filesystem("tmpfs", path, "mode=755")
         elif os.path.exists(path):
             linux.bind_tree(os.devnull, path)
-        return
+
+
+def _rebuild_directory(directory: str, masked_paths: set[str]) -> None:
+    """Cover directory with a tmpfs that has a mount of each present entry, or an empty one for masked_paths."""
+    os.chdir(directory)  # Relative paths still lead to the covered directory.
+    status = os.stat(".")
+    linux.mount_filesystem("tmpfs", directory, "mode=755")
+    for name in os.listdir(".") if os.access(".", os.R_OK) else ():
+        with suppress(FileNotFoundError):
+            if (path := f"{directory}/{name}") in masked_paths:
+                _create_mount_point(name, path)
+            elif os.path.islink(name):
+                os.symlink(os.readlink(name), path)
+            else:
+                _add_mount(name, path)
+    os.utime(directory, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def _add_mount(source: str, path: str) -> None:
+    _create_mount_point(source, path)
+    linux.bind_tree(source, path)
+
+
+def _create_mount_point(source: str, path: str) -> None:
     if not os.access(path, os.F_OK, follow_symlinks=False):
         os.makedirs(os.path.dirname(path), exist_ok=True)
         if os.access(f"{source}/", os.F_OK):
             os.mkdir(path)
         else:
             os.mknod(path)
-    linux.bind_tree(source, path)

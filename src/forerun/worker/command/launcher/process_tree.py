@@ -1,13 +1,18 @@
 """Lists and measures the descendants of a process."""
 
 import os
+from collections.abc import Callable
+from contextlib import suppress
 from typing import NamedTuple
+
+BLOCK_BYTES = 512  # The unit of st_blocks.
 
 _CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _PEAK_TOLERANCE_FACTOR = 1.02
 _PEAK_TOLERANCE_KB = 8192
 _MAX_DESCRIBED_PROCESS_COUNT = 10
-_MAX_COMMAND_LINE_BYTES = 200
+_MEMFD_PREFIX = "/memfd:"
+_SEGMENT_RSS_COLUMN = 14  # In /proc/sysvipc/shm.
 
 
 class Usage(NamedTuple):
@@ -23,7 +28,7 @@ class ProcessTree:
     """The descendants of this process, which must adopt its orphans as a subreaper or through a PID namespace."""
 
     def __init__(self, private_tmpfs: str | None = None) -> None:
-        """The files in private_tmpfs count as shared memory."""
+        """With private_tmpfs, its files and all System V segments belong to the descendants."""
         self._private_tmpfs = private_tmpfs
         self.peak_memory_kb = 0
         self._confirmed_rss_kb = 0
@@ -51,17 +56,24 @@ class ProcessTree:
     def sample_memory(self, limit_kb: float) -> None:
         """Update peak_memory_kb, the descendants' anonymous and shared memory. It is exact above limit_kb."""
         pids = self.list_descendants()
-        tmpfs_kb = _measure_used_kb(self._private_tmpfs) if self._private_tmpfs else 0
-        rss_kb = tmpfs_kb + sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids)
+        # These objects count with their allocated size, and so their mappings do not count.
+        memfds = list_deleted_files(pids, _MEMFD_PREFIX)
+        objects_kb = sum(memfds.values()) >> 10
+        if tmpfs := self._private_tmpfs:
+            objects_kb += _measure_used_kb(tmpfs) + _measure_segments_kb()
+
+        def is_counted(device: int, inode: int, path: bytes) -> bool:
+            return (device, inode) in memfds or bool(tmpfs and path.startswith((f"{tmpfs}/".encode(), b"/SYSV")))
+
+        rss_kb = objects_kb + sum(_sum_fields(pid, "status", (b"RssAnon:", b"RssShmem:")) for pid in pids)
         # RSS counts a page once for every forked process that maps it. PSS does not, but costs a page table walk.
         if rss_kb > min(limit_kb, self._confirmed_rss_kb * _PEAK_TOLERANCE_FACTOR + _PEAK_TOLERANCE_KB):
             self._confirmed_rss_kb = rss_kb
             # A child that exits during one pass counts both with its share and in its parent's. It is gone in the next.
-            passes = [[_measure_proportional_kb(pid) for pid in pids] for _ in range(2)]
-            anonymous_kb, shared_kb = (
-                sum(min(first[index], second[index]) for first, second in zip(*passes, strict=True)) for index in (0, 1)
-            )
-            self.peak_memory_kb = max(self.peak_memory_kb, anonymous_kb + max(shared_kb, tmpfs_kb))
+            passes = [
+                [_measure_proportional_kb(pid, is_counted if objects_kb else None) for pid in pids] for _ in range(2)
+            ]
+            self.peak_memory_kb = max(self.peak_memory_kb, objects_kb + sum(map(min, *passes)))
 
     def measure_usage(self) -> Usage:
         pids = self.list_descendants()
@@ -74,15 +86,26 @@ class ProcessTree:
         )
 
     def describe_descendants(self) -> str:
-        """Return the command lines of the descendants, for an error message."""
-        command_lines = [line for pid in sorted(self.list_descendants()) if (line := _read_file(pid, "cmdline"))]
-        descriptions = [
-            repr(line[:_MAX_COMMAND_LINE_BYTES].rstrip(b"\0").replace(b"\0", b" ").decode(errors="replace"))
-            for line in command_lines[:_MAX_DESCRIBED_PROCESS_COUNT]
-        ]
-        if len(command_lines) > len(descriptions):
-            descriptions.append(f"{len(command_lines) - len(descriptions):,} more")
+        """Return the program names of the descendants, for an error message. Arguments may hold secrets."""
+        names = [name for pid in sorted(self.list_descendants()) if (name := _read_file(pid, "comm").strip())]
+        descriptions = [repr(name.decode(errors="replace")) for name in names[:_MAX_DESCRIBED_PROCESS_COUNT]]
+        if len(names) > len(descriptions):
+            descriptions.append(f"{len(names) - len(descriptions):,} more")
         return ", ".join(descriptions)
+
+
+def list_deleted_files(pids: set[int], prefix: str) -> dict[tuple[int, int], int]:
+    """Return the allocated bytes, by device and inode, of the open deleted files whose path starts with prefix."""
+    files = {}
+    for pid in pids:
+        with suppress(OSError):
+            for fd in os.listdir(f"/proc/{pid}/fd"):
+                with suppress(OSError):
+                    target = os.readlink(path := f"/proc/{pid}/fd/{fd}")
+                    if target.startswith(prefix) and target.endswith(" (deleted)"):
+                        status = os.stat(path)
+                        files[status.st_dev, status.st_ino] = status.st_blocks * BLOCK_BYTES
+    return files
 
 
 def _read_file(pid: int, file_name: str) -> bytes:
@@ -102,14 +125,31 @@ def _read_fields(pid: int, file_name: str, prefixes: tuple[bytes, ...]) -> list[
     return [int(line.split()[1]) for line in _read_file(pid, file_name).split(b"\n") if line.startswith(prefixes)]
 
 
-def _measure_proportional_kb(pid: int) -> list[int]:
-    """Return the anonymous and the shared memory of pid.
+def _measure_proportional_kb(pid: int, is_counted: Callable[[int, int, bytes], bool] | None) -> int:
+    """Return the anonymous and shared memory of pid, without the mappings for which is_counted(device, inode, path).
 
     A vfork child has none: it uses its parent's address space, and so reports the same sizes. The child of a fork does
     not, because it inherits no resident page of a file.
     """
     is_vfork_child = _read_file(pid, "statm") == _read_file(_sum_fields(pid, "status", (b"PPid:",)), "statm")
-    return ([] if is_vfork_child else _read_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:"))) or [0, 0]
+    sizes_kb = [] if is_vfork_child else _read_fields(pid, "smaps_rollup", (b"Pss_Anon:", b"Pss_Shmem:"))
+    anonymous_kb, shared_kb = sizes_kb or (0, 0)
+    is_mapping_counted = False
+    for line in _read_file(pid, "smaps").splitlines() if is_counted and shared_kb else ():
+        name, *fields = line.split(maxsplit=5)
+        if is_counted and not name.endswith(b":"):  # The first line of a mapping.
+            device = os.makedev(*(int(number, 16) for number in fields[2].split(b":")))
+            is_mapping_counted = is_counted(device, int(fields[3]), fields[-1])
+        elif is_mapping_counted and name == b"Pss:":
+            shared_kb -= int(fields[0])
+    return anonymous_kb + max(shared_kb, 0)
+
+
+def _measure_segments_kb() -> int:
+    """Return the resident size of the System V segments of this thread's IPC namespace."""
+    with suppress(FileNotFoundError), open("/proc/sysvipc/shm", "rb", buffering=0) as file:
+        return sum(int(line.split()[_SEGMENT_RSS_COLUMN]) for line in file.readall().splitlines()[1:]) >> 10
+    return 0
 
 
 def _measure_used_kb(path: str) -> int:

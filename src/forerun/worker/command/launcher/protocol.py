@@ -37,7 +37,8 @@ GENERATED_CONFIGURATION = {
 ROOT_NAME = "root"  # In an execution's directory, the subdirectory that holds everything that the command writes.
 TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
-# (kind, source on the host, destination in the sandbox). A "mask" has no source.
+# (kind, source on the host, destination in the sandbox). The source of a "mask" is empty, or a directory above its
+# destination: from there down to the mask, directories keep the entries that they have when the command starts.
 Mount = tuple[Literal["read-only", "mask"], str, str]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
