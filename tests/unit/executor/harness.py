@@ -166,6 +166,7 @@ class Harness:
         task = self.start_task(worker.executor.run_request(create_command(command, **options)))
         self.wait_until(lambda: "paused" in worker.list_files() or (task.done() and task.result()))
         marker = next(Path(parent, "paused") for parent, _, names in os.walk(worker.data_dir) if "paused" in names)
+        self.wait_until(lambda: marker.stat().st_size)  # The file exists before `echo` has written to it.
         yield task
         marker.write_bytes(b"")  # An overlay would not notice its deletion.
         self.wait_until(lambda: task.done() and not marker.exists())
