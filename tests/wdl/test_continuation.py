@@ -2,11 +2,12 @@
 
 import json
 import os
+import warnings
 from pathlib import Path
 
 import pytest
 
-from forerun import Client, ClusterUnavailableError, ForerunError, verify_ledger
+from forerun import Client, ForerunError, verify_ledger
 from forerun.cluster.options import ClusterOptions
 from forerun.wdl.run_directory import RunDirectory
 from tests.wdl.test_groups import ECHO
@@ -149,16 +150,23 @@ def test_local_run_continues_on_a_larger_machine(run_source, monkeypatch):
     assert run_source(text, client=None).outputs == {"t.count": 1}
 
 
-def test_further_job_waits_until_a_worker_answers(run_source, monkeypatch):
-    plan_reuse, errors = Client._plan_reuse, [ClusterUnavailableError("no worker answers")] * 2
-
-    def plan_after_errors(*arguments):
-        if errors:
-            raise errors.pop()
-        return plan_reuse(*arguments)
-
-    monkeypatch.setattr(Client, "_plan_reuse", plan_after_errors)
+@pytest.mark.filterwarnings("always:the submission of job")
+def test_further_job_waits_until_a_worker_answers(run_source, start_cluster, monkeypatch):
+    cluster, messages = start_cluster(workers=2, schedulers=1), []
     text = 'workflow w { call echo { s = "1" } call echo as next { s = read_string(echo.f) } }'
 
-    with pytest.warns(UserWarning, match="no worker answers"):
-        assert len(run_source(ECHO + text).job_ids) == 2
+    def kill_workers(report):
+        if report.state == "succeeded" and not messages:
+            for name in "worker-0", "worker-1":
+                cluster.kill_node(name)
+
+    def start_workers(message, *arguments):
+        messages.append(str(message))
+        for name in "worker-0", "worker-1":
+            cluster.start_node(name)
+
+    monkeypatch.setattr(warnings, "showwarning", start_workers)
+    with Client(cluster.directory) as client:
+        result = run_source(ECHO + text, client=client, on_progress=kill_workers)
+
+    assert len(result.job_ids) == 2 and any("no worker answers" in message for message in messages)
