@@ -81,7 +81,7 @@ class ObservedAttempt:
         program = replace(task.program, day=origin.day) if origin else task.program
         self.expected_output = program.compute_output(task.id, [parent.expected_output for parent in parents])
         self.expected_digest = compute_output_digest(self.expected_output)
-        self.is_irrecoverable = False  # It is reused and committed, and neither the sink nor a worker held its bytes.
+        self.is_irrecoverable = False  # It is reused and committed, and the sink lacks its bytes.
         self.holders = set()  # If it is reused: the workers that have confirmed a hold.
         self.id = attempt_id
         self.number = attempt_id >> TASK_BITS
@@ -399,13 +399,22 @@ class LineageChecker:
         for index, attempt in list(self._audited.items()):
             if not self.is_live(attempt):
                 del self._audited[index]
-            elif not (attempt.task.has_published_blobs or self._awaits_pins(attempt)):
+            elif not (attempt.task.has_published_blobs or self.is_retained(attempt) or self._awaits_pins(attempt)):
                 require(
                     not self.has_released_inputs(attempt) or self._is_left_by_drain(attempt),
                     "release missed",
                     "{} has an empty tag",
                     attempt,
                 )
+
+    def is_retained(self, attempt):
+        """Return whether the attempt has blobs and belongs to a step that this owner knows to be unreproducible."""
+        return self.is_unreproducible(attempt) and bool(list_blobs(attempt.expected_output))
+
+    def is_unreproducible(self, attempt):
+        parts, task = self.partition.reactor.parts, attempt.task
+        is_own = task.partition == self.partition.reactor.claim.partition
+        return is_own and not parts.steps.get_step(parts.tasks.get_vertex(task.index)).is_reproducible
 
     def _may_be_gone(self, held_attempt):
         return held_attempt.is_superseded and (held_attempt.is_unavailable or self._counts["faults"])

@@ -54,16 +54,6 @@ def _load_source(job):
     return SourceJob(JobGraph(job.manifest, job.compiled.blobs), [columns], JobImage(None, job.summaries, []))
 
 
-def needs_lost_dated_result(job, failed_task):
-    """Return whether a task has failed because a reused ancestor was lost, and has another output on this day."""
-    return any(
-        f"output of {task.id!r} was lost" in job.get_failures()[failed_task.id]
-        and task.program.is_dated
-        and task.committed_attempt.origin
-        for task in map(job.tasks.__getitem__, failed_task.ancestors)
-    )
-
-
 def draw_changes(rng, lines):
     """Return lines as a user might edit them for the next night."""
     lines = [line.copy() for line in lines]

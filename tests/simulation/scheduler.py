@@ -256,7 +256,7 @@ class SchedulerProcess(Process):
         self.checker.defer_check(check_sent_batch, self._sink.jobs[claim.job.key], append.batch)
         self._start_operation(claim, self._append_batch(claim, append))
 
-    def publish_blobs(self, claim, batch_id, blobs):
+    def publish_blobs(self, claim, batch_id, blobs, _retained_digests):
         self.checker.defer_check(self._start_publication, claim, batch_id, blobs)
 
     def sync_checkpoints(self, claim, store_index, request):

@@ -113,6 +113,7 @@ class SchedulerChecker:
         execution = ObservedExecution(attempt, dispatch.role, worker, message.hubs)
         if dispatch.role == RECOMPUTE:
             require(attempt.is_verified, "dispatch", "the unverified {} is recomputed", attempt)
+            require(not attempt.origin, "dead end", "the reused {} is recomputed", attempt)
             attempt.task.recomputation_counts["dispatched"] += 1
             self.counts["recomputations"] += 1
         elif dispatch.role in (PRIMARY, AUDIT):
@@ -189,11 +190,16 @@ class SchedulerChecker:
             for task in lineage.job.tasks
             if task.partition == claim.partition
             for attempt in task.attempts
-            if lineage.is_live(attempt)
-            and lineage.get_progress(attempt).is_audited
-            and list_blobs(attempt.expected_output)
-            and task.is_published
-            and (attempt.origin or lineage.has_released_inputs(attempt))
+            if (attempt.is_verified and any(map(lineage.is_unreproducible, [attempt, *attempt.ancestors.values()])))
+            or (
+                lineage.is_live(attempt)
+                and lineage.get_progress(attempt).is_audited
+                and list_blobs(attempt.expected_output)
+                and (
+                    attempt.origin
+                    or ((task.is_published or lineage.is_retained(attempt)) and lineage.has_released_inputs(attempt))
+                )
+            )
         ]
         allowed = {digest for attempt in attempts for digest in attempt.expected_output.list_blob_digests()}
         require(allowed.issuperset(digests), "unverified bytes", "the stores are told to pull {}", digests)

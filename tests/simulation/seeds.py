@@ -13,7 +13,7 @@ from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import BLOB_BYTES, Behavior
 from tests.simulation.nights import make_night
 from tests.simulation.omission_checks import has_two_wrong_results, lacks_evidence_to_omit
-from tests.simulation.reuse import draw_changes, needs_lost_dated_result, submit_with_reuse
+from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
 from tests.simulation.waste_checks import check_execution_count
 from tests.simulation.worker import WorkerOptions
@@ -171,12 +171,7 @@ def _run_to_completion(cluster, has_faults):
 def _list_avoidable_failures(job):
     failed_tasks = [job.tasks[each.task] for each in job.list_failures() if not lacks_evidence_to_omit(job, each)]
     behaviors = Behavior.ALWAYS_FAILS, Behavior.NEVER_AGREES
-    return [
-        task
-        for task in failed_tasks
-        if task.program.behavior not in behaviors
-        and not (task.is_omitted_by_commit or needs_lost_dated_result(job, task))
-    ]
+    return [task for task in failed_tasks if task.program.behavior not in behaviors and not task.is_omitted_by_commit]
 
 
 def _find_partition_leaks(cluster):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from forerun.sink.records import Assignment, Assignments, JobRecord, Ownership, PartitionSummary
 from forerun.tools.names import is_mount
-from tests.simulation.sink_checks import check_append, check_outcome
+from tests.simulation.sink_checks import check_append, check_outcome, check_retained_blobs
 
 SINK_NAME = "sink"
 
@@ -189,6 +189,7 @@ class Sink:
         self.counts["reused results"] += sum(map(len, append.batch.reused_from.values()))
         self.counts["omitted inputs"] += sum(map(len, append.batch.omitted_inputs.values()))
         check_append(job, claim.partition, self.blobs)
+        check_retained_blobs(job, append)
         if job.is_running and all(summary.settled for summary in job.summaries):
             check_outcome(job)
             is_complete = sum(summary.committed_count for summary in job.summaries) == len(job.tasks)

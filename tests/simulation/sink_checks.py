@@ -45,7 +45,8 @@ def check_append(job, partition, blobs):
         output = batch.outputs[row]
         is_stored = output is not None and all((job.record.key, digest) in blobs for digest in list_blobs(output))
         require(is_stored or not task.is_published, "published output", "the sink lacks the output of {}", attempt)
-        attempt.is_irrecoverable = attempt.origin and not (is_stored or attempt.holders)
+        require(is_stored or task.index not in batch.stored, "dead end", "the sink lacks the output of {}", attempt)
+        attempt.is_irrecoverable = attempt.origin and not is_stored
         task.committed_attempt, task.committed_epoch = attempt, epoch
     check_omissions(job, batch, len(log) - 1)
     committed_count = sum(len(each.tasks) for each in log)
@@ -53,6 +54,16 @@ def check_append(job, partition, blobs):
     is_consistent = (summary.committed_count, summary.failed_count) == (committed_count, failed_count)
     require(is_consistent, "summary", "{} after {} commits and {} failures", summary, committed_count, failed_count)
     require(not summary.counters.input_mismatch_count, "input mismatch", "partition {} raised the alarm", partition)
+
+
+def check_retained_blobs(job, append):
+    """The stores repair only the blobs that an entry lists, and free the retained ones when the job succeeds."""
+    for task in map(job.tasks.__getitem__, append.batch.stored):
+        is_listed = append.published.keys() >= set(list_blobs(task.committed_attempt.expected_output))
+        require(is_listed, "dead end", "the entry that retains {} does not list its blobs", task)
+    for task in map(job.tasks.__getitem__, append.batch.tasks):
+        is_freed = not append.retained_digests.isdisjoint(list_blobs(task.committed_attempt.expected_output))
+        require(not (is_freed and task.is_published), "published output", "the output of {} is only retained", task)
 
 
 def _check_inputs(attempt, batch, input_digest):

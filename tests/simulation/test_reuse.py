@@ -107,12 +107,12 @@ def test_value_that_commits_with_its_consumer_is_kept_within_a_budget(monkeypatc
     assert list_executed(job) == expected
 
 
-def test_changed_last_step_holds_only_what_it_reads_and_stores_no_intermediate():
+def test_changed_last_step_stores_only_what_it_reads():
     cluster, first = run_first_night(make_lines())
 
     job, preview = run_next_night(cluster, [first], make_lines(report={"version": 2}))
 
-    assert (list_executed(job), list_held(job), list_stored(cluster, job)) == ({"report"}, {"call"}, {"report"})
+    assert (list_executed(job), list_held(job), list_stored(cluster, job)) == ({"report"}, {"call"}, {"call", "report"})
     assert not cluster.counts["checkpoints"]
     assert (preview.reused_count, preview.run_count, preview.conditional_count, preview.cached_count) == (4, 1, 0, 1)
 
@@ -182,55 +182,16 @@ def test_input_of_a_failed_consumer_is_held_for_the_retry():
     assert (list_executed(job), cluster.counts["recomputations"]) == ({"report"}, 0)
 
 
-def test_lost_reused_result_is_recomputed_without_a_second_commit():
-    cluster, job = fail_last_step(is_dated=False)
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_retry_reads_the_reused_results_that_the_log_lists_as_stored(is_dated):
+    cluster, job = fail_last_step(is_dated)
+    assert [job.tasks[task].id for batch in job.logs[0] for task in batch.stored] == ["call"]
     lose_all_blobs(cluster)
 
     cluster.sink.retry_job(job)
     finish_job(cluster, job)
 
-    assert list_executed(job) == {"report"}
-    assert {task.id for task in job.tasks if task.recomputation_counts} == {"index", "trim", "align", "call"}
-
-
-def test_lost_reused_result_that_comes_out_differently_fails_its_consumer_until_the_next_submission():
-    cluster, job = fail_last_step(is_dated=True)
-    lose_all_blobs(cluster)
-
-    cluster.sink.retry_job(job)
-    finish_job(cluster, job, "failed")
-
-    assert "cannot be recomputed" in (message := job.get_failures()["report"]) and "--reuse" in message
-    next_job, _ = run_next_night(cluster, [job], make_lines(is_dated=True), cached_fraction=0)
-    assert list_executed(next_job) == PIPELINE.keys()
-
-
-def test_recomputation_reads_reused_inputs_from_the_caches_of_the_earlier_job():
-    cluster, first = run_first_night(make_lines(trim={"is_dated": True}))
-    lines = make_lines(trim={"is_dated": True}, report={"behavior": Behavior.FAILS_UNTIL_RETRY})
-    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
-    lost_digests = list_blobs(job["call"].committed_attempt.expected_output)
-    cluster.cached_blobs -= {each for each in cluster.cached_blobs if each[1] in lost_digests}
-    lose_all_blobs(cluster)
-
-    cluster.sink.retry_job(job)
-    finish_job(cluster, job)
-
-    assert [task.id for task in job.tasks if task.recomputation_counts] == ["call"]
-
-
-def test_recomputation_of_a_reused_result_has_no_injected_fault():
-    lines = make_lines()
-    lines[3] |= {"corrupt_attempts": 1}
-    cluster, first = run_first_night(lines)
-    lines[4] = make_lines(report={"behavior": Behavior.FAILS_UNTIL_RETRY})[4]
-    job, _ = run_next_night(cluster, [first], lines, expected_state="failed")
-    cluster.cached_blobs.clear()
-    lose_all_blobs(cluster)
-
-    cluster.sink.retry_job(job)
-
-    finish_job(cluster, job)
+    assert (list_executed(job), cluster.counts["recomputations"]) == ({"report"}, 0)
 
 
 def test_result_whose_only_holder_has_a_hanging_disk_runs_afresh():
@@ -249,15 +210,6 @@ def test_result_whose_only_holder_has_a_hanging_disk_runs_afresh():
     finish_job(cluster, job)
 
     assert list_executed(job) == PIPELINE.keys()
-
-
-def test_reused_output_of_an_unreproducible_step_gets_a_checkpoint():
-    cluster, first = run_first_night(make_lines())
-    first.summaries[0].counters.unreproducible_steps = ["call"]
-
-    run_next_night(cluster, [first], make_lines(report={"duration_s": 5}))
-
-    assert cluster.counts["checkpoints"] == 1
 
 
 def test_step_whose_command_was_changed_no_longer_counts_as_unreproducible():

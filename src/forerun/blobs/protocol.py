@@ -19,7 +19,7 @@ UploadId = Annotated[bytes, Meta(min_length=16, max_length=16)]
 Offset = Annotated[int, Meta(ge=0, lt=1 << 62)]
 ReadTimeout = Annotated[float, Meta(ge=SLOW_READ_S, le=MAX_READ_S)]
 # Names the blobs that a store deletes together, and their directory. See forerun.sink.blob_protocol.
-BUCKET_PATTERN = r"\A[0-9a-f]{32}(-[0-9]{1,20})?\Z"
+BUCKET_PATTERN = r"\A[0-9a-f]{32}(-[0-9]{1,20}(-retained)?)?\Z"
 Bucket = Annotated[str, Meta(pattern=BUCKET_PATTERN)]
 
 

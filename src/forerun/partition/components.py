@@ -15,6 +15,7 @@ from forerun.partition.checkpoints.table import CheckpointTable
 from forerun.partition.commit.frontier import Frontier
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.publication import Publisher
+from forerun.partition.commit.retention import OutputRetention
 from forerun.partition.edges.exports import Exports
 from forerun.partition.edges.imports import Imports
 from forerun.partition.failures.absence import AbsentOutputs
@@ -95,6 +96,7 @@ class Components:
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
         )
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
+        self.retention = OutputRetention(batches, tasks, steps, outputs, statistics, instructions)
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.attribution = FailureAttribution(
             specs, steps, tasks, attempts, costs, rollbacks, commits, instructions, manifest.may_omit_inputs
@@ -113,7 +115,18 @@ class Components:
             instructions,
         )
         self.frontier = Frontier(
-            claim.job.id, tasks, attempts, outputs, deferrals, commits, publisher, rollbacks, failures, statistics
+            claim.job.id,
+            steps,
+            tasks,
+            attempts,
+            outputs,
+            deferrals,
+            commits,
+            publisher,
+            self.retention,
+            rollbacks,
+            failures,
+            statistics,
         )
         definition = DefinePartition(
             claim.key,

@@ -37,6 +37,7 @@ class Append(Struct):
     summary: PartitionSummary
     published: PublishedBlobs
     index: bytes  # From LogIndexer.
+    retained_digests: frozenset[bytes]  # Those of published that belong to no published task.
 
 
 class Fleet(NamedTuple):
@@ -88,8 +89,11 @@ class Instructions(Protocol):
     def append_batch(self, append: Append) -> None:
         """Commit; then PartitionReactor.confirm_entry."""
 
-    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
-        """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication."""
+    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]) -> None:
+        """Copy verified blobs to a majority of stores; then PartitionReactor.end_publication.
+
+        retained_digests is as in Append.
+        """
 
     def replicate_outputs(self, worker: str, definition: DefinePartition, request: Replicate) -> None:
         """Send request once to a responsive worker; then PartitionReactor.add_replicas, unless it becomes absent."""

@@ -20,6 +20,7 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import FileSet, Output, compute_output_digest
 from forerun.partition.activity import ShortExecutionMeter
+from forerun.partition.commit.retention import RETENTION_BATCH_ID
 from forerun.partition.components import Components, StoredPartition
 from forerun.partition.edges.handler import apply_envelope
 from forerun.partition.failures.retries import Site
@@ -357,6 +358,8 @@ class PartitionReactor:
         return self.parts.commits.appended_at
 
     def is_entry_due(self, now: float) -> bool:
+        if self.parts.retention.delays_commits:
+            return False
         queue = self.parts.queue
         return self.parts.commits.is_entry_due(now, queue.estimates.turnaround_s, queue.ready_count > 0)
 
@@ -369,8 +372,11 @@ class PartitionReactor:
 
     def start_publications(self) -> None:
         self.parts.publisher.start_batches()
+        self.parts.retention.start_batch()
 
     def end_publication(self, batch_id: int, unavailable_digests: list[bytes]) -> None:
+        if batch_id == RETENTION_BATCH_ID:
+            return self.parts.retention.end_batch(unavailable_digests)
         stored = self.parts.publisher.end_batch(batch_id, unavailable_digests)
         if self._reuse:
             self._reuse.end_copies(stored)

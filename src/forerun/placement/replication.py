@@ -146,5 +146,5 @@ def _copy_to_stores(partition: Partition, worker: str) -> bool:
     parts = partition.reactor.parts
     vertices = np.array(partition.replicas.list_held_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
     vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
-    has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying
+    has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying or parts.retention.delays_commits
     return parts.checkpoints.rescue_outputs(vertices) or bool(len(vertices) and has_commits)

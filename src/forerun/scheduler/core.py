@@ -324,9 +324,17 @@ class Scheduler:
             self._claim_partition(expected)
 
     def _claim_partition(self, expected: Claim) -> None:
-        if self.tables.registry.responsive_count >= MIN_WORKER_COUNT and expected.key not in self._pending_claims:
+        if self._can_own_partitions() and expected.key not in self._pending_claims:
             self._pending_claims.add(expected.key)
             self.effects.claim_partition(expected)
+
+    def _can_own_partitions(self) -> bool:
+        """A single worker can complete no attempt, but needs an owner to take its outputs when it drains."""
+        registry = self.tables.registry
+        return registry.responsive_count >= MIN_WORKER_COUNT or (
+            self._ownership.has_enough_workers(registry.responsive_count)
+            and any(worker.is_draining and worker.is_responsive for worker in registry.workers.values())
+        )
 
     def end_claim(self, expected: Claim) -> None:
         self._pending_claims.discard(expected.key)

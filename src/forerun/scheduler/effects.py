@@ -39,7 +39,9 @@ class SchedulerEffects(Protocol):
     def append_batch(self, claim: Claim, append: Append) -> None:
         """Commit; then Scheduler.confirm_commit, or Scheduler.abandon_partition if it can never succeed."""
 
-    def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
+    def publish_blobs(
+        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
+    ) -> None:
         """Copy verified blobs to a majority of stores; then Scheduler.end_publication."""
 
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:

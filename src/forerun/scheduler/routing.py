@@ -129,8 +129,8 @@ class PartitionRouter:
     def append_batch(self, append: Append) -> None:
         self._effects.append_batch(self._claim, append)
 
-    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs) -> None:
-        self._effects.publish_blobs(self._claim, batch_id, blobs)
+    def publish_blobs(self, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]) -> None:
+        self._effects.publish_blobs(self._claim, batch_id, blobs, retained_digests)
 
     def replicate_outputs(self, worker: str, definition: DefinePartition, request: Replicate) -> None:
         self._tables.outbox.define_partition(worker, definition)

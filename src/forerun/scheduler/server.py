@@ -227,8 +227,10 @@ class SchedulerServer:
         # Not cancelled with its partition, so that the stores refuse and count the append of a replaced owner.
         self._tasks.create_task(self._append_batch(claim, append))
 
-    def publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
-        self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs))
+    def publish_blobs(
+        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
+    ) -> None:
+        self._start_operation(claim, self._publish_blobs(claim, batch_id, blobs, retained_digests))
 
     def sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:
         self._start_operation(claim, self._sync_checkpoints(claim, store_index, request))
@@ -290,6 +292,7 @@ class SchedulerServer:
                 {digest: sources for digest, (_, sources) in append.published.items()},
                 claim.generation,
                 append.index,
+                append.retained_digests,
             )
         except ForerunError as error:
             logger.warning("partition %d of job %s cannot commit: %s", claim.partition, claim.job.id, error)
@@ -305,8 +308,10 @@ class SchedulerServer:
                 logger.warning("cannot pin the tools of job %s: %s", request.job.id, error)
                 await asyncio.sleep(SINK_RETRY_INTERVAL_S)
 
-    async def _publish_blobs(self, claim: Claim, batch_id: int, blobs: PublishedBlobs) -> None:
-        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs)
+    async def _publish_blobs(
+        self, claim: Claim, batch_id: int, blobs: PublishedBlobs, retained_digests: frozenset[bytes]
+    ) -> None:
+        unavailable_digests = await self._sink.blobs.publish_blobs(claim.job, blobs, retained_digests)
         self._deliver_event(self._core.end_publication, claim, batch_id, unavailable_digests)
 
     async def _sync_checkpoints(self, claim: Claim, store_index: int, request: SyncCheckpoints) -> None:

@@ -106,7 +106,13 @@ class _BackupWriter:
         logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
         entries = [entry for log in logs for entry in log]
         await self._copy_blobs(list_direct_digests(job, entries))
-        await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, job, entries))
+        try:
+            saved = image.assignment.job
+            await self._copy_blobs(await asyncio.to_thread(directory.list_indirect_digests, saved, entries))
+        except BlobUnavailableError:
+            if saved.state != "succeeded" == (await self._sink.get_job_image(job.id)).assignment.job.state:
+                return await self.save_job(job, previous_digest)  # The stores have freed its retained blobs.
+            raise
         segments = [await asyncio.to_thread(self._write_segments, log) for log in logs]
         return directory.write_blob(SAVED_JOB_FORMAT.encode(SavedJob(image, segments)))
 

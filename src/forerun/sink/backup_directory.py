@@ -14,7 +14,7 @@ from forerun.errors import InvalidInputError
 from forerun.formats import StoredFormat
 from forerun.job.format.manifest import MANIFEST_FORMAT
 from forerun.locks import hold_lock_file
-from forerun.sink.formats import PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT
+from forerun.sink.formats import SEGMENT_FORMAT, decode_published_list
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
 
@@ -112,7 +112,8 @@ class BackupDirectory:
         digests = set(manifest.list_blob_digests())
         for entry in entries:
             if entry.published_list_digest:
-                digests.update(PUBLISHED_LIST_FORMAT.decode(self._read_blob(entry.published_list_digest)))
+                listed = decode_published_list(self._read_blob(entry.published_list_digest), job)
+                digests.update(listed.published, listed.retained)
         return digests
 
     def load_logs(self, digest: bytes) -> tuple[SavedJob, list[list[LogEntry]]]:

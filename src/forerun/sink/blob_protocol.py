@@ -2,6 +2,7 @@
 
 A store keeps each blob in a *bucket*, the unit of deletion. A job has two: its *submission bucket*, which exists before
 the job has a key, and its *result bucket*. A blob in a submission bucket counts as present in its result buckets.
+A result bucket may have a *retained bucket* for irreplaceable intermediates, which goes when the job succeeds.
 """
 
 from hashlib import sha256
@@ -16,6 +17,7 @@ from forerun.sink.records import JobRecord
 from forerun.sink.upload_stream import TOKEN_BYTES
 
 UPLOAD_LIST_FORMAT = StoredFormat("upload-list", 1, list[bytes])
+_RETAINED_SUFFIX = "-retained"
 
 Token = Annotated[bytes, Meta(min_length=TOKEN_BYTES, max_length=TOKEN_BYTES)]
 DigestBatch = Annotated[list[Digest], Meta(max_length=MAX_BATCH_BLOBS)]
@@ -36,6 +38,7 @@ class BlobSet(Struct):
     uploaded: list[Digest] = []  # On some stores already.
     upload_lists: list[Digest] = []  # Uploaded blobs that list further ones, so that a request stays small.
     published: dict[Digest, list[str]] = {}  # On the workers with these addresses.
+    retained: dict[Digest, list[str]] = {}  # Like published, for the retained bucket.
     shareable: Digest | None = (
         None  # One of inline that later jobs may adopt. That copies nothing if it has its own file.
     )
@@ -114,6 +117,15 @@ def get_submission_bucket(job_id: str, bucket_key: bytes) -> str:
 
 def get_result_bucket(job: JobRecord) -> str:
     return f"{get_submission_bucket(job.id, job.bucket_key)}-{job.key}"
+
+
+def get_retained_bucket(result_bucket: str) -> str:
+    return result_bucket + _RETAINED_SUFFIX
+
+
+def get_owning_bucket(bucket: str) -> str:
+    """Return the result bucket of a retained bucket. Any other bucket is its own owner."""
+    return bucket.removesuffix(_RETAINED_SUFFIX)
 
 
 def get_parent_bucket(bucket: str) -> str:

@@ -4,7 +4,7 @@ import asyncio
 import errno
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
@@ -28,6 +28,7 @@ from forerun.sink.blob_protocol import (
     VerifyBlobs,
     get_parent_bucket,
     get_result_bucket,
+    get_retained_bucket,
     get_submission_bucket,
 )
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
@@ -126,18 +127,35 @@ class SinkBlobs:
         return any(results)
 
     async def stage_commit(
-        self, job: JobRecord, blobs: Mapping[bytes, bytes], published: Mapping[bytes, Sequence[str]]
+        self,
+        job: JobRecord,
+        blobs: Mapping[bytes, bytes],
+        published: Mapping[bytes, Sequence[str]],
+        retained_digests: Container[bytes] = (),
     ) -> BlobSet:
         staged = await self._stage_blobs(get_result_bucket(job), blobs)
-        staged.published = {digest: list(addresses) for digest, addresses in published.items()}
+        for digest, addresses in published.items():
+            (staged.retained if digest in retained_digests else staged.published)[digest] = list(addresses)
         return staged
 
-    async def publish_blobs(self, job: JobRecord, blobs: Publication) -> list[bytes]:
-        """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages."""
+    async def publish_blobs(
+        self, job: JobRecord, blobs: Publication, retained_digests: Container[bytes] = ()
+    ) -> list[bytes]:
+        """Have a majority pull verified blobs, and return the digests that no source supplied. Outlasts outages.
+
+        The stores keep those of blobs that are in retained_digests only until the job succeeds.
+        """
+        bucket = get_result_bucket(job)
+        retained = {digest: each for digest, each in blobs.items() if digest in retained_digests}
+        published = {digest: each for digest, each in blobs.items() if digest not in retained}
+        unavailable = await self._pull_into_bucket(bucket, published)
+        return unavailable + await self._pull_into_bucket(get_retained_bucket(bucket), retained)
+
+    async def _pull_into_bucket(self, bucket: str, blobs: Publication) -> list[bytes]:
         unavailable: list[bytes] = []
         for sources in _split_publication(blobs):
             while sources:
-                request = PublishBlobs(get_result_bucket(job), sources)
+                request = PublishBlobs(bucket, sources)
                 try:
                     await retry_write(math.inf, partial(self._publish_batch, request))
                     break

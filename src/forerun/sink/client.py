@@ -20,7 +20,7 @@ from forerun.sink import protocol
 from forerun.sink.blob_protocol import BlobSet, MissingUploadError, get_submission_bucket
 from forerun.sink.blobs import SinkBlobs, can_send_inline
 from forerun.sink.command_logs import has_inline_logs, split_logs
-from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT
+from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, PublishedList
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
@@ -277,10 +277,11 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         published: Mapping[bytes, Sequence[str]],
         generation: int = 0,
         index: bytes = b"",
+        retained_digests: frozenset[bytes] = frozenset(),
     ) -> None:
         """Commit batch as entry log_index (the first is 0) of a partition's log. Outlasts outages.
 
-        index comes from LogIndexer.
+        index comes from LogIndexer. retained_digests are those of published that stay only until the job succeeds.
         Raises FencedError, or BlobUnavailableError if no source has a published blob. Neither commits the batch.
         """
         blobs: dict[bytes, bytes] = {}
@@ -289,7 +290,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
             blobs[digest := sha256(data).digest()] = data
             return digest
 
-        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(sorted(published))) if published else None
+        digests = PublishedList(sorted(published.keys() - retained_digests), sorted(retained_digests))
+        list_digest = add_blob(PUBLISHED_LIST_FORMAT.encode(digests)) if published else None
         failure_digest = add_blob(BATCH_FORMAT.encode(_extract_failures(batch))) if batch.failures else None
         logs_digest = None
         if any(map(has_inline_logs, batch.commands.values())):
@@ -299,7 +301,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         entry = LogEntry(add_blob(BATCH_FORMAT.encode(batch)), list_digest, failure_digest, logs_digest, index_digest)
 
         async def append_once() -> None:
-            staged = await self.blobs.stage_commit(job, blobs, published)
+            staged = await self.blobs.stage_commit(job, blobs, published, retained_digests)
             staged.shareable = logs_digest
             request = protocol.AppendBatch(job, partition, ownership, log_index, entry, summary, staged, generation)
             await self._pool.call_any(request, None)

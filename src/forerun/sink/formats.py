@@ -3,13 +3,13 @@
 from collections.abc import Container
 from typing import Any
 
-from msgspec import Raw, field, msgpack
+from msgspec import Raw, Struct, field, msgpack
 from msgspec.structs import asdict
 
 from forerun.formats import StoredFormat
 from forerun.outputs import Output
 from forerun.sink.protocol import LogEntry
-from forerun.sink.records import CommandRecord, CommitBatch
+from forerun.sink.records import CommandRecord, CommitBatch, JobRecord
 
 
 class _EncodedBatch(CommitBatch):
@@ -17,13 +17,29 @@ class _EncodedBatch(CommitBatch):
     commands: dict[int, Raw] = field(default_factory=dict)  # type: ignore[assignment]
 
 
+class PublishedList(Struct):
+    """The blobs that one log entry has the stores keep. Version 1 is only the list of the published ones."""
+
+    published: list[bytes]
+    retained: list[bytes]
+
+
 BATCH_FORMAT = StoredFormat("commit-batch", 4, CommitBatch, oldest_version=1)
-PUBLISHED_LIST_FORMAT = StoredFormat("published-list", 1, list[bytes])
+_ANY_PUBLISHED_LIST: Any = PublishedList | list[bytes]
+PUBLISHED_LIST_FORMAT = StoredFormat[PublishedList | list[bytes]]("published-list", 2, _ANY_PUBLISHED_LIST, 1)
 SEGMENT_FORMAT = StoredFormat("log-segment", 2, list[LogEntry], oldest_version=1)
 
 _ENCODED_BATCH_FORMAT = BATCH_FORMAT.change_type(_EncodedBatch)
 _decode_output = msgpack.Decoder(Output | None).decode
 _decode_command = msgpack.Decoder(CommandRecord).decode
+
+
+def decode_published_list(data: bytes, job: JobRecord) -> PublishedList:
+    """Return the blobs that job still refers to. One that has succeeded no longer needs its retained ones."""
+    value = PUBLISHED_LIST_FORMAT.decode(data)
+    if isinstance(value, list):
+        return PublishedList(value, [])
+    return PublishedList(value.published, []) if job.state == "succeeded" else value
 
 
 def decode_batch_in_part(data: bytes, tasks: Container[int]) -> CommitBatch:

@@ -124,7 +124,7 @@ class BlobService:
 
     async def replicate_submission(self, job: JobRecord, blobs: BlobSet) -> Acknowledgements:
         """Like replicate_blobs, for a job that has no key yet."""
-        if blobs.published:  # Only a scheduler knows whether a worker's bytes are verified.
+        if blobs.published or blobs.retained:  # Only a scheduler knows whether a worker's bytes are verified.
             raise InvalidInputError("a submission cannot have published blobs")
         return await self._replicate_blobs(get_submission_bucket(job.id, job.bucket_key), blobs)
 

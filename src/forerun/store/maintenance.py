@@ -14,7 +14,7 @@ from typing import NoReturn
 from forerun.blobs.protocol import MAX_BATCH_BLOBS
 from forerun.concurrency import run_for_each, run_until_first, split_batches
 from forerun.errors import ClusterUnavailableError, ForerunError
-from forerun.sink.blob_protocol import FindMissingBlobs, get_parent_bucket, get_result_bucket
+from forerun.sink.blob_protocol import FindMissingBlobs, get_owning_bucket, get_parent_bucket, get_result_bucket
 from forerun.sink.pool import StorePool
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import Catalog, RetainedJob
@@ -177,6 +177,10 @@ class Maintenance:
         if retained:
             self._jobs[key] = retained
             self._incomplete_keys.add(key)
+        if retained and retained.job.state == "succeeded":  # Its retained blobs are garbage, even lost ones.
+            self.request_collection()
+            if (bucket := get_result_bucket(retained.job)) in self._lost_digests:
+                self._discard_progress(bucket)
 
     async def _reset_damaged_jobs(self) -> None:
         self._stale_buckets |= self._storage.damage.take_buckets()  # ROOT_BUCKET includes the index, so it affects all.
@@ -222,9 +226,14 @@ class Maintenance:
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:
             await self._confirm_loss(job, lost)
+            if bucket != get_owning_bucket(bucket) and await self._has_succeeded(job):
+                return set()
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())
             self._lost_digests[get_result_bucket(job)].update(lost)
         return set(lost)
+
+    async def _has_succeeded(self, job: JobRecord) -> bool:
+        return any(each.key == job.key and each.state == "succeeded" for each in await self._catalog.list_jobs())
 
     async def _rescan_if_due(self, job: JobRecord, bucket: str) -> bool:
         """A copy that was unreadable may have recovered, and the only other one may be on an absent store."""

@@ -6,8 +6,8 @@ from msgspec.structs import astuple
 
 from forerun.concurrency import split_batches
 from forerun.job.format.manifest import MANIFEST_FORMAT
-from forerun.sink.blob_protocol import get_result_bucket, get_submission_bucket
-from forerun.sink.formats import PUBLISHED_LIST_FORMAT
+from forerun.sink.blob_protocol import get_result_bucket, get_retained_bucket, get_submission_bucket
+from forerun.sink.formats import decode_published_list
 from forerun.sink.protocol import LogEntry
 from forerun.sink.records import JobRecord
 from forerun.store.catalog import MAX_PAGE_ENTRIES, Catalog
@@ -42,7 +42,7 @@ class ReferenceCursor:
             logs = await self._catalog.read_logs(job, self._log_lengths)
             entries = [entry for log in logs.values() for entry in log]
             if entry_count := len(entries):
-                await self._visit_entries(get_result_bucket(job), entries, visit)
+                await self._visit_entries(job, entries, visit)
             for partition, log in logs.items():
                 self._log_lengths[partition] += len(log)
 
@@ -52,9 +52,12 @@ class ReferenceCursor:
             manifest = MANIFEST_FORMAT.decode((await self._read_blobs([digest]))[0])
             await visit(bucket, manifest.list_blob_digests())
 
-    async def _visit_entries(self, bucket: str, entries: list[LogEntry], visit: Visitor) -> None:
+    async def _visit_entries(self, job: JobRecord, entries: list[LogEntry], visit: Visitor) -> None:
+        bucket = get_result_bucket(job)
         list_digests = [entry.published_list_digest for entry in entries if entry.published_list_digest]
         lost = await visit(bucket, [digest for entry in entries for digest in astuple(entry) if digest])
         for batch in split_batches((digest for digest in list_digests if digest not in lost), _LISTS_PER_READ):
-            lists = map(PUBLISHED_LIST_FORMAT.decode, await self._read_blobs(batch))
-            await visit(bucket, [digest for digests in lists for digest in digests])
+            lists = [decode_published_list(data, job) for data in await self._read_blobs(batch)]
+            await visit(bucket, [digest for each in lists for digest in each.published])
+            if retained := [digest for each in lists for digest in each.retained]:
+                await visit(get_retained_bucket(bucket), retained)

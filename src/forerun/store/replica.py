@@ -20,7 +20,13 @@ from forerun.blobs.reads import limit_total_duration
 from forerun.concurrency import BackgroundTasks, run_for_each, run_until_all, split_batches
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.net.tls import Credentials, Role
-from forerun.sink.blob_protocol import UPLOAD_LIST_FORMAT, BlobSet, MissingUploadError, get_parent_bucket
+from forerun.sink.blob_protocol import (
+    UPLOAD_LIST_FORMAT,
+    BlobSet,
+    MissingUploadError,
+    get_parent_bucket,
+    get_retained_bucket,
+)
 from forerun.sink.pool import StorePool
 from forerun.store.disk.storage import DISK_ERRORS, BlobStorage
 from forerun.store.disk.write_queue import DiskError
@@ -112,11 +118,8 @@ class Replica:
             await self._require_uploads(bucket, blobs.uploaded + blobs.upload_lists)
             for digest in blobs.upload_lists:
                 await self._require_uploads(bucket, UPLOAD_LIST_FORMAT.decode((await self.read_blobs([digest]))[0]))
-            if missing := await self.pull_blobs(bucket, blobs.published):
-                sources = ", ".join(blobs.published[missing[0]])
-                raise BlobUnavailableError(
-                    f"no store and none of the workers {sources} supplied blob {missing[0].hex()}"
-                )
+            await self._require_outputs(bucket, blobs.published)
+            await self._require_outputs(get_retained_bucket(bucket), blobs.retained)
         return incarnation
 
     async def prepare_upload(self, bucket: str, digests: Collection[bytes]) -> list[bytes]:
@@ -200,6 +203,11 @@ class Replica:
     async def _require_uploads(self, bucket: str, digests: list[bytes]) -> None:
         if missing := await self.pull_blobs(bucket, dict.fromkeys(digests, ())):
             raise MissingUploadError(f"no store supplied the uploaded blob {missing[0].hex()}")
+
+    async def _require_outputs(self, bucket: str, sources: Sources) -> None:
+        if missing := await self.pull_blobs(bucket, sources):
+            workers = ", ".join(sources[missing[0]])
+            raise BlobUnavailableError(f"no store and none of the workers {workers} supplied blob {missing[0].hex()}")
 
     def _list_peer_addresses(self) -> list[str]:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]

@@ -1,7 +1,5 @@
 """Decides which committed outputs get a checkpoint, and when one is dropped."""
 
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -13,8 +11,6 @@ from forerun.partition.edges.imports import Imports
 from forerun.partition.interfaces import Fleet, Replicas
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
-
-Vertices = Sequence[int] | NDArray[np.integer]
 
 STORE_BYTES_PER_S = 100e6  # What one store pulls from workers while it also serves results.
 BLOB_OVERHEAD_BYTES = 32 << 10  # Creating, listing and deleting a file takes a store as long as this many bytes do.
@@ -57,14 +53,10 @@ class CheckpointPolicy:
         self._next_review_at = 0.0
         self._next_drop_at = 0.0
 
-    def require_copies(self, vertices: Vertices) -> None:
-        """Copy the output of each of these own tasks once it is committed, if it is still needed."""
+    def rescue_outputs(self, vertices: NDArray[np.integer]) -> bool:
+        """Copy each of these own outputs once it is committed, if it is needed. Returns whether a copy is still due."""
         self._min_loss_chances[vertices] = np.inf
         self._has_marks |= len(vertices) > 0
-
-    def rescue_outputs(self, vertices: NDArray[np.integer]) -> bool:
-        """Like require_copies, for outputs that are about to lose a holder. Returns whether a copy is still due."""
-        self.require_copies(vertices)
         vertices = self._select_unprotected(vertices)
         awaited = vertices[self.table.failure_counts[vertices] < MAX_AWAITED_FAILURES]
         return any(map(self._outputs.is_available, awaited.tolist()))

@@ -67,6 +67,7 @@ class CheckpointTable:
             _Store(index + 1, -inf if log.file_sets else inf, not log.file_sets) for index in range(self.store_count)
         ]
         self._queue: deque[int] = deque()
+        self._bypassed: set[int] = set()
 
     @property
     def max_free_bytes(self) -> float:
@@ -86,12 +87,28 @@ class CheckpointTable:
         self._stores[self.store_numbers.item(vertex) - 1].unconfirmed.add(vertex)
         self._outputs.mark_checkpointed(vertex, is_readable=False)
 
+    def may_hold_output(self, vertex: int) -> bool:
+        """Return whether a store has listed a checkpoint of the committed task, or has yet to answer this owner."""
+        return bool(self.store_numbers[vertex]) or vertex in self._logged_files
+
+    def bypass_checkpoint(self, vertex: int) -> None:
+        """Neither offer nor await the checkpoint, so that its output is recomputed. It stays on its store."""
+        self._stores[self.store_numbers.item(vertex) - 1].unconfirmed.discard(vertex)
+        self._bypassed.add(vertex)
+        self._outputs.mark_checkpointed(vertex, is_readable=False)
+
+    def end_bypass(self, vertex: int) -> None:
+        if vertex in self._bypassed:
+            self._bypassed.remove(vertex)
+            self.suspect_checkpoint(vertex)
+
     def reset_failures(self, vertex: int) -> None:
         self.failure_counts[vertex] = 0
+        self.end_bypass(vertex)
 
     def get_absent_since(self, vertex: int, now: float) -> float:
         """Return since when a store that may hold the unreadable output has not answered, or -inf if none may."""
-        number = self.store_numbers.item(vertex)
+        number = 0 if vertex in self._bypassed else self.store_numbers.item(vertex)
         stores = [each for each in self._stores if each.number == number or not each.is_listed]
         return max([each.get_silent_since(now) for each in stores], default=-inf)
 
@@ -121,7 +138,7 @@ class CheckpointTable:
             self._apply_listing(store, vertices[(vertices >= 0) & (vertices < self._tasks.task_count)])
             store.absent_since, store.free_bytes, store.is_listed = None, reply.free_bytes, True
         self._count_outcomes(added)
-        if all(each.is_listed or each.absent_since is not None for each in self._stores):
+        if all(each.is_listed for each in self._stores):
             self._logged_files = {}
 
     def _take_batch(self, max_count: int, free_bytes: float) -> dict[int, Checkpoint]:
@@ -147,9 +164,12 @@ class CheckpointTable:
         for vertex in sorted(new_vertices):
             if self._outputs.values[vertex] is None and vertex in self._logged_files:
                 self._outputs.store_output(vertex, self._logged_files[vertex])
-            if self.store_numbers[vertex] or not self._outputs.is_committed_blob(vertex):
+            if not self._outputs.is_committed_blob(vertex):
                 store.dropped.append(vertex)
             else:
+                if number := self.store_numbers.item(vertex):  # Only the copy that was just listed is known to exist.
+                    self._stores[number - 1].dropped.append(vertex)
+                self._bypassed.discard(vertex)
                 self.store_numbers[vertex], self.has_checkpoints = store.number, True
                 store.unconfirmed.add(vertex)
         for vertex in store.unconfirmed:
@@ -165,4 +185,5 @@ class CheckpointTable:
 
     def _forget_checkpoints(self, vertices: list[int]) -> None:
         self.store_numbers[vertices] = 0
+        self._bypassed.difference_update(vertices)
         self._outputs.unmark_checkpointed(vertices)

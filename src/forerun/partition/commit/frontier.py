@@ -7,12 +7,14 @@ from forerun.lineage.tasks import TaskTable
 from forerun.outputs import DIGEST_BYTES, combine_input_digests
 from forerun.partition.commit.pipeline import CommitPipeline
 from forerun.partition.commit.publication import Publisher
+from forerun.partition.commit.retention import OutputRetention
 from forerun.partition.failures.handler import FailureHandler
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.reuse.deferrals import DeferralTable
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
 from forerun.partition.state.outputs import OutputTable
 from forerun.partition.state.statistics import Statistics
+from forerun.partition.state.steps import StepTable
 
 logger = logging.getLogger(__name__)
 
@@ -21,23 +23,27 @@ class Frontier:
     def __init__(
         self,
         job_id: str,
+        steps: StepTable,
         tasks: TaskTable,
         attempts: AttemptTable,
         outputs: OutputTable,
         deferrals: DeferralTable,
         commits: CommitPipeline,
         publisher: Publisher,
+        retention: OutputRetention,
         rollbacks: Rollbacks,
         failures: FailureHandler,
         statistics: Statistics,
     ) -> None:
         self._job_id = job_id
+        self._steps = steps
         self._tasks = tasks
         self._attempts = attempts
         self._outputs = outputs
         self._deferrals = deferrals
         self._commits = commits
         self._publisher = publisher
+        self._retention = retention
         self._rollbacks = rollbacks
         self._failures = failures
         self._statistics = statistics
@@ -47,6 +53,7 @@ class Frontier:
         """Advance the frontier from audited tasks and committed remote inputs."""
         if verified := self._tasks.advance_frontier(candidates, self._select_released):
             self._commits.add_verified(self._attempts.close_attempts(verified))
+            self._retention.add_verified(verified)
         while self._rejected:
             attempt = self._rejected.pop()
             task = self._tasks.get_task(attempt.vertex)
@@ -73,6 +80,8 @@ class Frontier:
                 self._rejected.append(attempt)
                 continue
             assert attempt.worker and attempt.auditor and attempt.worker.domain != attempt.auditor.domain
+            if vertex in histories:
+                self._failures.check_reproducibility(attempt)
             if vertex in deferred or (has_blobs and not self._ensure_published(attempt)):
                 continue
             released.append(vertex)
@@ -83,10 +92,17 @@ class Frontier:
         return released
 
     def _ensure_published(self, attempt: Attempt) -> bool:
-        """Returns whether the stores have every blob that attempt publishes, and no drain has lost its output."""
+        """Returns whether the stores have a published or irreplaceable output, or no drain has lost another one."""
         vertex = attempt.vertex
         if not self._outputs.find_blob(vertex):
             return True
         if self._tasks.flags[vertex] & PUBLISH_FLAG:
             return bool(attempt.reused_from) or self._publisher.ensure_stored(attempt)
-        return self._publisher.ensure_held(attempt)
+        if not self._outputs.is_published(vertex):
+            has_consumers = self._outputs.reference_counts[vertex] > 1  # Its pending commit is one reference.
+            if attempt.reused_from or self._steps.get_step(vertex).is_reproducible or not has_consumers:
+                return self._publisher.ensure_held(attempt)
+            if not self._publisher.ensure_stored(attempt):
+                return False
+        self._outputs.mark_retained(vertex)
+        return True

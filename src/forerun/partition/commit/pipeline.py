@@ -159,12 +159,13 @@ class CommitPipeline:
     def is_entry_due(self, now: float, turnaround_s: float, has_ready_tasks: bool) -> bool:
         if self.in_flight is not None:
             return False
+        has_unlogged_recovery = self._statistics.has_unlogged_recovery or self._outputs.has_unlogged_retained
         if self._is_settlement_recorded:  # Other partitions may still need its outputs.
-            return self._statistics.has_unlogged_recovery
+            return has_unlogged_recovery
         if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
             return True
         if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
-            return self._statistics.has_unlogged_recovery and now >= self.appended_at + MIN_LINGER_S
+            return has_unlogged_recovery and now >= self.appended_at + MIN_LINGER_S
         is_awaited = not has_ready_tasks and (self._has_exports or self._superseded or not self._tasks.live_count)
         linger_s = min(max(LINGER_FRACTION * turnaround_s, 0 if is_awaited else MIN_LINGER_S), MAX_LINGER_S)
         is_full = len(self._verified) >= min(MAX_BATCH_TASKS, self.count_unsettled())
@@ -178,13 +179,16 @@ class CommitPipeline:
         del self._verified[: len(attempts)]
         vertices = np.fromiter([attempt.vertex for attempt in attempts], np.int32)
         self._unreferenced_vertices = self._outputs.drop_commit_references(vertices)
-        values, published = self._select_logged_values(attempts, vertices)
+        retained = self._outputs.take_retained_vertices(vertices)
+        values, blobs = self._select_logged_values(attempts, vertices)
+        blobs |= {vertex: self._outputs.locate_blobs(vertex) for vertex in retained}
         failure_count = _count_fitting_failures(self._failures)
         self._failures, later_failures = self._failures[:failure_count], self._failures[failure_count:]
         if attempts or self._failures:
             self._committed_at = self._instructions.get_wall_time()
         self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
         batch = self.in_flight = self._build_batch(attempts, vertices, values, domains)
+        batch.stored = list(map(self._tasks.get_task, retained))
         self._statistics.add_counts(
             command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
         )
@@ -209,9 +213,9 @@ class CommitPipeline:
         if summary.settled and summary.committed_count < self._tasks.task_count:
             bitmap = encode_task_bitmap(self._tasks, [VERIFIED, COMMITTED])
             summary = replace(summary, committed_tasks=bitmap if len(bitmap) <= MAX_BITMAP_BYTES else b"")
-        self._instructions.append_batch(
-            Append(self._log_length, batch, summary, published, self._indexer.add_batch(batch))
-        )
+        published = {digest: location for each in blobs.values() for digest, location in each.items()}
+        index, retained_digests = self._indexer.add_batch(batch), self._outputs.select_retained_digests(blobs)
+        self._instructions.append_batch(Append(self._log_length, batch, summary, published, index, retained_digests))
 
     def _list_next_attempts(self) -> list[Attempt | int]:
         entries = self._verified[:MAX_BATCH_TASKS]
@@ -280,18 +284,18 @@ class CommitPipeline:
 
     def _select_logged_values(
         self, attempts: list[Attempt], vertices: NDArray[np.int32]
-    ) -> tuple[list[Output | None], PublishedBlobs]:
+    ) -> tuple[list[Output | None], dict[int, PublishedBlobs]]:
         """Return the values that the sink, a new owner or a later job needs, and the blobs of the published ones."""
         outputs = self._outputs
         is_published = np.frombuffer(self._tasks.flags, np.uint8)[vertices] & PUBLISH_FLAG > 0
         values: list[Any] = list(map(outputs.values.__getitem__, vertices.tolist()))
-        published: PublishedBlobs = {}
+        published: dict[int, PublishedBlobs] = {}
         max_kept_bytes = MAX_REUSABLE_VALUE_BYTES // self._claim.job.task_count
         for row, is_needed in enumerate((is_published | (outputs.reference_counts[vertices] > 0)).tolist()):
             if type(values[row]) is not bytes:
                 values[row] = outputs.get_output(vertex := attempts[row].vertex)
                 if is_published[row]:
-                    published |= outputs.locate_blobs(vertex)
+                    published[vertex] = outputs.locate_blobs(vertex)
             elif len(values[row]) > max_kept_bytes and not (is_needed or attempts[row].reused_from):
                 values[row] = None
         return values, published

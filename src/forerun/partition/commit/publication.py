@@ -1,4 +1,4 @@
-"""Copies published blobs to the stores before their attempts join the log, so that a copy delays no other commit."""
+"""Copies published and retained blobs to the stores before their attempts join the log. Other commits go ahead."""
 
 from collections import deque
 from itertools import count
@@ -58,7 +58,7 @@ class Publisher:
         return False
 
     def store_reused(self, attempt: Attempt, is_urgent: bool) -> None:
-        """Copy the blobs of a published, reused result. The stores may have them even if no worker does."""
+        """Copy the blobs of a reused result. The stores may have them even if no worker does."""
         self._queue.insert(0 if is_urgent else len(self._queue), attempt)
 
     def retry_stalled(self) -> list[int]:
@@ -75,7 +75,8 @@ class Publisher:
             if batch := self._take_batch():
                 self._in_flight[batch_id := next(self._batch_ids)] = batch
                 blobs = {digest: location for each in batch.values() for digest, location in each.items()}
-                self._instructions.publish_blobs(batch_id, blobs)
+                retained = self._outputs.select_retained_digests({each.vertex: batch[each] for each in batch})
+                self._instructions.publish_blobs(batch_id, blobs, retained)
 
     def _take_batch(self) -> dict[Attempt, PublishedBlobs]:
         batch = {}

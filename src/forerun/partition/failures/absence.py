@@ -36,6 +36,7 @@ class AbsentOutputs:
         self._redo_costs = redo_costs
         self._replicas = replicas
         self._instructions = instructions
+        self._unrecomputable: set[int] = set()  # Vertices whose recomputation has failed.
         self._total_work_s = 0.0
         self._return_chance = 1.0  # Halved by each wait in vain, because replaced workers never return.
         self._returned_at = -inf  # When an awaited output last came back. Others are then likely to follow.
@@ -54,6 +55,8 @@ class AbsentOutputs:
         idle_slot_count = self._count_idle_slots()
         lost, is_in_vain = [], False
         for vertex, since in absence_times.items():
+            if self._requires_checkpoint(vertex):
+                continue
             if since > -inf:
                 is_blocking = vertex in blocking or self._tasks.flags[vertex] & HUB_FLAG
                 is_pooled = since > self._lost_until and not is_blocking
@@ -76,19 +79,28 @@ class AbsentOutputs:
                 self._returned_at, self._return_chance = self._instructions.get_time(), 1
 
     def record_failed_checkpoint(self, vertex: int) -> None:
-        """A checkpoint that its store lists, but that workers cannot read, is given up like an absent one.
+        """A checkpoint that its store lists, but that workers cannot read, is bypassed like an absent one.
 
         A failed read suspends it until the store's next listing, and only that time counts as waiting.
         """
-        if (
+        if not self._requires_checkpoint(vertex) and (
             self._suspension_counts[vertex] * LISTING_POLL_INTERVAL_S
             > self._redo_costs.estimate_recomputation(vertex).path_s
         ):
             del self._suspension_counts[vertex]
-            self._checkpoints.drop_checkpoints([vertex])
+            self._checkpoints.bypass_checkpoint(vertex)
         else:
             self._suspension_counts[vertex] += 1
             self._checkpoints.suspect_checkpoint(vertex)
+
+    def await_checkpoint(self, vertex: int) -> bool:
+        """After a failed recomputation, wait for any checkpoint without a timeout. Returns whether one may exist."""
+        self._unrecomputable.add(vertex)
+        self._checkpoints.end_bypass(vertex)
+        return self._requires_checkpoint(vertex)
+
+    def _requires_checkpoint(self, vertex: int) -> bool:
+        return vertex in self._unrecomputable and self._checkpoints.may_hold_output(vertex)
 
     def _count_idle_slots(self) -> int:
         """A partition with nothing to launch leaves its whole share unused, even if others fill that."""

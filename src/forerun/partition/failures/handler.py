@@ -140,6 +140,15 @@ class FailureHandler:
             history.record_stall(f"{site.worker} does not reproduce its committed output, and no other domain can try")
         self._reissue_execution(attempt, RECOMPUTE)
 
+    def check_reproducibility(self, verified: Attempt) -> None:
+        """Mark the step of a command with a history if neither execution of an earlier attempt had its output."""
+        assert verified.worker
+        if self._tasks.flags[vertex := verified.vertex] & COMMAND_FLAG and not verified.reused_from:
+            signature = _compute_signature(verified.digest, self._outputs.get_output(vertex))
+            observation = Observation(verified.worker, verified.input_digest, signature)
+            if self._attempts.histories[vertex].has_audit_without(observation):
+                self._steps.mark_unreproducible(self._steps.get_step(vertex))
+
     def assign_blame(self, verified: Attempt) -> None:
         """Now that the task's output is known, blame the domain that failed or computed others, unless several did."""
         history = self._attempts.pop_history(verified.vertex)
@@ -152,8 +161,6 @@ class FailureHandler:
                 self._instructions.record_blame(site, verified.auditor if role == PRIMARY else verified.worker, None)
         signature = _compute_signature(verified.digest, self._outputs.get_output(verified.vertex))
         observation = Observation(verified.worker, verified.input_digest, signature)
-        if self._tasks.flags[verified.vertex] & COMMAND_FLAG and history.has_audit_without(observation):
-            self._steps.mark_unreproducible(step)
         if history.is_explained_by_one_domain(observation):
             for index, each in enumerate(history.observations):
                 if each.input_digest == verified.input_digest and each.signature != signature:

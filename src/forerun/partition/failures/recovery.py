@@ -204,8 +204,10 @@ class Recovery:
         abandoned = [vertex]
         for current in abandoned:
             if self._is_recomputing(current):
-                self._exports.announce_unrecoverable(current, reason)
                 self._end_recomputation(current)
+                if self.absent.await_checkpoint(current):
+                    continue
+                self._exports.announce_unrecoverable(current, reason)
             for attempt, role in self._end_wait(current, has_returned=False):
                 if role == RECOMPUTE and attempt.awaits_result(role):
                     abandoned.append(attempt.vertex)

@@ -16,6 +16,7 @@ from forerun.partition.interfaces import Instructions
 from forerun.sink.records import Ownership
 
 ROUND_INTERVAL_S = 0.25
+ANNOUNCEMENT_INTERVAL_S = 2.0
 MAX_QUERIED_STEPS = 64
 
 
@@ -30,17 +31,20 @@ class StepSurvey:
         self._idle_task_counts: dict[int, int | None] = {}  # Of the previous round.
         self._next_round_at = 0.0
         self._announced_step_count = 0
+        self._next_announcement_at = 0.0
 
     def set_owners(self, owners: list[Ownership]) -> None:
         self._owners = {index: owner for index, owner in enumerate(owners) if index != self._partition}
 
     def announce_unreproducible_steps(self) -> None:
-        """Name new ones in the counters and to the other partitions, and keep their outputs in the stores."""
+        """Name them in the counters and to the other partitions. The message is repeated, because it may be lost."""
         parts = self._parts
-        if len(unreproducible := parts.steps.unreproducible_indices) > self._announced_step_count:
-            self._announced_step_count = len(unreproducible)
+        if not (unreproducible := parts.steps.unreproducible_indices):
+            return
+        now = self._instructions.get_time()
+        if len(unreproducible) > self._announced_step_count or now >= self._next_announcement_at:
+            self._announced_step_count, self._next_announcement_at = len(unreproducible), now + ANNOUNCEMENT_INTERVAL_S
             parts.statistics.set_unreproducible_steps([parts.steps.by_index[each].name for each in unreproducible])
-            parts.checkpoints.require_copies(np.flatnonzero(np.isin(parts.steps.indices, unreproducible)))
             for index, owner in self._owners.items():
                 self._instructions.send_to_partition(index, owner, UnreproducibleSteps(unreproducible.copy()))
 

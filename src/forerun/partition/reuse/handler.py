@@ -269,9 +269,9 @@ class ResultReuse:
         self._end_deferrals(vertices)
 
     def end_hold_request(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
-        vertices = [attempt.vertex for attempt in self._hold_requests.end_request(worker, replicas)]
-        self._end_deferrals(vertices)
-        self._parts.frontier.release_attempts(vertices)
+        for attempt in self._hold_requests.end_request(worker, replicas):
+            self._parts.publisher.store_reused(attempt, is_urgent=True)
+            self._parts.recovery.resume_if_available(attempt.vertex)
         self._hold_requests.send_requests()
 
     def _end_deferrals(self, vertices: list[int]) -> None:

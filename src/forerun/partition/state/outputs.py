@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct, msgpack
 from numpy.typing import NDArray
 
-from forerun.job.format.graph import PartitionGraph
+from forerun.job.format.graph import PUBLISH_FLAG, PartitionGraph
 from forerun.lineage.tasks import COMMITTED, TaskTable
 from forerun.outputs import DIGEST_BYTES, MAX_INLINE_BYTES, FileSet, Output, compute_output_digest
 from forerun.partition.interfaces import PublishedBlobs, Replicas
@@ -79,6 +79,7 @@ class OutputTable:
         self._layouts = log.layouts.data  # They outlive the values.
         self._is_published_input = find_published_inputs(graph)
         self._published: set[int] = set(log.stored_vertices)  # Consumers can read these from the sink.
+        self._unlogged_retained: set[int] = set()
         self._checkpoints: dict[int, bool] = {}  # By vertex: whether workers can read its checkpoint now.
         self._released_remote_vertices: list[int] = []
         for vertex, output in log.outputs.items():
@@ -149,6 +150,29 @@ class OutputTable:
     def mark_published(self, vertex: int) -> None:
         self._published.add(vertex)
         self.unpublished_bytes[vertex] = 0
+
+    def mark_retained(self, vertex: int) -> None:
+        """The sink has the output of a verified own task that is not published. The next entry that can says so."""
+        self.mark_published(vertex)
+        self._unlogged_retained.add(vertex)
+
+    @property
+    def has_unlogged_retained(self) -> bool:
+        return bool(self._unlogged_retained)
+
+    def take_retained_vertices(self, committing: NDArray[np.int32]) -> list[int]:
+        """Return those of CommitBatch.stored for the entry that commits these vertices."""
+        if not (unlogged := self._unlogged_retained):
+            return []
+        vertices = {vertex for vertex in unlogged if self._tasks.states[vertex] == COMMITTED}
+        vertices |= unlogged.intersection(committing.tolist())
+        unlogged -= vertices
+        return sorted(vertices)
+
+    def select_retained_digests(self, blobs: dict[int, PublishedBlobs]) -> frozenset[bytes]:
+        """Return those of the blobs, given by vertex, that belong to no published task."""
+        published = (each for vertex, each in blobs.items() if self._tasks.flags[vertex] & PUBLISH_FLAG)
+        return frozenset[bytes]().union(*blobs.values()).difference(*published)
 
     def unmark_published(self, superseded: list[int]) -> None:
         """A reused result is stored before it is verified. The task's next output is not."""

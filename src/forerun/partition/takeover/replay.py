@@ -33,7 +33,7 @@ class ReplayedLog:
     layouts: NDArray[np.int64]  # By vertex: compute_layout of a committed FileSet, or else 0.
     failures: list[TaskFailure]  # Of this run.
     latest_failures: dict[int, TaskFailure]  # By task index, of any run.
-    stored_vertices: list[int]  # Reused results whose blobs the stores hold.
+    stored_vertices: list[int]  # Unpublished results whose blobs the sink holds.
     committed_at: float
 
 

@@ -4,6 +4,8 @@ import errno
 import logging
 import threading
 
+from forerun.sink.blob_protocol import get_owning_bucket
+
 logger = logging.getLogger(__name__)
 
 _RESOURCE_ERRORS = {errno.EMFILE, errno.ENFILE, errno.ENOMEM}
@@ -23,11 +25,11 @@ class BlobDamageLog:
         with self._lock:
             self.report_count += 1
             self.last_report = description
-            self._buckets.add(bucket)
+            self._buckets.add(get_owning_bucket(bucket))
 
     def request_repair(self, bucket: str) -> None:
         with self._lock:
-            self._buckets.add(bucket)
+            self._buckets.add(get_owning_bucket(bucket))
 
     def is_repair_requested(self, bucket: str) -> bool:
         return bucket in self._buckets

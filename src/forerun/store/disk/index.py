@@ -12,6 +12,7 @@ from msgspec import Meta, ValidationError, convert
 
 from forerun.atomic import open_atomically, sync_existing_paths
 from forerun.concurrency import split_batches
+from forerun.sink.blob_protocol import get_owning_bucket
 from forerun.store.disk.damage import BlobDamageLog
 from forerun.store.disk.layout import NO_PACK, ROOT_BUCKET, Location
 from forerun.store.disk.packs import Extent
@@ -279,6 +280,7 @@ def _add_bucket(connection: sqlite3.Connection, bucket: str) -> int:
 
 def _clear_fingerprints(connection: sqlite3.Connection, bucket: str) -> None:
     """Make the need for a repair as durable as the loss. A result bucket also depends on its submission bucket."""
+    bucket = get_owning_bucket(bucket)
     query = "UPDATE groups SET fingerprint = x'' WHERE name >= ? AND name < ? AND fingerprint != x''"
     connection.execute(query, (bucket, f"{bucket}."))  # "." follows the "-" in the name of a result bucket.
 
