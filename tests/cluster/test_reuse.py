@@ -7,7 +7,7 @@ import pytest
 
 from forerun import Client, InvalidInputError, Job
 from tests.harness.blob_files import list_blobs
-from tests.harness.support import find_violations, run_forerun, write_job_file
+from tests.harness.support import find_violations, run_forerun, wait_until, write_job_file
 from tests.images import create_base_layer, create_image, create_tar
 
 
@@ -166,9 +166,9 @@ def test_intermediates_are_read_from_restarted_workers_and_are_computed_afresh_o
         assert run_job(client, build_night(tmp_path, samples="a"), first)[1] == {"cohort"}
         (calls,) = client.list_outputs(first)["b/call"].files
         assert run_job(client, build_night(tmp_path, summary="sort"), first)[1] == {"cohort"}
-    cluster.stop()
     assert calls.data is None
-    assert not any(calls.digest in list_blobs(store.data_dir) for store in cluster.list_nodes("store"))
+    wait_until(lambda: not any(calls.digest in list_blobs(store.data_dir) for store in cluster.list_nodes("store")))
+    cluster.stop()
     for worker in cluster.list_nodes("worker"):
         shutil.rmtree(worker.data_dir / "executor/blobs")
     cluster.start()

@@ -52,3 +52,26 @@ def test_job_expects_the_turnover_of_the_previous_one(open_cluster):
         tasks[1]["cpus"] *= 2
         job = SubmittedJob(cluster, tasks, "next", name="night")
         job.wait_while_running(lambda report: (report.checkpointed_bytes, report.departure_count) == (SIZES[0], 0))
+
+
+@pytest.mark.parametrize("event", ["cancellation", "failover"])
+def test_drain_hands_over_the_outputs_of_a_partition_without_an_owner(open_cluster, event):
+    tasks = [{"id": f"part-{size}", "synthetic": {"output_bytes": size}} for size in SIZES]
+    tasks.append({"id": "join", "synthetic": {}, "inputs": [task["id"] for task in tasks], "cpus": 2 * SLOT_COUNT})
+    with open_cluster(worker_count=2) as cluster:
+        job = SubmittedJob(cluster, tasks)
+        job.wait_for_commits(len(SIZES))
+        if event == "cancellation":
+            job.run_command("cancel", job.id)
+            wait_until(
+                lambda: not any(cluster.get_scheduler_status(name).partition_count for name in cluster.schedulers)
+            )
+            job.stop_nodes(SIGTERM, *cluster.workers)
+            job.run_command("retry", job.id)
+        else:
+            with cluster.keep_killed(*cluster.schedulers):
+                cluster.kill_nodes(cluster.workers[0])
+            wait_until(lambda: all(cluster.get_scheduler_status(name).worker_count for name in cluster.schedulers))
+            job.stop_nodes(SIGTERM, cluster.workers[1])
+        cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
+        assert job.run_to_end().recomputed_count == 0

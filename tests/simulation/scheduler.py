@@ -17,6 +17,7 @@ from forerun.scheduler.ownership import HEARTBEAT_INTERVAL_S
 from tests.simulation import internals
 from tests.simulation.checkpoints import check_checkpoints
 from tests.simulation.events import Process
+from tests.simulation.jobs import list_blobs
 from tests.simulation.scheduler_checks import SchedulerChecker
 from tests.simulation.sink import SINK_NAME
 from tests.simulation.sink_checks import check_sent_batch
@@ -211,7 +212,7 @@ class SchedulerProcess(Process):
         unavailable = yield from self._repeat_request(self._sink.publish_blobs, claim.job.key, blobs)
         self.loop.trace_event(self.name, "learns that a publication lacks", unavailable)
         for attempt in attempts:
-            attempt.is_unavailable |= not set(unavailable).isdisjoint(attempt.expected_output.list_blob_digests())
+            attempt.is_unavailable |= not set(unavailable).isdisjoint(list_blobs(attempt.expected_output))
         self._deliver_event(self.core.end_publication, claim, batch_id, unavailable)
 
     def _sync_checkpoints(self, claim, store_index, request):

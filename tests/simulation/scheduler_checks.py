@@ -201,7 +201,7 @@ class SchedulerChecker:
                 )
             )
         ]
-        allowed = {digest for attempt in attempts for digest in attempt.expected_output.list_blob_digests()}
+        allowed = {digest for attempt in attempts for digest in list_blobs(attempt.expected_output)}
         require(allowed.issuperset(digests), "unverified bytes", "the stores are told to pull {}", digests)
         return attempts
 

@@ -3,7 +3,114 @@
 import pytest
 
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
-from tests.simulation.scenarios import finish_job, lose_all_blobs, start_cluster, sum_counter
+from tests.simulation.scenarios import (
+    finish_job,
+    get_owner_name,
+    lose_all_blobs,
+    start_cluster,
+    sum_counter,
+    wait_for_commit,
+)
+from tests.simulation.test_turnover import WIDE_CPUS, add_wide_workers, drain_all, list_checkpoints
+from tests.simulation.turnover import replace_workers
+
+NO_CHECKPOINTS = (0, 0, 0)
+
+
+def make_dated(task_id, inputs=(), output_bytes=BLOB_BYTES, **program_fields):
+    program = Program(Behavior.DIFFERS_WHEN_RECOMPUTED, output_bytes=output_bytes, **program_fields)
+    return make_command(task_id, inputs, program, group=task_id.partition("/")[0])
+
+
+def make_revealing(duration_s):
+    """Return a task whose failed audits show that the step `qc` is unreproducible."""
+    return make_dated("s0/qc", differing_attempt_count=2, duration_s=duration_s)
+
+
+def make_wide_consumer(*inputs):
+    return make_command("consumer", inputs, Program(), cpus=WIDE_CPUS)
+
+
+def finish_on_new_workers(cluster, job):
+    replace_workers(cluster, cluster.list_workers())
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+
+
+def test_outputs_are_on_the_stores_when_the_step_is_first_named():
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS)
+    job = cluster.submit_job([make_revealing(2), make_dated("s1/qc"), make_wide_consumer("s0/qc", "s1/qc")])
+    wait_for_commit(cluster, job["s0/qc"])
+    cluster.sink.cancel_job(job)
+    cluster.run_for(1)
+    replace_workers(cluster, cluster.list_workers())
+    cluster.sink.retry_job(job)
+
+    finish_on_new_workers(cluster, job)
+
+    assert cluster.counts["recomputations"] == 0
+
+
+@pytest.mark.parametrize("output_bytes", [32, BLOB_BYTES])
+@pytest.mark.parametrize("is_revealed_first", [False, True])
+def test_output_that_was_derived_from_a_released_one_stays_available(is_revealed_first, output_bytes):
+    cluster = start_cluster(checkpoint_capacities=NO_CHECKPOINTS)
+    lines = [make_dated("s1/qc", output_bytes=output_bytes, duration_s=10 if is_revealed_first else 0.1)]
+    lines += [make_command("derived", ["s1/qc"], Program(output_bytes=BLOB_BYTES)), make_wide_consumer("derived")]
+    job = cluster.submit_job([make_revealing(2), *lines])
+    cluster.run_for(20)
+    cluster.restart_node("scheduler-0")
+
+    finish_on_new_workers(cluster, job)
+
+
+def test_partition_that_was_in_a_takeover_learns_of_the_step():
+    cluster = start_cluster(scheduler_count=2, checkpoint_capacities=NO_CHECKPOINTS)
+    job = cluster.submit_job(
+        [make_revealing(2), make_dated("s1/qc"), make_wide_consumer("s1/qc")], partitions=[0, 1, 1]
+    )
+    cluster.run_until(lambda: len(job["s0/qc"].attempts) == 3)
+    cluster.run_for(1.8)
+    assert get_owner_name(job, "s0/qc") != get_owner_name(job, "s1/qc")
+    cluster.kill_node(get_owner_name(job, "s1/qc"))
+    cluster.run_for(15)
+
+    finish_on_new_workers(cluster, job)
+
+
+def checkpoint_unnoticed_date(cluster, inputs=()):
+    """Return a job whose consumer needs the only checkpoint, and the store that has it."""
+    lines = [make_dated("s1/qc"), *(make_command(name, ["s1/qc"], Program(output_bytes=BLOB_BYTES)) for name in inputs)]
+    job = cluster.submit_job([*lines, make_wide_consumer(lines[-1]["id"])])
+    cluster.run_for(5)
+    drain_all(cluster)
+    cluster.run_for(5)
+    assert list_checkpoints(cluster, job) == [lines[-1]["id"]]
+    return job, next(store for store in cluster.checkpoint_stores if store.entries)
+
+
+@pytest.mark.parametrize("inputs", [(), ("derived",)])
+@pytest.mark.parametrize("restarts_scheduler", [False, True])
+def test_checkpoint_that_cannot_be_recomputed_is_awaited(restarts_scheduler, inputs):
+    cluster = start_cluster(tick_interval_s=0.1)
+    job, store = checkpoint_unnoticed_date(cluster, inputs)
+    store.is_available = False
+    cluster.loop.call_later(100, setattr, store, "is_available", True)
+    if restarts_scheduler:
+        cluster.restart_node("scheduler-0")
+
+    finish_on_new_workers(cluster, job)
+
+
+def test_failed_reads_delete_no_checkpoint():
+    cluster = start_cluster(tick_interval_s=0.1)
+    job, _ = checkpoint_unnoticed_date(cluster)
+    add_wide_workers(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.reaches_stores = False
+        cluster.loop.call_later(60, setattr, worker.executor, "reaches_stores", True)
+
+    finish_job(cluster, job)
 
 
 @pytest.mark.parametrize("partitions", [None, [0, 1, 0, 1, 1]])

@@ -266,6 +266,13 @@ class DrainProgress(Message):
     complete_keys: list[PartitionKey]  # Empty while it has an output that it could still hand over.
 
 
+class HandoverProgress(Message):
+    """Answers HandOverOutputs, and is repeated until is_complete."""
+
+    job_key: int
+    is_complete: bool
+
+
 class Ping(Message):
     sent_at: float
 
@@ -425,6 +432,13 @@ class Draining(Message):
     """The worker takes no more executions. It exits once they are reported and every partition is handed over."""
 
 
+class HandOverOutputs(Message):
+    """A draining worker holds these outputs of a job that has no partition there. Ignored if the job runs."""
+
+    job_key: int
+    replicas: list[tuple[int, bytes]]  # Task index and output digest.
+
+
 class TransferSpeeds(NamedTuple):
     """Of a worker's recent transfers of large blobs. Speeds are in bytes per second, and 0 if they are unknown."""
 
@@ -442,7 +456,7 @@ class Pong(Message):
     speeds: TransferSpeeds | None = None
 
 
-CacheMessage = Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress
+CacheMessage = Release | Replicate | Recheck | GetToolVersions | EndedJobs | DrainProgress | HandoverProgress
 ToWorker = (
     DefinePartition
     | ForgetPartition
@@ -467,6 +481,7 @@ FromWorker = (
     | Contained
     | RetainedJobs
     | Draining
+    | HandOverOutputs
     | Confinement
     | Pong
     | EarlyOffers

@@ -36,6 +36,7 @@ from forerun.partition.interfaces import Append, Claim, PublishedBlobs
 from forerun.placement.tables import Partition
 from forerun.scheduler.connections import NamedConnections
 from forerun.scheduler.core import TICK_INTERVAL_S, Scheduler
+from forerun.scheduler.ended_jobs import EndedJobHandover
 from forerun.scheduler.fingerprints import FingerprintQueries
 from forerun.scheduler.introspection import build_status, encode_committed_tasks, explain_tasks
 from forerun.scheduler.loading import read_partition
@@ -90,6 +91,8 @@ class SchedulerServer:
             allowed_names={each.name for each in config.schedulers} - {node.name},
         )
         self._fingerprints = FingerprintQueries(core.tables.registry, self.send_to_worker)
+        store_names = [each.name for each in config.stores]
+        self._ended_jobs = EndedJobHandover(sink, store_names, core, self.send_to_worker, tasks)
         self._preloader = Preloader(sink, self._build_partition)
         self._operations: dict[PartitionKey, set[asyncio.Task[None]]] = {}
         self._has_jobs = asyncio.Event()
@@ -140,6 +143,7 @@ class SchedulerServer:
 
     def _receive_from_worker(self, name: str, messages: Sequence[FromWorker]) -> None:
         self._fingerprints.record_answers(name, messages)
+        self._ended_jobs.record_requests(name, messages)
         self._deliver_event(self._core.receive_from_worker, name, messages)
         self._worker_readers.pause_reading(self._core.report_interval_s)
 

@@ -133,7 +133,8 @@ class CommitBatch(Struct):
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.
     reused_from: dict[str, list[int]] = {}  # Job id -> those of tasks that were executed and audited in that job.
     original_attempts: dict[int, int] = {}  # Reused task -> its attempt in that job, if it differs from attempts.
-    stored: list[int] = []  # Only in version 2: those of tasks whose unpublished, reused blobs the stores hold.
+    stored: list[int] = []  # Retained tasks of this or an earlier entry. Version 3 has none.
+    unreproducible_steps: list[int] = []  # Step indices. Counters names only the first few.
     omitted_inputs: dict[int, list[int]] = {}  # Task index in tasks -> the inputs that it ran without, in its order.
     # (task index, input): in this run, every attempt of the task omits input. The older key "omissions" is ignored.
     omissions: list[tuple[int, int]] = field(default_factory=list, name="data_error_omissions")

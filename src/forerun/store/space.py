@@ -111,9 +111,12 @@ class DiskSpace:
     async def _evict_until_fit(self, byte_count: int) -> bool:
         """Return whether byte_count bytes fit. Evicts nothing if they would not fit without the cache either."""
         await self.measure_disk()
-        if self._cache and 0 < self._get_shortage_bytes(byte_count) <= self._cache.size_bytes:
+        while self._cache and 0 < self._get_shortage_bytes(byte_count) <= self._cache.size_bytes:
+            cached_bytes = self._cache.size_bytes
             await self._cache.evict_bytes(self._get_shortage_bytes(byte_count) + self._reserve_bytes)
             await self.measure_disk()
+            if self._cache.size_bytes >= cached_bytes:
+                break
         return not self._get_shortage_bytes(byte_count)
 
     def _record_blocked_write(self, byte_count: int) -> None:

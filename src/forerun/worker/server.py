@@ -6,6 +6,7 @@ import itertools
 import logging
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable, Coroutine, Sequence
 from contextlib import suppress
 from functools import partial
@@ -24,6 +25,8 @@ from forerun.messages.worker import (
     DrainProgress,
     ErrorKind,
     FromWorker,
+    HandOverOutputs,
+    HandoverProgress,
     Hello,
     PartitionKey,
     RetainedJobs,
@@ -178,6 +181,8 @@ class WorkerServer:
     def handle_cache_message(self, scheduler: str, message: CacheMessage) -> None:
         if isinstance(message, DrainProgress):
             self._handover.record_progress(scheduler, message, time.monotonic())
+        elif isinstance(message, HandoverProgress):
+            self._handover.record_job_progress(message, time.monotonic())
         else:
             self._file_requests.handle_message(scheduler, message)
 
@@ -210,6 +215,7 @@ class WorkerServer:
             await asyncio.sleep(JOB_QUERY_INTERVAL_S)
             job_keys = list(self._slots.list_job_keys().union(self._executor.holds.list_job_keys()))
             self._handover.record_jobs(job_keys, time.monotonic())
+            self._handover.record_ended_jobs(set(job_keys) - self._slots.list_job_keys(), time.monotonic())
             if job_keys and self._connections:
                 list(self._connections.values())[index % len(self._connections)].send([RetainedJobs(job_keys)])
 
@@ -238,10 +244,23 @@ class WorkerServer:
         while not self._slots.is_idle:
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
         self._handover.start_waiting(time.monotonic())
-        while self._executor.holds.list_job_keys() and not self._handover.has_ended(
-            self._slots.list_partition_keys(), time.monotonic()
-        ):
+        holds, request_counts = self._executor.holds, Counter[int]()
+        while holds.list_job_keys():
+            held_keys, now = set(itertools.starmap(PartitionKey, holds.list_partition_keys())), time.monotonic()
+            for job_key in self._handover.take_due_jobs(held_keys, self._slots.list_job_keys(), now):
+                self._offer_outputs(job_key, held_keys, request_counts[job_key])
+                request_counts[job_key] += 1
+            if self._handover.has_ended(self._slots.list_partition_keys() | held_keys, now):
+                return
             await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+
+    def _offer_outputs(self, job_key: int, held_keys: set[PartitionKey], request_count: int) -> None:
+        """All workers ask the same scheduler first, which then reads the job's logs once for all."""
+        if schedulers := sorted(self._connections):
+            own_keys = (key for key in held_keys if key.job_key == job_key)
+            replicas = (each for key in own_keys for each in self._executor.holds.list_replicas(*key))
+            request = HandOverOutputs(job_key, [(task, digest) for task, digest, is_whole in replicas if is_whole])
+            self._connections[schedulers[(job_key + request_count) % len(schedulers)]].send([request])
 
     async def close(self) -> None:
         await self._executor.small_tasks.close()

@@ -18,6 +18,7 @@ from forerun.store.checkpoints.service import CheckpointService
 from tests.harness.coroutines import run_async
 from tests.harness.support import find_paths
 
+BLOCK_BYTES = 4096
 FIRST, SECOND, THIRD = CONTENTS = [letter * 1000 for letter in (b"a", b"b", b"c")]
 
 
@@ -66,6 +67,9 @@ class Store:
     def list_files(self):
         return [path for path in find_paths(self.root, "**") if path.is_file()]
 
+    def measure_disk_usage(self):
+        return sum(path.stat().st_blocks * 512 for path in self.list_files())
+
 
 @run_async
 async def test_shared_blob_stays_until_its_last_checkpoint_is_dropped(tmp_path):
@@ -74,18 +78,27 @@ async def test_shared_blob_stays_until_its_last_checkpoint_is_dropped(tmp_path):
     assert await store.sync_tasks({1: [FIRST, SECOND], 2: [SECOND]}) == [1, 2]
     assert await store.sync_tasks({7: [SECOND]}, job_key=2) == [7]
     assert await store.sync_tasks(dropped=[1, 2]) == []
-    assert (await store.read_blobs(), store.cache.size_bytes) == ([None, SECOND, None], 1000)
+    assert (await store.read_blobs(), store.cache.size_bytes) == ([None, SECOND, None], store.measure_disk_usage())
     await store.sync_tasks(dropped=[7], job_key=2)
     assert (store.list_files(), store.cache.size_bytes) == ([], 0)
 
 
 @run_async
 async def test_incomplete_or_refused_checkpoint_leaves_no_file(tmp_path):
-    store = Store(tmp_path, [FIRST, THIRD], capacity_bytes=2500)
+    store = Store(tmp_path, [FIRST, THIRD], capacity_bytes=2 * BLOCK_BYTES + 500)
     assert await store.sync_tasks({1: [FIRST, SECOND], 2: [THIRD]}) == []
     store.workers.fills_disk = True
     assert await store.sync_tasks({2: [THIRD]}) == []
     assert store.list_files() == []
+
+
+@run_async
+async def test_small_files_count_with_their_blocks(tmp_path):
+    contents = [b"%d" % index for index in range(50)]
+    assert await Store(tmp_path, contents, capacity_bytes=BLOCK_BYTES).sync_tasks({1: contents}) == []
+    for store in Store(tmp_path, contents), Store(tmp_path, []):  # The second one has restarted.
+        assert await store.sync_tasks({1: contents}) == [1]
+        assert store.cache.size_bytes == store.measure_disk_usage() >= 50 * 512
 
 
 @run_async
@@ -145,7 +158,7 @@ async def test_eviction_spares_running_jobs_as_long_as_it_can(tmp_path):
     await store.sync_tasks({1: [FIRST], 2: [SECOND]})
     await store.sync_tasks({1: [THIRD]}, job_key=2)
     store.cache.set_running_jobs({1})
-    await store.cache.evict_bytes(1500)
+    await store.cache.evict_bytes(2 * BLOCK_BYTES + 500)  # More than the second job has.
     assert await store.read_blobs() == [None, SECOND, None]
 
 

@@ -187,8 +187,8 @@ class CommitPipeline:
         if attempts or self._failures:
             self._committed_at = self._instructions.get_wall_time()
         self._is_settlement_recorded = self.count_unsettled() == len(attempts) + len(self._failures)
-        batch = self.in_flight = self._build_batch(attempts, vertices, values, domains)
-        batch.stored = list(map(self._tasks.get_task, retained))
+        stored = list(map(self._tasks.get_task, retained))
+        batch = self.in_flight = replace(self._build_batch(attempts, vertices, values, domains), stored=stored)
         self._statistics.add_counts(
             command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
         )
@@ -270,6 +270,7 @@ class CommitPipeline:
             commands=commands,
             tool_sets=tool_sets,
             reused_from=reused_from,
+            unreproducible_steps=self._steps.unreproducible_indices.copy(),
             original_attempts={
                 first_task + each.vertex: self._original_attempts.pop(each.id)
                 for each in reused

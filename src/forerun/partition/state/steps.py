@@ -61,6 +61,8 @@ class StepTable:
             step.job_task_count = step.own_task_count
         for batch in batches:
             self.record_commits(batch)
+        for index in batches[-1].unreproducible_steps if batches else ():
+            self.mark_unreproducible(self.by_index[index])
 
     def get_step(self, vertex: int) -> Step:
         return self.by_index[self._indices[vertex]]

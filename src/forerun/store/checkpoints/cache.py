@@ -30,8 +30,8 @@ class CheckpointCache:
     """Equal blobs share a file. A *manifest* lists the checkpoints that arrived together, until the last is dropped."""
 
     def __init__(self, root: Path) -> None:
-        self.size_bytes = 0
-        self.sizes: dict[bytes, int] = {}  # Of the blobs on the disk, by digest.
+        self.size_bytes = 0  # The total of sizes.
+        self.sizes: dict[bytes | Path, int] = {}  # The disk space of each blob, by digest, and of each manifest.
         self.jobs: dict[int, dict[int, _Entry]] = {}  # By job key and task index, the oldest first.
         self.directory: BlobDirectory | None = None  # Created on demand, so that a store starts on a full disk.
         self._root = root
@@ -46,7 +46,7 @@ class CheckpointCache:
                 directory, manifests, file_digests = await run_disk_io(self._read_files)
                 for path, (job_key, checkpoints) in manifests.items():
                     complete = [each for each in checkpoints if file_digests.issuperset(each.sizes)]
-                    self._add_entries(job_key, complete, path)
+                    self._add_entries(job_key, complete, path, await _measure_files(directory, complete, path))
                 self.directory = directory
                 await self._delete_unreferenced([*manifests, *file_digests])
             return self.directory
@@ -71,7 +71,7 @@ class CheckpointCache:
             await run_disk_io(manifest.write_bytes, MANIFEST_FORMAT.encode((job_key, complete)))
             paths = [directory.get_path(digest) for digest in sources if digest not in self.sizes]
             await run_disk_io(sync_existing_paths, [*paths, manifest, directory.root, self._root, self._root.parent])
-            self._add_entries(job_key, complete, manifest)
+            self._add_entries(job_key, complete, manifest, await _measure_files(directory, complete, manifest))
         finally:
             await asyncio.shield(self._release_files(files))
 
@@ -114,15 +114,17 @@ class CheckpointCache:
                 manifests[path] = MANIFEST_FORMAT.decode(path.read_bytes())
         return directory, manifests, set(directory.list_digests())
 
-    def _add_entries(self, job_key: int, checkpoints: list[Checkpoint], manifest: Path) -> None:
+    def _add_entries(
+        self, job_key: int, checkpoints: list[Checkpoint], manifest: Path, sizes: dict[bytes | Path, int]
+    ) -> None:
         for checkpoint in checkpoints:
             if checkpoint.task not in (entries := self.jobs.setdefault(job_key, {})):
                 entries[checkpoint.task] = _Entry(tuple(checkpoint.sizes), manifest)
-                self._reference_counts[manifest] += 1
-                for digest, size in checkpoint.sizes.items():
-                    self._reference_counts[digest] += 1
-                    self.size_bytes += size - self.sizes.get(digest, 0)
-                    self.sizes[digest] = size
+                files: list[bytes | Path] = [manifest, *checkpoint.sizes]
+                for file in files:
+                    self._reference_counts[file] += 1
+                    self.size_bytes += sizes[file] - self.sizes.get(file, 0)
+                    self.sizes[file] = sizes[file]
 
     async def _release_files(self, files: list[bytes | Path]) -> None:
         self._reference_counts.subtract(files)
@@ -133,13 +135,29 @@ class CheckpointCache:
         paths = []
         for file in {file for file in files if not self._reference_counts[file]}:
             del self._reference_counts[file]
+            self.size_bytes -= self.sizes.pop(file, 0)
             if isinstance(file, Path):
                 paths.append(file)
             elif self.directory:
-                self.size_bytes -= self.sizes.pop(file, 0)
                 paths.append(self.directory.get_path(file))
         if paths:
             await run_disk_io(_delete_files, paths)
+
+
+async def _measure_files(
+    directory: BlobDirectory, checkpoints: list[Checkpoint], manifest: Path
+) -> dict[bytes | Path, int]:
+    """Return the bytes of the blocks that each file occupies. A file of one byte takes a whole block."""
+    paths: dict[bytes | Path, Path] = {key: directory.get_path(key) for each in checkpoints for key in each.sizes}
+    paths[manifest] = manifest
+    return await run_disk_io(lambda: {file: _measure_file(path) for file, path in paths.items()})
+
+
+def _measure_file(path: Path) -> int:
+    try:
+        return path.stat().st_blocks * 512
+    except FileNotFoundError:  # A read notices the loss.
+        return 0
 
 
 def _delete_files(paths: list[Path]) -> None:

@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 COLLECTION_INTERVAL_S = 2.0
 MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 4 MiB, and with it the tasks that a request drops.
+_BLOCK_BYTES = 4096  # For admission. The cache measures the files that have arrived.
 _CONCURRENT_PULLS = 8  # For each request. A publication has four times as many, and so most of the bandwidth.
 
 
@@ -109,7 +110,8 @@ class CheckpointService:
     async def _add_checkpoints(self, request: SyncCheckpoints) -> None:
         free_bytes, byte_count, admitted = self._get_allowance() - self._arriving_bytes, 0, []
         for checkpoint in request.added[: self._count_free_entries(request.job_key)]:
-            if byte_count + (size := sum(checkpoint.sizes.values())) <= free_bytes:
+            size = sum(-(-each // _BLOCK_BYTES) * _BLOCK_BYTES for each in checkpoint.sizes.values())
+            if byte_count + size <= free_bytes:
                 admitted.append(checkpoint)
                 byte_count += size
         if admitted:

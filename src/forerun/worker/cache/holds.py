@@ -92,6 +92,10 @@ class HoldTable:
     def list_job_keys(self) -> list[int]:
         return list(dict.fromkeys(job_key for job_key, _ in self._holds))
 
+    def list_partition_keys(self) -> list[tuple[int, int]]:
+        """Return the job key and the index of each partition that has an output here."""
+        return [key for key in self._holds if key[1] != _EXTERNAL]
+
     def list_replicas(self, job_key: int, partition: int) -> list[tuple[int, bytes, bool]]:
         """Return the task and the output digest of each hold, and whether all of its blobs are present."""
         entries = self._holds.get((job_key, partition), {}).values()

@@ -19,6 +19,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from forerun.atomic import sync_path
 from forerun.blocking import run_blocking
 from forerun.worker.cache.page_cache import read_cached_range
 
@@ -111,9 +112,8 @@ class PackStore:
         return list(self._extents)
 
     def add_blob(self, digest: bytes, data: bytes) -> None:
-        """Replaces an existing copy, which may be damaged."""
-        if digest in self:
-            self.discard_blob(digest)
+        """Replaces an existing copy, which may be damaged. That stays on the disk until this one is flushed."""
+        self._unwritten_bytes -= len(self._unwritten.get(digest, b""))
         self._unwritten[digest] = data
         self._unwritten_bytes += len(data)
         self._has_changes.set()
@@ -180,7 +180,7 @@ class PackStore:
 
     def read_cached_blob(self, digest: bytes) -> bytes | None:
         """Return the blob's unchecked content if all of it is in memory or in the page cache."""
-        if (extent := self._extents.get(digest)) is None:
+        if digest in self._unwritten or (extent := self._extents.get(digest)) is None:
             return self._unwritten.get(digest)
         descriptors = self._descriptors
         try:
@@ -287,6 +287,7 @@ class PackStore:
             await run_blocking(unlink_files)
 
     def _write_packs(self, blobs: dict[bytes, bytes], moved_digests: list[bytes], new_packs: list[_Pack]) -> None:
+        replaces_packs = bool(moved_digests) or any(digest in self._extents for digest in blobs)
         batch: dict[bytes, bytes] = {}
         batch_bytes = 0
         for digest in [*blobs, *moved_digests]:
@@ -294,12 +295,13 @@ class PackStore:
                 batch[digest] = data
                 batch_bytes += len(data) + _ENTRY.size
             if batch_bytes >= 2 * _PACK_BYTES or len(batch) >= _MAX_PACK_BLOBS:
-                new_packs.append(self._write_pack(batch))
+                new_packs.append(self._write_pack(batch, replaces_packs))
                 batch, batch_bytes = {}, 0
         if batch:
-            new_packs.append(self._write_pack(batch))
+            new_packs.append(self._write_pack(batch, replaces_packs))
 
-    def _write_pack(self, blobs: dict[bytes, bytes]) -> _Pack:
+    def _write_pack(self, blobs: dict[bytes, bytes], replaces_packs: bool) -> _Pack:
+        """With replaces_packs it is flushed, because the packs that are deleted next may have been."""
         sizes = dict(zip(blobs, map(len, blobs.values()), strict=True))
         pack = _Pack(self._directory / f"{_NAME_PREFIX}{os.urandom(8).hex()}", sizes, written_at=time.monotonic())
         header = _COUNT.pack(len(sizes)) + b"".join(starmap(_ENTRY.pack, sizes.items()))
@@ -307,6 +309,8 @@ class PackStore:
             with open(pack.path, "xb", buffering=0) as file:
                 if os.writev(file.fileno(), [header, *blobs.values()]) < len(header) + sum(sizes.values()):
                     raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            for path in (pack.path, self._directory) if replaces_packs else ():
+                sync_path(path)
         except OSError:
             pack.path.unlink(missing_ok=True)
             raise

@@ -1,0 +1,40 @@
+"""A pack may have been flushed, so it is deleted only after its replacement has been."""
+
+import os
+from hashlib import sha256
+from pathlib import Path
+
+import pytest
+
+from forerun.worker.cache.packs import PackStore
+from tests.harness.coroutines import run_async
+
+
+@pytest.mark.parametrize("cause", ["compaction", "second copy"])
+@run_async
+async def test_replacement_is_flushed_before_a_pack_is_deleted(tmp_path, monkeypatch, cause):
+    store, contents = (
+        PackStore(tmp_path),
+        [bytes([index]) * 1000 for index in range(10 if cause == "compaction" else 1)],
+    )
+    kept, *discarded = digests = [sha256(each).digest() for each in contents]
+    for digest, content in zip(digests, contents, strict=True):
+        store.add_blob(digest, content)
+    (old_path,) = await store.take_unflushed_paths()
+    flushed_paths = set()
+
+    def record_flush(descriptor):
+        if old_path.exists():
+            flushed_paths.add(Path(os.readlink(f"/proc/self/fd/{descriptor}")))
+
+    monkeypatch.setattr(os, "fsync", record_flush)
+    for digest in discarded:
+        store.discard_blob(digest)
+    if cause == "second copy":
+        store.add_blob(kept, contents[0])
+
+    await store.close()
+
+    (new_path,) = tmp_path.iterdir()
+    assert new_path != old_path and flushed_paths == {new_path, tmp_path}
+    assert store.read_blob(kept) == contents[0]
