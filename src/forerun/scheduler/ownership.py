@@ -15,7 +15,7 @@ MIN_WORKER_SHARE = 0.5  # A scheduler yields unless it reaches this share of the
 # Timeouts count this scheduler's own successful heartbeats, so an outage of the stores expires no peer.
 DISCONNECTED_TIMEOUT_BEATS = 3  # Its connection is closed too: the process is probably dead.
 SILENT_TIMEOUT_BEATS = 7  # Its connection is open but silent: it is paused, cut off or overloaded.
-GOSSIPING_TIMEOUT_BEATS = 20  # It is alive but reaches no stores or too few workers.
+GOSSIPING_TIMEOUT_BEATS = 20  # It is alive but reaches too few stores or workers.
 UNREACHABLE_TIMEOUT_BEATS = 20  # It reaches the stores and workers, but not this scheduler.
 MAX_BACKOFF = 16.0
 BACKOFF_DECAY = 0.995
@@ -54,6 +54,7 @@ class OwnershipTracker:
         self.incarnation = incarnation
         self._name = name
         self._heartbeat = Heartbeat(incarnation, 0, 0)
+        self._is_heartbeat_answered = True
         self._peers = {peer: _PeerLiveness() for peer in scheduler_names if peer != name}
         self._epochs: dict[tuple[int, int], int] = {}  # By job key and partition.
 
@@ -81,11 +82,15 @@ class OwnershipTracker:
                     peer.beats_since_takeover = 0
 
     def build_heartbeat(self, worker_count: int) -> Heartbeat:
-        self._heartbeat = Heartbeat(self._heartbeat.incarnation, self._heartbeat.sequence + 1, worker_count)
+        """Repeat a heartbeat until a majority has answered it. A minority would otherwise relay it as progress."""
+        if self._is_heartbeat_answered:
+            self._heartbeat = Heartbeat(self._heartbeat.incarnation, self._heartbeat.sequence + 1, worker_count)
+        self._is_heartbeat_answered = False
         return self._heartbeat
 
     def record_heartbeats(self, heartbeats: dict[str, Heartbeat]) -> list[str]:
         """Apply the reply to this scheduler's latest heartbeat. Returns the schedulers that count as lost."""
+        self._is_heartbeat_answered = True
         min_worker_count = self._compute_min_worker_count()
         for name, peer in self._peers.items():
             previous, current = peer.heartbeat, heartbeats.get(name)

@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from forerun.errors import InvalidInputError
+from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import JobVersion, LogEntry
@@ -47,7 +47,7 @@ async def restore_sink(
         try:
             summary.unchanged_count += not await _restore_job(sink, directory, digest)
             summary.job_count += 1
-        except InvalidInputError as error:
+        except (InvalidInputError, BlobUnavailableError) as error:
             errors.append(f"job {job.id!r}: {error}")
     if errors:
         heading = f"restored {summary.job_count} of {summary.job_count + len(errors)} jobs"
@@ -97,7 +97,7 @@ def _iterate_intact_indexes(directory: BackupDirectory) -> Iterator[Index]:
 async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: bytes) -> bool:
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
-    job, is_written = saved.image.assignment.job, False
+    job, is_written, is_repaired = saved.image.assignment.job, False, False
     _, blobs = await asyncio.to_thread(directory.load_job, digest)
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
@@ -105,7 +105,14 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
             if identify_job(existing) != identify_job(job):
                 raise InvalidInputError("another job was submitted under its id")
             start_indices = dict.fromkeys(range(job.partition_count), 0)
-            existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
+            try:
+                existing_logs = list((await sink.read_log_entries(existing, start_indices)).values())
+            except BlobUnavailableError:  # A log's sealed segments are blobs too.
+                if is_repaired:
+                    raise
+                is_repaired = True
+                is_written |= await sink.blobs.restore_lost_blobs(existing, blobs)
+                continue
             if _is_extension((existing, existing_logs), (job, logs)):
                 return is_written or await sink.blobs.restore_lost_blobs(existing, blobs)
             if not _is_extension((job, logs), (existing, existing_logs)):

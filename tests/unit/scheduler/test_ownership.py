@@ -114,3 +114,11 @@ def test_timeout_is_longer_only_for_a_connected_peer_that_may_be_adopting(
     tracker.record_contact("b", is_connected)
 
     assert count_beats_until_lost(tracker, repeat(heartbeat)) == expected_beats
+
+
+def test_peer_that_reaches_a_minority_of_stores_is_lost(tracker):
+    peer = OwnershipTracker("b", 2, ["a", "b"])
+    tracker.record_contact("b", connected=True)
+    assert any(exchange_heartbeat(tracker, peer.build_heartbeat(4 + index % 2)) for index in range(100))
+    peer.record_heartbeats({})
+    assert not exchange_heartbeat(tracker, peer.build_heartbeat(4))

@@ -8,11 +8,12 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from forerun.client.retry import retry_during_outage
+from forerun.client.retry import MAX_OUTAGE_S, RETRY_INTERVAL_S, retry_during_outage
 from forerun.client.status.monitor import ClusterMonitor
 from forerun.client.status.report import Report, build_report
 from forerun.concurrency import discard_tasks
 from forerun.errors import ClusterUnavailableError
+from forerun.sink.pool import retry_operation
 
 MIN_FIRST_REPLY_TIMEOUT_S = 3.0  # So that timeout_s=0 still returns the report of a job that has ended.
 FINAL_REPORT_TIMEOUT_S = 2.0
@@ -54,7 +55,8 @@ async def watch_job(
             progress = ending.result()
         finally:
             discard_tasks([ending, sampling])
-    yield await monitor.create_full_report(*progress)
+    outage_s = min(MAX_OUTAGE_S, deadline - time.monotonic())
+    yield await retry_operation(lambda: monitor.create_full_report(*progress), outage_s, RETRY_INTERVAL_S)
 
 
 async def _get_report_at_timeout(monitor: ClusterMonitor, report: Report, timeout_s: float | None) -> Report:
