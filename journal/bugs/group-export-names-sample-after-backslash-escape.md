@@ -13,3 +13,6 @@ beside a new script that must be removed.
 
 **Tests.** `test_group_export_removes_what_names_a_sample_that_is_no_ancestor` and
 `test_script_is_kept_if_only_the_digest_of_its_input_contains_a_name` in `tests/cluster/test_provenance.py`.
+
+**Earlier crates.** Exporting an affected crate again redacted its ledger but kept the old file in `scripts/`. A crate's scripts that the export
+does not write are now deleted (`test_repeated_crate_export_deletes_a_script_that_it_no_longer_has`).

@@ -9,3 +9,8 @@ get their times and keys in different orders. The choice of an earlier job for e
 measured.
 
 **Test.** In `tests/cluster/test_store_restore.py`.
+
+**The fix caused a bug.** A second model-run check set one store's clock 30 s ahead. Each submission is dated by the store that coordinates it,
+so sorting by that time reversed jobs that were close together. A submission is now dated after the last job, if that is at most the assumed
+60 s ahead; without the bound, one wrong clock would date every later job. It costs one read for each submission
+(`tests/unit/store/test_coordinator.py`).

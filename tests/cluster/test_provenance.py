@@ -356,3 +356,11 @@ def test_sample_is_blocked_without_a_scheduler(start_cluster, tmp_path):
         cluster.kill_node("scheduler-0")
         assert [client.get_group_status(job_id, name).state for name in ("bob", "carol")] == ["failed", "waiting"]
         assert client.explain_task(job_id, "bob/align").task.state == "blocked"
+
+
+def test_repeated_crate_export_deletes_a_script_that_it_no_longer_has(client, job_id):
+    client.export_group(job_id, "bob", ro_crate="crate")
+    expected = sorted(Path("crate/scripts").iterdir())
+    Path("crate/scripts/099.sh").write_text("echo carol")
+    client.export_group(job_id, "bob", ro_crate="crate")
+    assert sorted(Path("crate/scripts").iterdir()) == expected

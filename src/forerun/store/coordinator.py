@@ -1,6 +1,7 @@
 """Coordinates a write that has blobs: first a majority of stores makes them durable, then the record follows."""
 
 import logging
+import math
 import time
 
 from msgspec.structs import replace
@@ -12,6 +13,8 @@ from forerun.store.blob_service import BlobService
 from forerun.store.metadata import Metadata
 
 logger = logging.getLogger(__name__)
+
+_MAX_CLOCK_SKEW_S = 60.0  # Between the clocks of two stores.
 
 
 class Coordinator:
@@ -28,7 +31,10 @@ class Coordinator:
         started_at = time.monotonic()
         acknowledgements = await self._blobs.replicate_submission(request.job, request.blobs)
         submit_s = request.job.submit_s + time.monotonic() - started_at
-        job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=time.time())
+        last_job, now = await self._metadata.find_last_job(), time.time()
+        if last_job and now <= last_job.submitted_at <= now + _MAX_CLOCK_SKEW_S:  # Another store's clock is ahead.
+            now = math.nextafter(last_job.submitted_at, math.inf)
+        job = replace(request.job, state="running", run=1, submit_s=submit_s, submitted_at=now)
         return await self._metadata.create_job(job, request.pin_sets, request.deletion_revision, acknowledgements)
 
     async def restore_job(self, request: RestoreJob) -> JobRecord | None:

@@ -46,6 +46,11 @@ class JobReader:
     async def list_tombstones(self) -> list[JobRecord]:
         return list((await self._read_records()).read_table(tables.TOMBSTONES).values())
 
+    async def find_last_job(self) -> JobRecord | None:
+        records = await self._read_records()
+        keys = records.list_keys(tables.JOBS)
+        return records.require_record(tables.JOBS, keys[-1]).job if keys else None
+
     async def read_job_page(self, after_key: int, deleted: bool) -> tuple[list[JobRecord], bool]:
         records = await self._read_records()
         keys = records.list_keys(tables.TOMBSTONES if deleted else tables.JOBS)

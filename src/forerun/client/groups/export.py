@@ -55,7 +55,11 @@ async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, di
             )
         writer.write(encode_entries(content.entries))
     await write_group(sink, job, content, None, directory / crate.RESULTS_DIRECTORY)
-    for name, data in crate.create_documents(job, content).items():
+    documents = crate.create_documents(job, content)
+    for path in directory.glob(f"{crate.SCRIPTS_DIRECTORY}/[0-9][0-9][0-9]*.sh"):  # Its command may be redacted now.
+        if str(path.relative_to(directory)) not in documents:
+            path.unlink()
+    for name, data in documents.items():
         (directory / name).parent.mkdir(exist_ok=True)
         with open_atomically(directory / name) as file:
             file.write(data)
