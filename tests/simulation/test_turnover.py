@@ -156,6 +156,30 @@ def test_drain_ends_although_the_only_lasting_worker_has_a_hanging_disk():
     assert len(list_checkpoints(cluster, job)) == 6
 
 
+def test_drain_does_not_wait_for_the_commits_of_other_workers():
+    """No worker takes a copy, so the drain turns to the stores."""
+
+    def fail_copy(_request):
+        yield 0.01
+        return []
+
+    cluster = start_cluster(make_workers(2), sink_delay_s=0.2)
+    lines = [make_step("reference"), make_step("start", ["reference"], output_bytes=32)]
+    lines += [make_step(f"s{index}", ["start"], 0.2, 32, cpus=WIDE_CPUS) for index in range(400)]
+    job = cluster.submit_job([*lines, make_step("last", [line["id"] for line in lines])])
+    wait_for_commit(cluster, job["start"])
+    workers = cluster.list_workers()
+    add_wide_workers(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.replicate_outputs = fail_copy
+    cluster.run_for(2)
+
+    drain_workers(cluster, workers, timeout_s=1000)
+
+    cluster.run_until(lambda: not any(worker.is_alive for worker in workers), timeout_s=20)
+    assert job.is_running and list_checkpoints(cluster, job) == ["reference"]
+
+
 def test_drain_ends_if_the_stores_have_no_space():
     cluster = start_cluster(checkpoint_capacities=(0, BLOB_BYTES, 3 * BLOB_BYTES))
     job = submit_waiting_join(cluster)

@@ -158,7 +158,7 @@ class PieceServer:
         if blob := self.partial_blobs.get(digest):
             peers = swarm.introduce_peer(request.address)
             await blob.wait_until(
-                lambda: blob.bits.bit_count() > max(request.known_count, 0) or digest not in self.partial_blobs,
+                lambda: blob.bits.bit_count() > request.known_count or digest not in self.partial_blobs,
                 _POLL_TIMEOUT_S,
             )
             return PieceStatus(blob.size, blob.encode_bitmap(), peers)

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from forerun.blobs.protocol import compute_copy_timeout_s
+from forerun.lineage.tasks import COMMITTED
 from forerun.messages.worker import DrainProgress, PartitionKey, Replicate, Replicated
 from forerun.outputs import FileSet
 from forerun.placement.registry import RECONNECTION_S, Worker
@@ -146,5 +147,7 @@ def _copy_to_stores(partition: Partition, worker: str) -> bool:
     parts = partition.reactor.parts
     vertices = np.array(partition.replicas.list_held_tasks(worker), np.int32) - np.int32(parts.tasks.first_task)
     vertices = vertices[(vertices >= 0) & (vertices < parts.tasks.task_count)]
-    has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying or parts.retention.delays_commits
-    return parts.checkpoints.rescue_outputs(vertices) or bool(len(vertices) and has_commits)
+    has_commits = parts.commits.uncommitted_count or parts.publisher.is_copying
+    has_uncommitted = (np.frombuffer(parts.tasks.states, np.uint8)[vertices] != COMMITTED).any()
+    is_due = (has_commits and has_uncommitted) or (parts.retention.delays_commits and len(vertices))
+    return parts.checkpoints.rescue_outputs(vertices) or bool(is_due)

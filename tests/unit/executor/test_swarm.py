@@ -197,3 +197,22 @@ def test_cancelled_download_is_resumed_or_deleted(harness, worker, output, netwo
         assert network.sent_counts.total() == PIECE_COUNT
     harness.wait_until(lambda: not has_partial_file())
     assert worker.get_blob_path(output.files[0].digest).exists() == is_requested_again
+
+
+@pytest.mark.parametrize("supplied_count", [0, 4])
+def test_downloads_whose_sources_are_each_other_end(harness, worker, peer, output, network, supplied_count):
+    """The only complete holder fails after supplied_count pieces."""
+
+    async def fail_holder(address, *_):
+        if address == peer.address and network.sent_counts[address] >= supplied_count:
+            peer.get_blob_path(output.files[0].digest).unlink(missing_ok=True)
+            raise PeerUnreachableError("cut off")
+
+    network.intercept = fail_holder
+    workers = [worker, harness.start_worker()]
+    sources = [each.address for each in workers] + [peer.address] * bool(supplied_count)
+    tasks = [start_download(harness, each, replace(output, sources=sources)) for each in workers]
+
+    harness.wait_until(lambda: all(each.done() for each in tasks))
+
+    assert [each.exception().kind for each in tasks] == [ErrorKind.INPUT_UNAVAILABLE] * 2

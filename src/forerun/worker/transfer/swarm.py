@@ -52,7 +52,10 @@ _REMOTE_ERRORS = (ClusterUnavailableError, InternalError)
 
 @dataclass(eq=False)
 class Holder:
-    """A source, which the scheduler or the configuration named, or a peer, which another holder named."""
+    """A source, which the scheduler or the configuration named, or a peer, which another holder named.
+
+    A source that turns out to be downloading the blob itself counts as a peer, since it may be waiting for this worker.
+    """
 
     address: str
     client: BlobClient
@@ -63,6 +66,7 @@ class Holder:
 
     def set_bitmap(self, bitmap: bytes | None) -> None:
         self.bits = -1 if bitmap is None else int.from_bytes(bitmap, "little")
+        self.is_source &= bitmap is None
 
 
 class SwarmDownload:
@@ -110,7 +114,9 @@ class SwarmDownload:
         self._uses_peers = False
         for source in random.sample(sources, len(sources)) if self._is_complete else ():
             with suppress(*_REMOTE_ERRORS):
-                if await self._discard_corrupt_pieces(source) and await self._fetch_and_hash([source]):
+                if await self._discard_corrupt_pieces(source) and await self._fetch_and_hash(
+                    [Holder(source.address, source.client)]
+                ):
                     return True
         return False
 
@@ -215,8 +221,10 @@ class SwarmDownload:
                 await self._update_holder(holder)
 
     async def _update_holder(self, holder: Holder) -> None:
-        request = GetPieces(self._digest, self._own_address, holder.bits.bit_count())
+        request = GetPieces(self._digest, self._own_address, -1 if holder.is_source else holder.bits.bit_count())
         status: PieceStatus = await holder.client.call_server(holder.address, request, PieceStatus)
+        if holder.is_source and not status.size:
+            raise BlobUnavailableError("missing, and not found by its own download")
         if status.size and not self._blob.size:
             self._blob.set_size(status.size)
             check_free_space(self._blob.path.parent, status.size)
