@@ -6,11 +6,15 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from math import inf
 from typing import Any, NamedTuple
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
 
 from forerun.messages.worker import Hello, Ping, Pong
 from forerun.net.clocks import RemoteClock
-from forerun.partition.failures.retries import CapableWorker, Site
+from forerun.partition.failures.retries import CapableWorker, Kernel, Site
 from forerun.partition.state.steps import StepVerdicts
+from forerun.placement.domains import assign_domains
 from forerun.placement.health import WorkerHealth
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.tools import ToolRegistry
@@ -46,10 +50,10 @@ class Size(NamedTuple):
 class Worker:
     """A worker under one name, over all its connections and processes."""
 
-    def __init__(self, hello: Hello, domain: str) -> None:
+    def __init__(self, hello: Hello, site: Site) -> None:
         self.name = hello.name
         self.hello = hello
-        self.site = Site(hello.name, domain)
+        self.site = site
         self.size = Size(hello.slots, hello.memory_mb)
         self.is_connected = False
         self.is_responsive = False  # Implies is_connected.
@@ -81,7 +85,10 @@ class WorkerRegistry:
         self._outbox = outbox
         self._get_time = get_time
         self._get_wall_time = get_wall_time
-        self._domains: dict[str, str] = {}  # By kernel id and by host name.
+        self._domains: dict[str, str] = {}  # The latest, by kernel id and by hostname.
+        self._are_domains_outdated = False
+        self._kernels: WeakValueDictionary[str, Kernel] = WeakValueDictionary()  # Each lasts as long as its results.
+        self._contact_count = 0
         self.reconnecting_until = -inf
         self._has_had_outage = False
         self._check_count = 0
@@ -142,10 +149,12 @@ class WorkerRegistry:
     # Membership
 
     def connect_worker(self, hello: Hello) -> Worker:
-        domain = self._find_domain(hello)
-        worker = self.workers.setdefault(hello.name, Worker(hello, domain))
+        self._contact_count += 1
+        kernel = self._kernels.setdefault(hello.kernel_id, Kernel(self._contact_count)) if hello.kernel_id else None
+        site = Site(hello.name, hello.host, hello.host, kernel)
+        worker = self.workers.setdefault(hello.name, Worker(hello, site))
         self._forget_address(worker)
-        worker.hello, worker.site, worker.size = hello, Site(hello.name, domain), Size(hello.slots, hello.memory_mb)
+        worker.hello, worker.site, worker.size = hello, site, Size(hello.slots, hello.memory_mb)
         worker.is_connected, worker.is_draining, worker.clock = True, False, RemoteClock()
         worker.confinement_error = ""
         self.by_blob_address[hello.blob_address] = worker
@@ -155,13 +164,18 @@ class WorkerRegistry:
         self.tools.forget_worker(worker.name)
         return worker
 
-    def _find_domain(self, hello: Hello) -> str:
-        """Workers that share a kernel or a host name share a domain, so a reboot does not change it."""
-        if not hello.kernel_id:
-            return hello.host
-        domain = self._domains.get(hello.kernel_id) or self._domains.get(hello.host, hello.host)
-        self._domains[hello.kernel_id] = self._domains[hello.host] = domain
-        return domain
+    def _update_domains(self) -> None:
+        """Only responsive workers join two machines, so that domains split again."""
+        self._are_domains_outdated = False
+        present = [worker.hello for worker in self.workers.values() if worker.is_responsive]
+        for name, domain in assign_domains(present, self._domains).items():
+            worker = self.workers[name]
+            if worker.site.kernel:
+                self._domains[worker.hello.kernel_id] = self._domains[worker.hello.host] = domain
+            if domain != worker.site.domain:
+                worker.site = replace(worker.site, domain=domain)
+                self.tools.forget_worker(name)  # Its vote names its domain.
+                self._version += 1
 
     def disconnect_worker(self, worker: Worker) -> None:
         worker.is_connected = False
@@ -193,6 +207,10 @@ class WorkerRegistry:
         worker.is_responsive, worker.absent_since, worker.silent_checks = True, inf, 0
         self.responsive_count += 1
         self._version += 1
+        if worker.site.kernel:
+            worker.site.kernel.add_worker(worker.hello.host)
+        if self._kernels:
+            self._update_domains()
 
     def _mark_absent(self, worker: Worker) -> None:
         if worker.is_responsive:
@@ -200,6 +218,9 @@ class WorkerRegistry:
             self.responsive_count -= 1
             self._has_had_outage |= not self.responsive_count
             self._version += 1
+            if worker.site.kernel:
+                worker.site.kernel.remove_worker()
+                self._are_domains_outdated = True
 
     def _forget_address(self, worker: Worker) -> None:
         if self.by_blob_address.get(worker.hello.blob_address) is worker:
@@ -221,6 +242,9 @@ class WorkerRegistry:
     def record_contact(self, worker: Worker) -> bool:
         """Returns whether the worker had timed out."""
         worker.silent_checks = 0
+        if worker.site.kernel:
+            self._contact_count += 1
+            worker.site.kernel.record_contact(self._contact_count)
         if worker.is_responsive:
             return False
         logger.info("worker %s responds again", worker.name)
@@ -255,6 +279,8 @@ class WorkerRegistry:
         for worker in timed_out:
             logger.warning("worker %s did not respond in %d checks", worker.name, worker.silent_checks)
             self._mark_absent(worker)
+        if self._are_domains_outdated:
+            self._update_domains()
 
     # Faults
 

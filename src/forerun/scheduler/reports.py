@@ -5,7 +5,8 @@ from msgspec.structs import replace
 from forerun.costs.estimates import CostEstimates
 from forerun.lineage.tasks import SUPERSEDED, VERIFIED
 from forerun.messages.worker import AUDIT, Cancel, ErrorKind, Failure, Inventory, Report, Result
-from forerun.partition.failures.retries import ATTEMPT_LIMITS
+from forerun.partition.failures.retries import ATTEMPT_LIMITS, Site
+from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt
 from forerun.placement.executions import Execution
 from forerun.placement.registry import LIVENESS_INTERVAL_S, Worker
@@ -38,6 +39,7 @@ def apply_report(
         if refused := reactor.accept_results(worker.site, ended, results, now, is_inventory):
             tables.outbox.discard_executions(name, refused)
             stale_count = len(refused)
+            _supersede_unverifiable(reactor, worker.site, ended)
     for failure in report.failures:
         (execution,) = executions.end_executions(name, reactor.key, [failure])
         if execution is None:
@@ -51,6 +53,19 @@ def apply_report(
         reactor.parts.statistics.add_counts(transferred_bytes=report.transferred_bytes)
         tables.loads.set_has_transfers(True)
     return stale_count
+
+
+def _supersede_unverifiable(reactor: PartitionReactor, site: Site, executions: list[Execution | None]) -> None:
+    """Supersede the attempts whose first result may come from site's machine, under another domain name.
+
+    Placement would choose site again, and no present worker need be independent of that result.
+    """
+    for execution in filter(None, executions):
+        attempt = execution.attempt
+        partner = attempt.worker if execution.role == AUDIT else attempt.auditor
+        is_renamed = partner and partner.domain != site.domain and not partner.is_independent(site)
+        if is_renamed and attempt.awaits_result(execution.role):
+            reactor.parts.rollbacks.supersede_attempt(attempt)
 
 
 def _discount_absence(

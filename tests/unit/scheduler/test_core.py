@@ -1,5 +1,6 @@
 """Events that the simulator never delivers, most of which no correct node causes."""
 
+from collections import defaultdict
 from unittest.mock import create_autospec
 
 import pytest
@@ -35,17 +36,17 @@ WORKER_NAMES = ["w0", "w1"]
 class SchedulerHarness:
     """A scheduler with two workers that has dispatched the first task of a chain of two."""
 
-    def __init__(self):
-        self.sent = {name: [] for name in WORKER_NAMES}
+    def __init__(self, hellos=None, **second_task_fields):
+        self.sent = defaultdict(list)
         self.effects = effects = create_autospec(SchedulerEffects, instance=True)
         effects.get_time.return_value = effects.get_wall_time.return_value = 100.0
         effects.send_to_worker.side_effect = lambda name, messages: self.sent[name].extend(messages) or 0
         self.core = core = Scheduler("s", 1, ["s"], effects)
-        for name in WORKER_NAMES:
-            core.add_worker(Hello(name, name, 1, 1000, name))
+        for hello in hellos or [Hello(name, name, 1, 1000, name) for name in WORKER_NAMES]:
+            core.add_worker(hello)
         core.apply_assignments(Assignments(REVISION, [Assignment(JOB, [Ownership("s", 1, 1)])]))
         (claim,) = effects.load_partition.call_args.args
-        job = Job([make_synthetic("a"), make_synthetic("b", ["a"])], partitions=[0, 0])
+        job = Job([make_synthetic("a"), make_synthetic("b", ["a"], **second_task_fields)], partitions=[0, 0])
         core.add_partition(
             core.partitions.build_partition(claim, StoredPartition(job.manifest, job.graphs[0], [], Counters()))
         )

@@ -33,11 +33,44 @@ FIRST_RETRY_DELAY_S = 0.25
 MAX_RETRY_DELAY_S = 16.0
 
 
+class Kernel:
+    """One boot of a machine, as one scheduler has seen it. The registry numbers its contacts with all workers."""
+
+    def __init__(self, contact_number: int) -> None:
+        self._first_contact_number = self._last_contact_number = contact_number
+        self._hosts: set[str] = set()
+        self._responsive_count = 0
+
+    def add_worker(self, host: str) -> None:
+        self._hosts.add(host)
+        self._responsive_count += 1
+
+    def remove_worker(self) -> None:
+        self._responsive_count -= 1
+
+    def record_contact(self, contact_number: int) -> None:
+        self._last_contact_number = contact_number
+
+    def may_precede(self, other: "Kernel") -> bool:
+        """Return whether other may be a later boot of this machine. Connections outlast a power cut for seconds."""
+        has_ended = not self._responsive_count or not self._hosts.isdisjoint(other._hosts)
+        return has_ended and self._last_contact_number < other._first_contact_number
+
+
 class Site(Struct, frozen=True, gc=False):
-    """Where an execution runs."""
+    """Where an execution runs. Placement uses domain, which is only a name that the machine has at that time."""
 
     worker: str
     domain: str
+    host: str = ""
+    kernel: Kernel | None = None  # None with --failure-domain.
+
+    def is_independent(self, other: "Site") -> bool:
+        """Return whether a result of one site can verify one of the other. Only kernels that ran at once differ."""
+        if self.worker == other.worker or self.domain == other.domain or self.host == other.host:
+            return False
+        first, second = self.kernel, other.kernel
+        return not (first and second and (first is second or first.may_precede(second) or second.may_precede(first)))
 
 
 class CapableWorker(NamedTuple):

@@ -98,7 +98,7 @@ class RecordedResults(NamedTuple):
     produced: list[Attempt]  # The attempts that have gained their primary result.
     outputs: list[Output]  # Of produced.
     compared: list[Attempt]  # The attempts that have gained their second result.
-    # Superseded results, auxiliary ones, and those whose domain has supplied the attempt's other result.
+    # Superseded results, auxiliary ones, and those that are not independent of the attempt's other result.
     unrecorded: list[tuple[EndedExecution | None, Result]]
 
 
@@ -195,7 +195,7 @@ class AttemptTable:
             partner = attempt.worker if role == AUDIT else attempt.auditor
             if partner is None:
                 attempt.input_digest, attempt.reported_at = result.input_digest, now
-            elif partner is independent_site or (partner.domain != site.domain and partner.worker != site.worker):
+            elif partner is independent_site or partner.is_independent(site):
                 independent_site = partner
                 compared.append(attempt)
                 if attempt.input_digest != result.input_digest:
