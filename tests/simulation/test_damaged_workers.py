@@ -79,6 +79,20 @@ def test_two_corrupting_hosts_do_not_fail_a_task_that_two_others_can_run():
     finish_job(cluster, cluster.submit_job([make_command("a", [], Program())]))
 
 
+def test_memory_of_a_retry_fits_the_workers_that_have_the_mount():
+    cluster = start_cluster([*make_workers(2, memory_mb=1500), *make_workers(4, memory_mb=4000)[2:]])
+    for worker in cluster.list_workers()[:2]:
+        worker.executor.error_kind = ErrorKind.OUT_OF_MEMORY
+    for worker in cluster.list_workers()[2:]:
+        worker.executor.mount_fingerprint = b""
+    job = cluster.submit_job([make_command("a", [], Program(duration_s=1), memory_mb=1000)], mounts=["/opt/tool"])
+    cluster.run_until(lambda: len(job["a"].attempts) == 1 and any(batch.superseded for batch in job.logs[0]))
+    for worker in cluster.list_workers():
+        worker.executor.error_kind = None
+
+    finish_job(cluster, job)
+
+
 def test_memory_of_a_retry_shrinks_to_the_remaining_workers():
     cluster = start_cluster([*make_workers(2, memory_mb=1500), *make_workers(2, memory_mb=4000)])
     for worker in cluster.list_workers():

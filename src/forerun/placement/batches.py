@@ -105,7 +105,7 @@ class Batcher:
                 [tables.revise_sources(reactor, each) for each in entries] if reactor.has_blobs else entries,
                 subqueue.demand.urgent,
                 requirements.cpus,
-                self._waiting.size_classes.grant_memory(requirements),
+                self._waiting.grant_memory(reactor.key.job_key, requirements),
                 priority=reactor.claim.job.priority,
                 duration_s=max(duration_s, self._loads.get_min_duration_s(load, horizon_s)),
                 horizon_s=horizon_s,
@@ -141,7 +141,7 @@ class Batcher:
             max_delay_s = waited_s if subqueue.demand.urgent else waited_s + self._loads.backlog_s
         return Request(
             requirements.cpus,
-            self._waiting.size_classes.grant_memory(requirements),
+            self._waiting.grant_memory(attempt.partition_key.job_key, requirements),
             subqueue.max_duration_s,
             subqueue.duration_s < self._get_horizon_s(subqueue),
             inputs,

@@ -8,6 +8,7 @@
 | assigned, delayed | the same | duplicate_execution      | It is *suspect*: a duplicate waits or runs      |
 | assigned, delayed | (gone)   | end_executions           | Its outcome arrives, or a duplicate has a result |
 | assigned, delayed | waiting  | reissue_executions       | The worker has returned or lost it              |
+| assigned          | waiting  | restart_execution        | It hangs, and no duplicate has got a slot       |
 | Any               | (gone)   | withdraw_executions      | Its attempt is superseded                       |
 """
 
@@ -193,6 +194,10 @@ class ExecutionTable:
 
     def duplicate_execution(self, execution: Execution) -> None:
         execution.is_suspect = True
+        self.request_executions([execution.attempt], execution.role)
+
+    def restart_execution(self, execution: Execution) -> None:
+        self._cancel_executions([execution])
         self.request_executions([execution.attempt], execution.role)
 
     def duplicate_all(self, worker: str) -> None:

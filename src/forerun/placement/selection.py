@@ -12,7 +12,6 @@ from forerun.messages.worker import DemandKey, PartitionKey
 from forerun.partition.failures.retries import Site
 from forerun.placement.loads import LoadTable, WorkerLoad
 from forerun.placement.registry import Size, WorkerRegistry
-from forerun.placement.sizes import SizeClasses
 from forerun.placement.speeds import WorkerSpeeds
 from forerun.placement.waiting import URGENT, WaitingQueue
 
@@ -148,7 +147,7 @@ class WorkerSelector:
         if self._version != self._registry.version:
             self._version, eligible = self._registry.version, self._registry.list_eligible()
             self.slot_count = sum([worker.size.slots for worker in eligible])
-            self._waiting.set_size_classes(SizeClasses.from_workers(eligible))
+            self._waiting.set_workers(eligible, self._registry.list_eligible)
             self._pools, self._orders = {}, {}
 
     def get_pools(self, key: PartitionKey, size: Size | None) -> list[Pool]:

@@ -14,27 +14,22 @@ class SizeClasses(NamedTuple):
 
     slot_counts: list[int]
     memory_sizes_mb: list[int]
-    pair_memory_mb: dict[int, int]  # Slot count -> the most memory that two domains have on workers of that size.
 
     @classmethod
     def from_workers(cls, workers: list[Worker]) -> "SizeClasses":
-        sizes = {(worker.size, worker.site.domain) for worker in workers}
-        pair_memory_mb = {}
-        for slots in sorted({size.slots for size, _ in sizes}):
-            ascending = sorted((size.memory_mb, domain) for size, domain in sizes if size.slots >= slots)
-            largest_by_domain = {domain: memory_mb for memory_mb, domain in ascending}
-            pair_memory_mb[slots] = sorted([0, *largest_by_domain.values()])[-2]
-        return cls(list(pair_memory_mb), sorted({size.memory_mb for size, _ in sizes}), pair_memory_mb)
+        sizes = {worker.size for worker in workers}
+        return cls(sorted({size.slots for size in sizes}), sorted({size.memory_mb for size in sizes}))
 
-    def grant_memory(self, requirements: Requirements) -> int:
-        if requirements.preferred_memory_mb <= requirements.memory_mb:
-            return requirements.memory_mb
-        limit_mb = self.pair_memory_mb.get(_round_up(requirements.cpus, self.slot_counts), 0)
-        return max(requirements.memory_mb, min(requirements.preferred_memory_mb, limit_mb))
-
-    def find_class(self, requirements: Requirements) -> Size:
+    def find_class(self, requirements: Requirements, memory_mb: int) -> Size:
         slots = _round_to_class(requirements.cpus, self.slot_counts)
-        return Size(slots, _round_to_class(self.grant_memory(requirements), self.memory_sizes_mb), requirements.mounts)
+        return Size(slots, _round_to_class(memory_mb, self.memory_sizes_mb), requirements.mounts)
+
+
+def find_pair_memory_mb(workers: list[Worker]) -> int:
+    """Return the most memory that workers in two domains have."""
+    ascending = sorted((worker.size.memory_mb, worker.site.domain) for worker in workers)
+    largest_by_domain = {domain: memory_mb for memory_mb, domain in ascending}
+    return sorted([0, 0, *largest_by_domain.values()])[-2]
 
 
 def _round_to_class(value: int, worker_sizes: list[int]) -> int:

@@ -3,15 +3,17 @@
 from collections.abc import Mapping
 
 from forerun.messages.worker import AUDIT, PRIMARY, PartitionKey
+from forerun.partition.reactor import PartitionReactor
+from forerun.partition.state.attempts import Attempt
 from forerun.placement.executions import Execution, iterate_duplicates
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.registry import LIVENESS_INTERVAL_S, MAX_TIMEOUT_CHECKS
+from forerun.placement.selection import TRANSFER_BYTES_PER_S
 from forerun.placement.tables import Partition, PlacementTables
 
 BRIEF_SILENCE_S = MAX_TIMEOUT_CHECKS * LIVENESS_INTERVAL_S  # The longest timeout for a silent worker.
 STRAGGLER_FACTOR = 4
-# Both executions may hang. The primary is duplicated once, if a slot is idle, when it far outlasts its step.
-OUTLIER_FACTOR = 16
+OUTLIER_FACTOR = 16  # Applies to a restart, which discards work, and to an attempt that has no result to compare with.
 UNKNOWN_OUTLIER_S = 3600.0  # Nothing tells a hang from a long first execution of a step, but the wait must end.
 
 
@@ -30,43 +32,78 @@ class Duplicator:
                     self._executions.duplicate_all(worker.name)
 
     def duplicate_stragglers(self, load: WorkerLoad) -> None:
-        """Duplicate the worker's long-running executions that lag far behind their partner."""
+        """Duplicate the worker's long-running executions that lag far behind, or restart them if no slot is left."""
         assigned = self._executions.by_worker.get(load.worker.name, {})
         for execution_id, elapsed_s in load.long_running.items():
-            execution = assigned.get(execution_id)
-            if execution is None or not self._is_straggling(execution, elapsed_s):
+            if (execution := assigned.get(execution_id)) is None:
                 continue
-            self._tables.selector.refresh_pools()
-            size = self._executions.waiting.size_classes.find_class(execution.attempt.requirements)
-            healthy, _ = self._tables.selector.get_pools(execution.attempt.partition_key, size)
-            excluded_domain = self._executions.get_excluded_domain(execution.attempt, execution.role)
-            # Busy workers count too: a late audit keeps them busy with speculation that it may undo.
-            if any(other is not load and other.worker.site.domain != excluded_domain for other in healthy.loads):
-                reactor = self._partitions[execution.attempt.partition_key].reactor
-                reactor.record_slow_execution(execution.attempt, execution.site, elapsed_s)
+            attempt = execution.attempt
+            if execution.is_suspect and self._executions.find_latest(attempt, execution.role) is not execution:
+                continue
+            reactor = self._partitions[attempt.partition_key].reactor
+            # Each slow predecessor multiplies the timeout, in case the task itself is what takes long.
+            scaled_s = elapsed_s / STRAGGLER_FACTOR ** self._count_slow_predecessors(reactor, execution)
+            if not execution.is_suspect and self._needs_duplicate(reactor, execution, scaled_s):
+                reactor.record_slow_execution(attempt, execution.site, elapsed_s)
                 self._executions.duplicate_execution(execution)
+            elif self._needs_restart(reactor, execution, scaled_s):
+                reactor.parts.attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)
+                reactor.parts.attempts.update_requirements(attempt)
+                self._executions.restart_execution(execution)
 
-    def _is_straggling(self, execution: Execution, elapsed_s: float) -> bool:
+    def _count_slow_predecessors(self, reactor: PartitionReactor, execution: Execution) -> int:
+        workers, history = self._tables.registry.workers, reactor.parts.attempts.histories.get(execution.attempt.vertex)
+        count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
+        return count + (history.restart_count if history else 0)
+
+    def _needs_duplicate(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> bool:
         """Compare the wait with the cost of a duplicate: its expected duration, and the horizon of a worker's queue."""
-        attempt = execution.attempt
-        if execution.is_suspect:
-            return False
-        # Each slow predecessor multiplies the timeout, in case the task itself is what takes long.
-        workers = self._tables.registry.workers
-        slow_count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
-        elapsed_s /= int(STRAGGLER_FACTOR**slow_count)
-        reactor, loads = self._partitions[attempt.partition_key].reactor, self._tables.loads
-        longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
-        if execution.role > AUDIT:  # The task has run before.
-            expected_s = longest_s or reactor.parts.redo_costs.estimate_recomputation(attempt.vertex).path_s
-            return elapsed_s > STRAGGLER_FACTOR * expected_s + loads.horizon_s
-        partner = self._executions.find_latest(attempt, PRIMARY if execution.role == AUDIT else AUDIT)
-        ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
-        if ended_at:
-            return elapsed_s > STRAGGLER_FACTOR * max(ended_at - attempt.launched_at, 0) + loads.horizon_s
+        if (expected_s := self._find_expected_s(reactor, execution)) is not None:
+            # Busy workers count too: a late audit keeps them busy with speculation that it may undo.
+            return elapsed_s > STRAGGLER_FACTOR * expected_s + self._tables.loads.horizon_s and any(
+                load.worker.name != execution.site.worker for load in self._list_allowed_loads(execution)
+            )
         return (
-            elapsed_s > (OUTLIER_FACTOR * longest_s + BRIEF_SILENCE_S if longest_s else UNKNOWN_OUTLIER_S)
-            and execution.role == PRIMARY
-            and bool(loads.idle)
-            and not (slow_count or reactor.is_speculative(attempt))
+            _is_outlier(reactor, execution.attempt, elapsed_s)
+            and (execution.role == PRIMARY or self._find_partner(execution) is None)
+            and not self._tables.loads.idle.keys().isdisjoint(self._list_allowed_loads(execution))
         )
+
+    def _needs_restart(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> bool:
+        """The only slots that a duplicate could get may be those of executions that hang."""
+        attempt = execution.attempt
+        if elapsed_s <= BRIEF_SILENCE_S:
+            return False
+        if (expected_s := self._find_expected_s(reactor, execution)) is None:
+            has_error = attempt.held_error_sites or attempt.vertex in reactor.parts.attempts.histories
+            return bool(has_error) and not self._find_partner(execution) and _is_outlier(reactor, attempt, elapsed_s)
+        inputs = self._tables.locate_inputs(self._partitions[attempt.partition_key], attempt)
+        expected_s = max(expected_s, attempt.duration_s or 0) + sum(size for size, _ in inputs) / TRANSFER_BYTES_PER_S
+        return elapsed_s > OUTLIER_FACTOR * expected_s + BRIEF_SILENCE_S
+
+    def _find_partner(self, execution: Execution) -> Execution | None:
+        return self._executions.find_latest(execution.attempt, PRIMARY if execution.role == AUDIT else AUDIT)
+
+    def _find_expected_s(self, reactor: PartitionReactor, execution: Execution) -> float | None:
+        """Return how long the task has taken in another execution, if one has succeeded."""
+        attempt = execution.attempt
+        if execution.role > AUDIT:
+            longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+            return longest_s or reactor.parts.redo_costs.estimate_recomputation(attempt.vertex).path_s
+        partner = self._find_partner(execution)
+        ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
+        return max(ended_at - attempt.launched_at, 0) if ended_at else None
+
+    def _list_allowed_loads(self, execution: Execution) -> list[WorkerLoad]:
+        key, selector = execution.attempt.partition_key, self._tables.selector
+        selector.refresh_pools()
+        size = self._executions.waiting.find_class(key.job_key, execution.attempt.requirements)
+        healthy, _ = selector.get_pools(key, size)
+        excluded_domain = self._executions.get_excluded_domain(execution.attempt, execution.role)
+        return [load for load in healthy.loads if load.worker.site.domain != excluded_domain]
+
+
+def _is_outlier(reactor: PartitionReactor, attempt: Attempt, elapsed_s: float) -> bool:
+    longest_s = reactor.parts.costs.estimate_duration_quantile_s(attempt.vertex, 1)
+    timeout_s = OUTLIER_FACTOR * longest_s + BRIEF_SILENCE_S if longest_s else UNKNOWN_OUTLIER_S
+    return elapsed_s > timeout_s and not reactor.is_speculative(attempt)

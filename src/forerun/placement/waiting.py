@@ -1,7 +1,7 @@
 """The one queue of executions that are due and have no worker yet."""
 
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 from itertools import chain, groupby, islice
 from operator import attrgetter
@@ -11,8 +11,8 @@ from forerun.messages.worker import PRIMARY, PartitionKey
 from forerun.partition.failures.retries import Site
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt, Requirements
-from forerun.placement.registry import Size
-from forerun.placement.sizes import SizeClasses
+from forerun.placement.registry import Size, Worker
+from forerun.placement.sizes import SizeClasses, find_pair_memory_mb
 
 URGENT, CONTINUING, NEW = STAGES = range(3)
 
@@ -36,10 +36,12 @@ class WaitingQueue:
 
     def __init__(self) -> None:
         self.version = 0  # Grows when get_largest changes.
-        self.size_classes = SizeClasses.from_workers([])
+        self._size_classes = SizeClasses.from_workers([])
+        self._list_eligible: Callable[[int, Size], list[Worker]] = lambda _job_key, _size: []
+        self._memory_limits_mb: dict[tuple[int, Size], int] = {}  # Of memory retries, by job key and least size.
         self._subqueues: list[dict[SubqueueKey, deque[Attempt]]] = [{} for _ in STAGES]
         self._largest: dict[PartitionKey, dict[Size, tuple[int, int]]] = {}
-        self._classified: set[PartitionKey] = set()  # Their ready tasks are divided by the present size_classes.
+        self._classified: set[PartitionKey] = set()  # Their ready tasks are divided by the present size classes.
 
     def list_keys(self) -> list[SubqueueKey]:
         """Return the subqueues in order of stage, and then least recently served first."""
@@ -59,10 +61,22 @@ class WaitingQueue:
             reactor.set_size_classifier(partial(self._find_key, reactor.key, PRIMARY, ""))
         return reactor.count_launchable_by_size()
 
+    def grant_memory(self, job_key: int, requirements: Requirements) -> int:
+        """A retry gets its preferred memory as far as two domains have it on workers that can run it."""
+        if requirements.preferred_memory_mb <= requirements.memory_mb:
+            return requirements.memory_mb
+        if (key := (job_key, Size(requirements.cpus, 0, requirements.mounts))) not in self._memory_limits_mb:
+            self._memory_limits_mb[key] = find_pair_memory_mb(self._list_eligible(*key))
+        return max(requirements.memory_mb, min(requirements.preferred_memory_mb, self._memory_limits_mb[key]))
+
+    def find_class(self, job_key: int, requirements: Requirements) -> Size:
+        return self._size_classes.find_class(requirements, self.grant_memory(job_key, requirements))
+
     def _find_key(self, partition_key: PartitionKey, role: int, domain: str, requirements: Requirements) -> SubqueueKey:
-        size, largest = self.size_classes.find_class(requirements), self._largest.setdefault(partition_key, {})
+        job_key = partition_key.job_key
+        size, largest = self.find_class(job_key, requirements), self._largest.setdefault(partition_key, {})
         cpus, memory_mb = largest.get(size, (0, 0))
-        largest[size] = max(cpus, requirements.cpus), max(memory_mb, self.size_classes.grant_memory(requirements))
+        largest[size] = max(cpus, requirements.cpus), max(memory_mb, self.grant_memory(job_key, requirements))
         self.version += largest[size] != (cpus, memory_mb)
         stage = URGENT if requirements.urgent else CONTINUING if domain or role != PRIMARY else NEW
         return SubqueueKey(stage, partition_key, role, domain, size, requirements.avoided, requirements.is_wide)
@@ -109,10 +123,15 @@ class WaitingQueue:
                 self.take_subqueue(key)
         self._largest.pop(partition_key, None)
         self._classified.discard(partition_key)
+        job_keys = {key.job_key for key in self._largest} if self._memory_limits_mb else ()
+        self._memory_limits_mb = {key: limit for key, limit in self._memory_limits_mb.items() if key[0] in job_keys}
 
-    def set_size_classes(self, size_classes: SizeClasses) -> None:
-        if size_classes != self.size_classes:
-            self.size_classes = size_classes
+    def set_workers(self, eligible: list[Worker], list_eligible: Callable[[int, Size], list[Worker]]) -> None:
+        """Call whenever eligibility has changed. list_eligible takes a job key and a size."""
+        size_classes, self._list_eligible = SizeClasses.from_workers(eligible), list_eligible
+        limits_mb = {key: find_pair_memory_mb(list_eligible(*key)) for key in self._memory_limits_mb}
+        if (size_classes, limits_mb) != (self._size_classes, self._memory_limits_mb):
+            self._size_classes, self._memory_limits_mb = size_classes, limits_mb
             self._classified.clear()
             for key, attempts in [(key, self.take_subqueue(key)) for key in self.list_keys()]:
                 self.add_executions(attempts, key.role, key.excluded_domain)

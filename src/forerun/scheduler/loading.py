@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from forerun.errors import ForerunError
 from forerun.job.compile.steps import derive_stored_steps
-from forerun.job.format.codec import decode_graph, decode_manifest
+from forerun.job.format.codec import decode_graph, decode_job_levels, decode_manifest
 from forerun.job.format.graph import PartitionGraph
 from forerun.job.format.manifest import JobManifest
 from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
@@ -64,6 +64,10 @@ async def _read_submission(
         steps = await loop.run_in_executor(executor, derive_stored_steps, names_blobs)
         manifest = replace(manifest, step_names=steps.names)
         graph = dataclasses.replace(graph, step_indices=steps.indices[graph.first_task :][: graph.task_count].copy())
+    if len(graph.remote_levels) < len(graph.remote_tasks):
+        graph_blobs = await asyncio.gather(*map(sink.read_blob, manifest.graph_digests))
+        levels = await loop.run_in_executor(executor, decode_job_levels, graph_blobs)
+        graph = dataclasses.replace(graph, remote_levels=levels[graph.remote_tasks])
     return manifest, graph, plan
 
 

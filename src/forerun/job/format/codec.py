@@ -125,7 +125,7 @@ def decode_graph(data: bytes) -> PartitionGraph:
         export_partitions=unpack_column(stored.export_partitions),
         heights=unpack_column(stored.heights),
         levels=unpack_column(stored.levels),
-        remote_levels=unpack_column(stored.remote_levels) if stored.remote_levels else np.zeros_like(remote_tasks),
+        remote_levels=unpack_column(stored.remote_levels) if stored.remote_levels else remote_tasks[:0],
         flags=unpack_column(stored.flags, np.uint8),
         cpus=unpack_column(stored.cpus, np.uint16),
         memory_mb=unpack_column(stored.memory_mb, np.uint32),
@@ -138,6 +138,11 @@ def decode_graph(data: bytes) -> PartitionGraph:
         group_partition_counts=unpack_column(stored.group_partition_counts, np.uint16),
         step_indices=unpack_column(stored.step_indices, np.uint16),
     )
+
+
+def decode_job_levels(graph_blobs: list[bytes]) -> Array:
+    """Return the level of each task of a job by its index, given the graphs of all its partitions in order."""
+    return np.concatenate([unpack_column(GRAPH_FORMAT.decode(blob).levels) for blob in graph_blobs])
 
 
 def encode_group_names(group_names: RaggedArray) -> bytes:

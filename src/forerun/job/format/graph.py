@@ -32,7 +32,7 @@ class PartitionGraph:
     export_partitions: NDArray[np.int32]  # The other partitions that consume the task, without repeats.
     heights: NDArray[np.int32]  # Edges on the longest path from the task to a sink of the whole job.
     levels: NDArray[np.int32]  # Edges on the longest path from a source of the whole job to the task.
-    remote_levels: NDArray[np.int32]  # Likewise, of remote_tasks.
+    remote_levels: NDArray[np.int32]  # Likewise, of remote_tasks. Empty in an older format, until a scheduler loads it.
     flags: NDArray[np.uint8]
     cpus: NDArray[np.uint16]
     memory_mb: NDArray[np.uint32]  # 0 if the task declares none.

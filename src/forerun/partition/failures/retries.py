@@ -99,6 +99,7 @@ class TaskHistory:
         self.mismatch_count = 0  # On verified inputs.
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
+        self.restart_count = 0  # Of executions that seemed to hang.
         self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
@@ -153,6 +154,10 @@ class TaskHistory:
 
     def add_error_site(self, site: Site) -> None:
         self.error_sites.add(site)
+
+    def record_restart(self, attempt_id: int, site: Site, elapsed_s: float) -> None:
+        self.add_note(attempt_id, [site], f"was restarted after {elapsed_s:.1f} s")
+        self.restart_count += 1
 
     def record_stall(self, reason: str) -> None:
         self.stall_count += 1

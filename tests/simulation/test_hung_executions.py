@@ -1,0 +1,71 @@
+"""An execution that hangs once must not stop its job, whatever its partner does and however few slots there are."""
+
+import pytest
+
+from forerun.messages.worker import AUDIT, PRIMARY, ErrorKind
+from forerun.placement.stragglers import UNKNOWN_OUTLIER_S
+from forerun.worker.request import ExecutionError
+from tests.simulation.jobs import Program, make_command
+from tests.simulation.scenarios import finish_job, make_workers, start_cluster
+
+HANG = 1e9
+
+
+@pytest.fixture(autouse=True)
+def allow_restarts(monkeypatch):
+    """The simulator does not know that an execution hangs, so it would report its restart as wasted work."""
+    monkeypatch.setattr("tests.simulation.worker.check_aborted_execution", lambda *_: None)
+
+
+def script_executions(cluster, outcomes):
+    """outcomes has, by role, the slowdown or the ErrorKind of each of the next executions."""
+    for worker in cluster.list_workers():
+
+        def run_request(request, role, slowdown, original=worker.executor.run_request):
+            outcome = outcomes[role].pop(0) if outcomes.get(role) else slowdown
+            if isinstance(outcome, ErrorKind):
+                yield 0.1
+                raise ExecutionError(outcome, "scripted error")
+            return (yield from original(request, role, outcome))
+
+        worker.executor.run_request = run_request
+
+
+def make_step(count):
+    return [make_command(f"s{index}/call", [], Program(duration_s=1)) for index in range(count)]
+
+
+@pytest.mark.parametrize("slots", [1, 2])
+@pytest.mark.parametrize("role", [PRIMARY, AUDIT])
+def test_hung_execution_is_restarted_on_one_of_two_workers(role, slots):
+    cluster = start_cluster(make_workers(2, slots=slots), tick_interval_s=0.25)
+    script_executions(cluster, {role: [HANG]})
+
+    assert finish_job(cluster, cluster.submit_job(make_step(1))) < 60
+
+
+def test_slow_execution_ends_although_it_is_restarted():
+    cluster = start_cluster(make_workers(2, slots=1), tick_interval_s=0.25)
+    script_executions(cluster, {AUDIT: [100] * 10})
+
+    assert finish_job(cluster, cluster.submit_job(make_step(1))) < 200
+
+
+def test_duplicate_that_waits_for_the_slot_of_its_hung_original_gets_it():
+    cluster = start_cluster(make_workers(3, slots=1), tick_interval_s=0.25)
+    script_executions(cluster, {AUDIT: [HANG, HANG]})
+
+    assert finish_job(cluster, cluster.submit_job(make_step(1))) < 200
+
+
+@pytest.mark.parametrize("worker_count", [2, 4])
+@pytest.mark.parametrize("hung_role", [PRIMARY, AUDIT])
+def test_hung_execution_beside_a_held_error_runs_again(hung_role, worker_count):
+    cluster = start_cluster(make_workers(worker_count, slots=1), tick_interval_s=1)
+    script_executions(cluster, {hung_role: [HANG], PRIMARY + AUDIT - hung_role: [ErrorKind.TASK_FAILED]})
+    first, second = make_step(2)
+    job = cluster.submit_job([first, second | {"inputs": [first["id"]]}])
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=UNKNOWN_OUTLIER_S + 100)
+
+    assert job.record.state == "succeeded"
