@@ -58,9 +58,7 @@ MUTATIONS = {
     "audit-in-same-domain": edit_source(
         "placement/selection", "[excluded_domain, *domains[start:]]", "domains[start:]"
     ),
-    "accept-results-from-one-domain": edit_source(
-        "partition/state/attempts", "partner.domain != site.domain and partner.worker != site.worker", "True"
-    ),
+    "accept-results-from-one-domain": edit_source("partition/state/attempts", "partner.is_independent(site)", "True"),
     "count-speculative-errors": edit_source(
         "partition/failures/handler",
         "attempt.role == PRIMARY and self._tasks.unverified_counts[attempt.vertex] > 0",

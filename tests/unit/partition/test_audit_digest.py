@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from forerun.messages.worker import AUDIT, PRIMARY, Result
 from forerun.outputs import FileSet, OutputFile
+from forerun.partition.failures.retries import Site
 from forerun.partition.state.attempts import AttemptTable
 
 
@@ -14,7 +15,7 @@ def test_audit_does_not_inherit_the_digest_of_a_misreported_primary():
         vertex=0, worker=None, auditor=None, phase=0, unhashed_audit=None, digest=b"", audit_digest=b""
     )
     for role, reported in ((PRIMARY, replace(output, synthetic=True)), (AUDIT, output)):
-        site = SimpleNamespace(worker=role, domain=role)
+        site = Site(f"worker-{role}", f"host-{role}", f"host-{role}")
         execution, result = SimpleNamespace(attempt=attempt, role=role), Result(role, 0, b"", b"", reported)
         assert not AttemptTable.record_results(None, site, [execution], [result], [output], 0).unrecorded
     assert attempt.digest != attempt.audit_digest
