@@ -12,3 +12,7 @@ been announced. It is now flushed before each announcement.
 
 **Tests.** `test_every_exported_file_and_directory_gets_its_own_fsync` and `test_followed_ledger_is_flushed_before_a_group_is_reported` in
 `tests/cluster/test_exports.py`.
+
+**After a write error,** a repeated `--follow` read its ledger's lines from the page cache and wrote nothing, as the backup had. It now writes the
+existing content again in place. Truncating was rejected, because the ledger may be the last copy. A resumption costs one write of the ledger
+(`test_resumed_ledger_is_written_again`).

@@ -14,3 +14,6 @@ and the export needs no access that the final rename does not. The comparison of
 **Cost.** One temporary directory for each existing directory that receives files; not measured.
 
 **Test.** `test_file_is_staged_in_the_nearest_existing_directory_of_its_destination` in `tests/cluster/test_exports.py`.
+
+The same check stopped an export, changed the output directory's group, and repeated it. The files got the old group from the leftover
+`.forerun-staging`, which is now deleted first (`test_staging_directory_of_a_killed_export_passes_nothing_on`).

@@ -16,3 +16,7 @@ beside a new script that must be removed.
 
 **Earlier crates.** Exporting an affected crate again redacted its ledger but kept the old file in `scripts/`. A crate's scripts that the export
 does not write are now deleted (`test_repeated_crate_export_deletes_a_script_that_it_no_longer_has`).
+
+**Two more forms** came from that check. `json.dumps` writes `ø` as `\u00f8`, which had been read as a separator; numeric escapes of JSON, URLs and bash
+are now also decoded, in both Unicode normal forms. And masking the paired sample `F1` turned a third sample `F1-2` into `<other>-2`, so third
+names are now searched before the mask. A name in base64 or built at run time remains invisible to any search of the text.

@@ -14,3 +14,5 @@ measured.
 so sorting by that time reversed jobs that were close together. A submission is now dated after the last job, if that is at most the assumed
 60 s ahead; without the bound, one wrong clock would date every later job. It costs one read for each submission
 (`tests/unit/store/test_coordinator.py`).
+
+The same check found that only the search had been sorted. `status` and the dashboard now get their jobs from the same method.

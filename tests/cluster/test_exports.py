@@ -225,3 +225,21 @@ def test_full_output_disk_exits_2_unlike_a_failed_sample(shared_cluster, job_id,
     command = ["unshare", "--map-root-user", "--mount", "bash", "-c", script, output, *export]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
     assert result.returncode == 2 and "disk full" in result.stderr, result.stderr
+
+
+def test_resumed_ledger_is_written_again(client, job_id, tmp_path, monkeypatch):
+    """After a failed flush, its lines may be in the page cache alone."""
+    client.export_results(job_id, ledger=(ledger := tmp_path / "ledger"), follow=True)
+    content, written, pwrite = ledger.read_bytes(), [], os.pwrite
+    monkeypatch.setattr(os, "pwrite", lambda *arguments: written.append(arguments[1]) or pwrite(*arguments))
+    client.export_results(job_id, ledger=ledger, follow=True)
+    assert b"".join(written) == ledger.read_bytes() == content
+
+
+def test_staging_directory_of_a_killed_export_passes_nothing_on(export_and_verify, output):
+    (output / ".forerun-staging").mkdir(parents=True)
+    group = 4001 if os.geteuid() == 0 else max([os.getegid(), *os.getgroups()])
+    os.chown(output, -1, group)
+    output.chmod(0o2775)
+    export_and_verify()
+    assert {path.stat().st_gid for path in output.rglob("*")} == {group}

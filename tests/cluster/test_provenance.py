@@ -364,3 +364,10 @@ def test_repeated_crate_export_deletes_a_script_that_it_no_longer_has(client, jo
     Path("crate/scripts/099.sh").write_text("echo carol")
     client.export_group(job_id, "bob", ro_crate="crate")
     assert sorted(Path("crate/scripts").iterdir()) == expected
+
+
+def test_mask_of_a_paired_sample_does_not_hide_a_third(client, tmp_path):
+    tasks = [create_task(f"{name}/align", "touch out", group=name) for name in ("F1", "F1-2")]
+    tasks.append(create_task("bob/somatic", "touch out # F1-2 is affected", "F1/align"))
+    job_id = client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks))).job_id
+    assert [entry.command for entry in client.export_group(job_id, "bob").entries] == [None]

@@ -1,17 +1,21 @@
 """Restoring into stores that already hold jobs."""
 
+import asyncio
+import os
 from types import SimpleNamespace
 
 import pytest
 
 from forerun.blobs.client import BlobClient
 from forerun.client.status import lookup
+from forerun.client.status.monitor import select_jobs
 from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.backup import back_up_sink
+from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
-from tests.harness.blob_files import corrupt_blobs
+from tests.harness.blob_files import corrupt_blobs, find_blob_path
 from tests.harness.coroutines import run_async, wait_until
-from tests.harness.stores import LogWriter, run_stores
+from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
 
 
 async def read_job(cluster, job_id="job"):
@@ -214,3 +218,62 @@ async def test_restored_job_keeps_its_age_in_a_search(tmp_path, monkeypatch):
         await restore_sink(cluster.client, tmp_path / "backup", job_ids=["old"])
         search = await lookup.search_samples(SimpleNamespace(sink=cluster.client), None, "sample")
         assert [job.job_id for job in search.jobs] == ["new", "old"]
+        assert [job.id for job in select_jobs(await cluster.client.list_jobs_by_submission(), 1)] == ["new"]
+
+
+async def lose_files(cluster, digests):
+    """Delete the files that hold digests from every store, and wait until each store says so."""
+    await wait_until(lambda: all(set(digests) <= cluster.list_blobs(name) for name in cluster.stores))
+    await cluster.kill_stores(*cluster.stores)
+    for name in cluster.stores:
+        while remaining := set(digests) & cluster.list_blobs(name):
+            find_blob_path(cluster.get_data_dir(name), remaining.pop()).unlink()
+    cluster.start_nodes(*cluster.stores)
+    for name in cluster.stores:
+        await cluster.wait_for_status(
+            name, lambda status: status.state == "ready" and "no store holds" in status.detail
+        )
+
+
+@run_async
+async def test_restore_repairs_every_store_and_every_job_that_shared_a_lost_file(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        async with serve_worker_blobs(cluster, [os.urandom(3 << 20)]) as (sources, digests):
+            for job_id in ("first", "second"):
+                writer = await cluster.claim_partition(await cluster.submit_job(job_id))
+                await writer.append_batch(dict.fromkeys(digests, sources), settled=True)
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        await lose_files(cluster, digests)
+        assert (await restore_sink(cluster.client, tmp_path / "backup")).unchanged_count == 0
+        await cluster.client.delete_job("first")
+        for name in cluster.stores:
+            await cluster.wait_for_status(name, lambda status: "no store holds" not in status.detail)
+            await wait_until(lambda name=name: set(digests) <= cluster.list_blobs(name))
+
+
+@run_async
+async def test_restore_repairs_a_lost_log_segment(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batches(4)
+        await writer.append_batch(settled=True)
+        await back_up_sink(cluster.client, tmp_path / "backup")
+        directory = BackupDirectory(tmp_path / "backup")
+        ((segment,),) = directory.load_logs(directory.read_index(1)[0][1])[0].segments
+        await asyncio.sleep(5)  # The stores seal the log of an ended job.
+        await lose_files(cluster, [segment.digest])
+        await restore_sink(cluster.client, tmp_path / "backup")
+        await writer.check_log()
+
+
+@run_async
+async def test_confirmed_loss_does_not_keep_a_majority_waiting_for_an_absent_store(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batch(settled=True, output_bytes=3 << 20)
+        await lose_files(cluster, await writer.read_digests())
+        await cluster.kill_stores("store-2")
+        cluster.get_etcd_process("store-0").kill()
+        await asyncio.sleep(2)
+        await cluster.submit_job("next")
+        await cluster.wait_for_status("store-0", lambda status: "no store holds" in status.detail)

@@ -4,6 +4,7 @@ For longer runs with other seeds: python -m tests.cluster.test_store_stalls STOR
 """
 
 import asyncio
+import os
 import random
 import signal
 import sys
@@ -16,10 +17,10 @@ import pytest
 
 from forerun.errors import ClusterUnavailableError
 from forerun.net.tls import Role
-from forerun.sink.blob_protocol import CopyBlobs, PublishBlobs
+from forerun.sink.blob_protocol import CopyBlobs, PublishBlobs, get_result_bucket
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stalled_store import build_stalled_module, get_blocked_path
-from tests.harness.stores import run_load, run_stores, wait_for_appends
+from tests.harness.stores import run_load, run_stores, serve_worker_blobs, wait_for_appends
 from tests.harness.support import run_forerun
 
 
@@ -69,6 +70,22 @@ async def test_blob_requests_in_progress_fail_once_the_disk_of_the_records_hangs
                 await cluster.call_store(Role.SCHEDULER, request, list[bytes])
         stall_paths["store-0"].unlink()
         await cluster.wait_until_ready()
+
+
+@run_async
+async def test_file_whose_flush_delays_the_disk_is_stored_after_its_request_has_failed(tmp_path):
+    async with run_stores(tmp_path, start=False) as cluster:
+        stall_paths = await start_stores(cluster)
+        writer = await cluster.claim_partition(await cluster.submit_job("job"))
+        await writer.append_batch()
+        async with serve_worker_blobs(cluster, [os.urandom(3 << 20)]) as (sources, digests):
+            stall_paths["store-0"].touch()
+            await writer.append_batch()
+            request = PublishBlobs(get_result_bucket(writer.job), dict.fromkeys(digests, sources))
+            with pytest.raises(ClusterUnavailableError, match="the disk has not completed"):
+                await cluster.call_store(Role.SCHEDULER, request, list[bytes])
+            stall_paths["store-0"].unlink()
+            await wait_until(lambda: set(digests) <= cluster.list_blobs("store-0"))
 
 
 @run_async

@@ -64,7 +64,7 @@ class DashboardQueries:
     async def _list_ended_jobs(self, parameters: Parameters) -> EndedJobs:
         jobs = [
             job
-            for job in reversed(await self._cache.run_query("jobs", self._monitor.sink.list_jobs))
+            for job in reversed(await self._cache.run_query("jobs", self._monitor.sink.list_jobs_by_submission))
             if job.state != "running" and _is_selected(job, parameters)
         ]
         reports = await asyncio.gather(*map(self._monitor.read_ended_report, jobs[: parameters.limit]))

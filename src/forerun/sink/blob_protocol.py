@@ -106,8 +106,9 @@ class FindMissingBlobs(Struct, tag=True):
 
 
 class VerifyBlobs(Struct, tag=True):
-    """Like FindMissingBlobs, but the store hashes its copies."""
+    """Answered by the digests of which the store has no intact copy that the job of this result bucket keeps."""
 
+    bucket: Bucket
     digests: DigestBatch
 
 

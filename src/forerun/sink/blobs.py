@@ -117,7 +117,8 @@ class SinkBlobs:
         bucket = get_submission_bucket(job.id, job.bucket_key)
 
         async def restore_batch(digests: list[bytes]) -> bool:
-            replies = await self._pool.run_on_majority(lambda link: link.call(VerifyBlobs(digests), list[bytes]))
+            request = VerifyBlobs(get_result_bucket(job), digests)
+            replies = await self._pool.run_on_majority(lambda link: link.call(request, list[bytes]))
             if lost := list(set(digests).intersection(*replies.values())):
                 await self._upload_blobs(bucket, {digest: blobs[digest] for digest in lost})
             return bool(lost)

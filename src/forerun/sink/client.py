@@ -126,6 +126,10 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         if await self._change_job(protocol.DeleteJob, job_id) is not None:
             raise InvalidInputError(f"job {job_id!r} was retried meanwhile, and was not deleted")
 
+    async def list_jobs_by_submission(self) -> list[JobRecord]:
+        """Return every job in the order that users expect, in which a restored job keeps its age."""
+        return sorted(await self.list_jobs(), key=lambda job: job.submitted_at)
+
     async def list_jobs(self, deleted: bool = False) -> list[JobRecord]:
         """Return every job, or the last record of every deleted one, by key. A restored job has a new key."""
         jobs: list[JobRecord] = []

@@ -8,7 +8,7 @@ from forerun.blobs.client import BlobClient
 from forerun.blobs.pieces import PieceServer
 from forerun.blobs.server import register_blob_handlers
 from forerun.blobs.uploads import register_upload_handlers
-from forerun.concurrency import discard_tasks, run_until_first
+from forerun.concurrency import BackgroundTasks, discard_tasks, run_until_first
 from forerun.config import ClusterConfig, NodeConfig
 from forerun.errors import InvalidInputError
 from forerun.messages.checkpoints import SyncCheckpoints
@@ -27,6 +27,7 @@ from forerun.sink.blob_protocol import (
     StoreFullError,
     VerifyBlobs,
     get_result_bucket,
+    get_retained_bucket,
     get_submission_bucket,
 )
 from forerun.sink.pool import StoreLink, StorePool
@@ -56,6 +57,7 @@ class BlobService:
         describe_record_problem: Callable[[], str],
     ) -> None:
         self._describe_record_problem = describe_record_problem
+        self._delayed_operations = BackgroundTasks()
         self._pool = pool
         self._catalog = catalog
         self._storage = BlobStorage(node.data_dir / "blobs")
@@ -99,6 +101,7 @@ class BlobService:
 
     def close(self) -> None:
         self._checks.cancel()
+        self._delayed_operations.close()
         self.receivers.close()
         self._checkpoints.close()
         self._replica.close()
@@ -148,7 +151,7 @@ class BlobService:
         )
         register(SyncCheckpoints, self._checkpoints.sync_checkpoints, {Role.SCHEDULER})
         register(StoreBlobs, lambda request: run(replica.store_blobs, request.bucket, request.blobs), {Role.STORE})
-        register(VerifyBlobs, lambda request: storage.verify_blobs(None, request.digests), {Role.CLIENT})
+        register(VerifyBlobs, self._verify_blobs, {Role.CLIENT})
         register(FindMissingBlobs, lambda request: storage.find_missing_digests(None, request.digests), {Role.STORE})
 
     def get_samples(self) -> list[Sample]:
@@ -167,16 +170,25 @@ class BlobService:
     async def _run_while_disk_works(
         self, operation: Callable[[*Arguments], Coroutine[Any, Any, T]], *arguments: *Arguments
     ) -> T:
-        """Raises DiskError once the disk fails or hangs. A caller has no timeout while this store answers probes."""
+        """Raises DiskError once the disk fails or hangs. A caller has no timeout while this store answers probes.
+
+        The operation then goes on, because its own flush may be what delays the disk, and a repetition would too.
+        """
         tasks: list[asyncio.Task[T]] = []
         try:
             while not (problem := self._describe_record_problem() or self._storage.describe_problem()):
                 tasks = tasks or [asyncio.create_task(operation(*arguments))]
                 if (await asyncio.wait(tasks, timeout=_DISK_CHECK_INTERVAL_S))[0]:
                     return tasks[0].result()
+            if tasks:
+                self._delayed_operations.add_task(tasks.pop())
             raise DiskError(problem)
         finally:
             discard_tasks(tasks)
+
+    async def _verify_blobs(self, request: VerifyBlobs) -> set[bytes]:
+        missing = await self._storage.verify_blobs(request.bucket, request.digests)
+        return await self._storage.verify_blobs(get_retained_bucket(request.bucket), missing)
 
     async def _check_space(self, request: CheckSpace) -> None:
         try:

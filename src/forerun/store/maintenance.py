@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 REPAIR_INTERVAL_S = 2.0
 LOST_BLOB_RETRY_INTERVAL_S = 600.0
+_LOSS_MARKER = b"lost"  # Follows a fingerprint if the job lacks only blobs that every store had lacked.
 SCRUB_INTERVAL_S = 24 * 3600.0
 _CONCURRENT_JOBS = 4
 _SCRUB_DUTY_CYCLE = 0.1
@@ -112,7 +113,8 @@ class Maintenance:
             await asyncio.sleep(REPAIR_INTERVAL_S)
             if time.monotonic() - retried_at > LOST_BLOB_RETRY_INTERVAL_S:
                 retried_at = time.monotonic()
-                self._stale_buckets.update(self._lost_digests)
+                for bucket in list(self._lost_digests):
+                    self._retry_lost_blobs(bucket)
             with self._record_errors():
                 await self._repair_jobs()
 
@@ -147,9 +149,9 @@ class Maintenance:
     async def _repair_jobs(self) -> None:
         """Raises the first error, but only after it has tried every job."""
         report_count, started_at = self._storage.damage.report_count, time.monotonic()
-        for bucket, lost in list(self._lost_digests.items()):  # `restore` may have supplied some.
-            if len(await self._storage.find_missing_digests(bucket, lost)) < len(lost):
-                self._stale_buckets.add(bucket)
+        for bucket, lost in list(self._lost_digests.items()):  # `restore` or a mounted disk may have supplied some.
+            if await self._is_any_blob_available(list(lost)):
+                self._retry_lost_blobs(bucket)
         for key, retained in (await self._read_job_changes()).items():
             self._apply_job_change(key, retained)
         await self._reset_damaged_jobs()
@@ -168,6 +170,23 @@ class Maintenance:
         if errors:
             raise errors[0]
         self.repaired_report_count, self.repaired_until = report_count, started_at
+
+    async def _is_any_blob_available(self, digests: list[bytes]) -> bool:
+        for batch in split_batches(digests, MAX_BATCH_BLOBS):
+            missing_lists = [await self._storage.find_missing_digests(None, batch)]
+            for name, link in self._pool.links.items():
+                if name != self._replica.name and not link.is_suspected:
+                    with suppress(ForerunError):
+                        missing_lists.append(await link.call(FindMissingBlobs(batch), list[bytes]))
+            if min(map(len, missing_lists)) < len(batch):
+                return True
+        return False
+
+    def _retry_lost_blobs(self, bucket: str) -> None:
+        """Repair the job from the start. It keeps its fingerprint, and so the record that the loss was confirmed."""
+        self._cursors.pop(bucket, None)
+        self._lost_digests.pop(bucket, None)
+        self._incomplete_keys.update(key for key, (job, _) in self._jobs.items() if get_result_bucket(job) == bucket)
 
     def _apply_job_change(self, key: int, retained: RetainedJob | None) -> None:
         previous = self._jobs.pop(key, None)
@@ -211,13 +230,18 @@ class Maintenance:
         if bucket not in self._cursors:
             await self._storage.create_bucket(bucket)
             self._cursors[bucket] = ReferenceCursor(self._catalog, self._replica.read_blobs)
-        await self._cursors[bucket].visit_new_references(job, sealed_digests, partial(self._repair_blobs, job))
+        is_loss_confirmed = has_ended and self._fingerprints.get(bucket) == fingerprint + _LOSS_MARKER
+        repair_blobs = partial(self._repair_blobs, job, is_loss_confirmed)
+        await self._cursors[bucket].visit_new_references(job, sealed_digests, repair_blobs)
         is_damaged = any(map(self._storage.damage.is_repair_requested, (bucket, get_parent_bucket(bucket))))
-        if has_ended and not is_damaged and bucket not in self._lost_digests:
+        if has_ended and not is_damaged:
+            fingerprint += _LOSS_MARKER if bucket in self._lost_digests else b""
             await self._storage.write_fingerprint(bucket, fingerprint)
             self._fingerprints[bucket] = fingerprint
 
-    async def _repair_blobs(self, job: JobRecord, bucket: str, digests: list[bytes]) -> set[bytes]:
+    async def _repair_blobs(
+        self, job: JobRecord, is_loss_confirmed: bool, bucket: str, digests: list[bytes]
+    ) -> set[bytes]:
         missing = await self._storage.find_missing_digests(bucket, digests)
         if not missing:
             return set()
@@ -225,7 +249,8 @@ class Maintenance:
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:
-            await self._confirm_loss(job, lost)
+            if not is_loss_confirmed:  # Waiting for an absent store a second time would only stop the cluster.
+                await self._confirm_loss(job, lost)
             if bucket != get_owning_bucket(bucket) and await self._has_succeeded(job):
                 return set()
             logger.error("no store holds %d blobs of job %r, such as %s", len(lost), job.id, lost[0].hex())

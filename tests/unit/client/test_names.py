@@ -36,3 +36,10 @@ def test_name_after_an_escape_sequence_is_recognized(name, prefix):
 )
 def test_name_inside_a_word_is_recognized(text, expected):
     assert OtherNames(["S1"], NameTable(["S1", "S2", "S10", "3"])).may_occur_in(text) == expected
+
+
+@pytest.mark.parametrize(
+    "text", [r'"S\u00f8ren-\u00c5"', "S%C3%B8ren-%C3%85", r"$'S\303\270ren-\xc3\x85'", "Søren-A\u030a"]
+)
+def test_name_is_recognized_in_every_encoding(text):
+    assert OtherNames(["bob"], NameTable(["bob", "Søren-Å"])).may_occur_in(text)

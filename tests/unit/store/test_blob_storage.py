@@ -260,3 +260,17 @@ async def test_lost_file_durably_clears_the_fingerprint_of_its_job(tmp_path, dam
     for _ in range(2):
         async with open_storage(tmp_path) as storage:
             assert [bucket for bucket, value in (await storage.read_fingerprints()).items() if value] == [OTHER_BUCKET]
+
+
+@run_async
+async def test_files_of_a_disk_that_is_mounted_late_are_never_reported_missing(tmp_path):
+    (disk := tmp_path / "disk").mkdir()
+    async with open_storage(disk) as storage:
+        await storage.write_blobs(BUCKET, BLOBS)
+    async with open_storage(tmp_path) as storage:
+        (tmp_path / "blobs").rename(tmp_path / "hidden")
+        (disk / "blobs").rename(tmp_path / "blobs")
+        with suppress(*DISK_ERRORS):
+            assert await storage.find_missing_digests(None, BLOBS) == []
+        await storage.check_disk()
+        assert await read_blobs(storage) == BLOBS

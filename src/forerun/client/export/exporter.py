@@ -98,6 +98,7 @@ async def _recover_ledger(sink: SinkClient, job: JobRecord, ledger: LedgerAppend
             f"cannot resume {str(path)!r}: it has lines that are not commit records of job {job.id!r}"
         )
     ledger.remove_suffix(len(torn_line))
+    await run_blocking(ledger.rewrite_content)
     return line_hashes
 
 

@@ -61,6 +61,13 @@ class LedgerAppender:
     def remove_suffix(self, byte_count: int) -> None:
         self._size = self._file.truncate(self._size - byte_count)
 
+    def rewrite_content(self) -> None:
+        """Have the next flush write every page. After a failed flush, Linux keeps pages that the disk lacks."""
+        with self._path.open("r+b", 0) as file:
+            for offset in range(0, self._size, _BUFFER_BYTES):
+                data = os.pread(file.fileno(), min(_BUFFER_BYTES, self._size - offset), offset)
+                os.pwrite(file.fileno(), data, offset)
+
     def writelines(self, chunks: list[bytes]) -> None:
         self.flush()
         self._file.writelines(chunks)

@@ -59,13 +59,21 @@ class StagingArea:
 def open_staging_area(output_directory: Path) -> Iterator[StagingArea]:
     """Lock output_directory for one export, and remove the temporary files of an export that was killed."""
     create_output_directory(output_directory)
+    if (output_directory / STAGING_DIRECTORY_NAME).exists():
+        with _lock_staging_root(output_directory):
+            pass  # A killed export's root has the group and ACL that output_directory had then, so it goes too.
+    with _lock_staging_root(output_directory):
+        yield StagingArea(output_directory)
+
+
+@contextmanager
+def _lock_staging_root(output_directory: Path) -> Iterator[None]:
     root = output_directory / STAGING_DIRECTORY_NAME
     root.mkdir(exist_ok=True)
     try:
         with hold_lock_file(root / _LOCK_FILE_NAME, f"another export is writing to {str(output_directory)!r}"):
-            _remove_temporary_files(root)
             try:
-                yield StagingArea(output_directory)
+                yield
             finally:
                 _remove_temporary_files(root)
     finally:

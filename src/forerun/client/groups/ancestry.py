@@ -63,6 +63,9 @@ async def read_group_ledger(index: JobIndex, group: str) -> GroupLedger:
         else:
             inherited = (paired_groups.get(each, ()) for each in inputs[task])
             paired_groups[task] = set(filter(None, names.groups[hidden])).union(*inherited)
+            if shown.command and paired_groups[task]:  # A mask could hide a third group's name, as "F1" in "F1-2".
+                third_names = OtherNames([group, *names.ids[members], *aliases, *paired_groups[task]], name_table)
+                shown.command = None if third_names.may_occur_in(shown.command) else shown.command
             _mask_command(shown, aliases, OtherNames([group], NameTable(paired_groups[task])), unrelated_names)
             _redact_own_task(shown, unrelated_names)
         if entry.group == group and entry.published:

@@ -5,12 +5,17 @@ exported. It matches whole words, whatever their case and the punctuation or she
 redaction, a part of a word is enough, as in "-sNA12878".
 """
 
+import json
 import re
 from collections.abc import Iterable, Iterator
+from typing import Final
+from unicodedata import normalize
+from urllib.parse import unquote
 
 MASK = "<other>"
 
 _WORD = re.compile(r"[^\W_]+")
+_NORMAL_FORMS: Final = ("NFC", "NFD")
 _GENERIC_NAME = re.compile(r"[a-zA-Z]|\d{1,2}")
 _ESCAPE = re.compile(r"\\(?:x[0-9a-fA-F]{2}|u[0-9a-fA-F]{4}|[0-7]{1,3}|[a-zA-Z])|%(?:[0-7][0-9A-F]|[a-z])")
 
@@ -36,8 +41,10 @@ class OtherNames:
         return any(self._find_spans(text))
 
     def may_occur_in(self, text: str) -> bool:
-        """Like occur_in, but also inside a word, and both with and without reading escape sequences as separators."""
-        return any(self._contains_name(" ".join(_split_words(each))) for each in {text, _ESCAPE.sub(" ", text)})
+        """Like occur_in, but also inside a word, and with escape sequences as text, as separators and decoded."""
+        readings = {text, _ESCAPE.sub(" ", text), _ESCAPE.sub(" ", _decode_escapes(text))}
+        forms = {normalize(form, each) for each in readings for form in _NORMAL_FORMS} | readings
+        return any(self._contains_name(" ".join(_split_words(each))) for each in forms)
 
     def _contains_name(self, text: str) -> bool:
         return any(
@@ -68,6 +75,13 @@ class OtherNames:
                     end = start + len(name)
                     if name not in self._own_names:
                         yield matches[start].start(), matches[end - 1].end()
+
+
+def _decode_escapes(text: str) -> str:
+    """Decode the characters that JSON, URLs, printf and bash write as numbers."""
+    text = re.sub(r"(?:\\u[0-9a-fA-F]{4})+", lambda match: str(json.loads(f'"{match[0]}"')), text)
+    text = re.sub(r"\\([0-3][0-7]{2})", lambda match: f"%{int(match[1], 8):02x}", text)
+    return unquote(re.sub(r"\\x(?=[0-9a-fA-F]{2})", "%", text))
 
 
 def _is_separable(text: str, start: int, end: int) -> bool:

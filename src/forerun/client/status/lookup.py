@@ -57,7 +57,7 @@ async def search_samples(
     monitor: ClusterMonitor, open_index: Callable[[JobRecord], Awaitable[JobIndex]], query: str
 ) -> SampleSearch:
     """Search every retained job. open_index is not called for one that has succeeded."""
-    retained = sorted(await monitor.sink.list_jobs(), key=lambda job: job.submitted_at)
+    retained = await monitor.sink.list_jobs_by_submission()
     found = await search_groups(monitor.sink, reversed(retained), query, MAX_MATCHES)
     jobs, samples = [each.job for each in found if each.has_exact_match], []
     for job in jobs[:MAX_LISTED_JOBS]:

@@ -142,7 +142,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             return None
 
         async def read_reports() -> tuple[list[Report], list[Report]]:
-            jobs = await self.sink.list_jobs()
+            jobs = await self.sink.list_jobs_by_submission()
             listed = select_jobs(jobs, ended_job_limit)
             keys = {job.key for job in listed}
             failed = [job for job in jobs if job.state == "failed" and job.key not in keys][-MAX_OLDER_FAILED_JOBS:]

@@ -69,6 +69,7 @@ class BlobIndex:
         self._damage = damage
         self._lock = threading.RLock()
         self._connection: sqlite3.Connection | None = None
+        self._directory_id: tuple[int, int] | None = None
         self.is_in_memory = False
 
     def close(self) -> None:
@@ -80,6 +81,7 @@ class BlobIndex:
     def move_to_disk(self) -> None:
         """After an OSError, the database stays in memory."""
         with self._lock:
+            self._check_directory()
             if self._connection and self.is_in_memory:
                 with open_atomically(self._path, is_only_writer=True) as file:
                     file.write(self._connection.serialize())
@@ -209,6 +211,18 @@ class BlobIndex:
             connection.execute("DELETE FROM groups WHERE name = ?", (bucket,))
         sync_existing_paths([Path(f"{self._path}-wal")])
 
+    def _check_directory(self) -> None:
+        """Raise OSError once after a disk is mounted over the directory, because the database lacks its files."""
+        previous_id = self._directory_id
+        with suppress(OSError):
+            status = self._path.parent.stat()
+            self._directory_id = status.st_dev, status.st_ino
+        if self._directory_id != previous_id and (previous_id or self._connection):
+            self.close()
+            self.reset_count += 1
+            self._damage.request_repair(ROOT_BUCKET)
+            raise OSError(errno.ESTALE, "the directory was replaced", str(self._path.parent))
+
     def _reset_database(self, reason: str) -> None:
         with self._lock:
             self.close()
@@ -237,6 +251,7 @@ class BlobIndex:
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         with self._lock, self._reset_if_damaged():
+            self._check_directory()
             try:
                 self._connection = self._connection or _open_database(self._path)
                 with self._connection:
