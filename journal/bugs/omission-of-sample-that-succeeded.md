@@ -8,7 +8,9 @@ its audit, and was omitted later.
 **Fix.** Now [only exit status 65 omits](omission-signal-inside-pipeline.md); that file has the cost and the related cases.
 Every rollback also records the input digest of each command that had a result, and no failure on those inputs is omissible.
 A plain flag would not do, because a success on a corrupt input says nothing of the true one. The first version kept the
-digests in memory and lost them in a failover. They are now logged with the supersession, at about 40 bytes each. A success
-that no scheduler has logged is still lost if its scheduler and its worker both die.
+digests in memory and lost them in a failover. The second logged them only with the supersession, but a result is kept while its
+audit is retried, so a restart of the whole cluster during those retries lost it. They are now logged at the first error too, at
+about 40 bytes each. A success is still lost if its scheduler and its worker both die before that entry.
 
-**Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted`.
+**Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted` and
+`test_success_beside_failing_audits_outlasts_its_worker_and_scheduler`.

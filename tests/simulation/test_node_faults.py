@@ -173,6 +173,24 @@ def test_draining_worker_finishes_its_executions_and_takes_no_more():
     assert sum_counter(job, "execution_count") == 2 * len(job.tasks)
 
 
+@pytest.mark.parametrize("are_holders_readable", [True, False])
+def test_remote_input_arrives_although_its_holders_are_cut_off_from_the_consumers_scheduler(are_holders_readable):
+    cluster = start_cluster(make_workers(6), scheduler_count=2, tick_interval_s=0.1)
+    lines = [make_synthetic("a", output_bytes=BLOB_BYTES), make_synthetic("gate", sleep_ms=20_000)]
+    job = cluster.submit_job([*lines, make_synthetic("b", ["a", "gate"])], partitions=[0, 1, 1])
+    holders = wait_for_dispatch(cluster, job["a"])
+    wait_for_commit(cluster, job["a"])
+    others = [get_owner_name(job, "b")]
+    assert others != [get_owner_name(job, "a")]
+    if not are_holders_readable:
+        others += [each.name for each in cluster.list_workers() if each.name not in holders]
+    cluster.network.cut_links([pair for a in holders for b in others for pair in ((a, b), (b, a))], duration_s=1000)
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=300)
+
+    assert job.record.state == "succeeded"
+
+
 def test_cancelled_job_stops_and_its_retry_keeps_the_commits():
     cluster = start_cluster(scheduler_count=2)
     job = cluster.submit_job([make_synthetic("a"), make_synthetic("b", ["a"], sleep_ms=1000)], partitions=[0, 1])

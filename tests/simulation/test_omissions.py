@@ -452,6 +452,30 @@ def test_status_65_after_a_success_on_unverified_inputs_is_not_omitted(role, has
     assert "it succeeded elsewhere" in job.get_failures()["call"]
 
 
+def test_success_beside_failing_audits_outlasts_its_worker_and_scheduler():
+    cluster = start_cluster(make_workers(2), scheduler_count=2, tick_interval_s=0.1)
+    cluster.list_workers()[1].executor.missing_versions = {1}
+    job = cluster.submit_job(make_samples(1))
+    cluster.run_for(40)
+    job["s0/call"].program = Program(Behavior.ALWAYS_FAILS, exit_status=65, is_command=True)
+    cluster.kill_node(get_owner_name(job, "s0/call"))
+    for name in "worker-0", "worker-1":
+        cluster.restart_node(name)
+
+    finish_job(cluster, job, "failed")
+
+    assert job.get_failures().get("cohort") == NOT_OMISSIBLE_MESSAGE
+
+
+@pytest.mark.parametrize("kind", [ErrorKind.OUT_OF_MEMORY, ErrorKind.TERMINATED])
+def test_task_fails_although_its_held_error_differs_from_that_of_the_only_other_domain(kind):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.1)
+    first, second = cluster.list_workers()
+    first.executor.missing_versions, second.executor.error_kind = {1}, kind
+
+    finish_job(cluster, cluster.submit_job(make_samples(2)), "failed")
+
+
 def test_retries_wait_for_the_untried_workers_of_a_domain():
     cluster = start_cluster(make_workers(2, slots=1) * 3, tick_interval_s=0.1)
     for worker in cluster.list_workers()[:2]:

@@ -16,7 +16,7 @@ class RemoteOutput(Struct, array_like=True, gc=False):
     exposure: float
     output: Output | None  # None if the attempt is committed and its output must be recomputed.
     committed_digest: bytes  # Empty while the attempt is uncommitted.
-    holders: list[str] = []  # Some of the workers that hold the output's blobs.
+    holders: dict[str, str] = {}  # Some of the workers that hold the output's blobs, with their blob addresses.
     is_published: bool = False  # The stores hold them too.
     is_checkpointed: bool = False  # One store does, for now.
 

@@ -41,6 +41,7 @@ class ReplicaIndex:
         self._task_list_limits: dict[str, int] = {}
         self._failed_readers: dict[int, dict[str, set[str]]] = {}  # Task -> holder -> who could not reach it.
         self._failed_holders: dict[int, list[str]] = {}  # By task.
+        self._relayed: dict[int, tuple[bytes, dict[str, str]]] = {}  # Task -> (digest, blob address -> holder).
         self._taken_over_at = -inf
         self._created_at = get_time()
         self._fleet = Fleet()
@@ -79,11 +80,22 @@ class ReplicaIndex:
         self._task_list_limits[worker] = max(2 * len(tasks), _MIN_TASK_LIST_LIMIT)
         return tasks
 
-    def add_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
+    def add_holders(self, task: int, digest: bytes, workers: Iterable[str]) -> None:
         """Record replicas that another partition holds."""
         row = self._rows.get_row(task, digest)
         for worker in workers:
             self._rows.set_state(row, worker, self._rows.states[row].get(worker, 0) | _COMPLETE)
+
+    def add_relayed_sources(self, task: int, digest: bytes, addresses: dict[str, str]) -> None:
+        """Offer the holders that respond to the producer's scheduler, although this one has long lost contact."""
+        registry, deadline = self._registry, self._get_time() - STALE_REPORT_S
+        sources = {
+            address: name
+            for name, address in addresses.items()
+            if (registry.workers[name].absent_since if name in registry.workers else registry.created_at) < deadline
+        }
+        if sources:
+            self._relayed[task] = digest, sources
 
     def list_tasks(self) -> list[int]:
         return self._rows.list_tasks()
@@ -105,8 +117,17 @@ class ReplicaIndex:
         return [worker.name for worker in self._select_holders(task, digest, limit)]
 
     def list_sources(self, task: int, digest: bytes) -> list[str]:
-        """Return the blob addresses of list_holders."""
-        return [worker.hello.blob_address for worker in self._select_holders(task, digest, MAX_LISTED_SOURCES)]
+        """Return the blob addresses of list_holders, or else the relayed ones."""
+        holders = self._select_holders(task, digest, MAX_LISTED_SOURCES)
+        return [worker.hello.blob_address for worker in holders] or list(self._get_relayed_sources(task, digest))
+
+    def locate_holders(self, task: int, digest: bytes) -> dict[str, str]:
+        """Return list_holders with their blob addresses."""
+        return {each.name: each.hello.blob_address for each in self._select_holders(task, digest, MAX_LISTED_SOURCES)}
+
+    def _get_relayed_sources(self, task: int, digest: bytes) -> dict[str, str]:
+        relayed_digest, sources = self._relayed.get(task, (b"", {}))
+        return sources if relayed_digest == digest else {}
 
     def _select_holders(self, task: int, digest: bytes, limit: int | None) -> list[Worker]:
         states, workers = self._find_states(task, digest), self._registry.workers
@@ -153,20 +174,29 @@ class ReplicaIndex:
 
         One reader may itself be cut off, so it takes two to show that a worker's blob port is unreachable.
         """
+        if name := self._get_relayed_sources(task, digest).pop(address, None):
+            if reader is None or self._confirm_unreachable(task, name, reader):
+                self._failed_holders.setdefault(task, []).append(name)
+            return
         holder = self._registry.by_blob_address.get(address)
         if holder is None or holder.name not in self._find_states(task, digest):
             return
         if reader is not None:
             if not holder.is_responsive or self._get_time() < holder.returned_at + STALE_REPORT_S:
                 return
-            readers = self._failed_readers.setdefault(task, {}).setdefault(holder.name, set())
-            readers.add(reader)
-            if len(readers) < UNREACHABLE_READER_COUNT:
+            if not self._confirm_unreachable(task, holder.name, reader):
                 return
-            readers.clear()
             self._registry.back_off(holder, f"its blob port {address} is unreachable")
         self.remove_holders(task, digest, [holder.name])
         self._failed_holders.setdefault(task, []).append(holder.name)
+
+    def _confirm_unreachable(self, task: int, holder: str, reader: str) -> bool:
+        """Count a reader that could not reach holder. Returns whether there are now enough."""
+        readers = self._failed_readers.setdefault(task, {}).setdefault(holder, set())
+        readers.add(reader)
+        if is_confirmed := len(readers) >= UNREACHABLE_READER_COUNT:
+            readers.clear()
+        return is_confirmed
 
     def remove_holders(self, task: int, digest: bytes, workers: list[str]) -> None:
         for worker in workers:
@@ -198,6 +228,7 @@ class ReplicaIndex:
             for digest, states in self._rows.pop_outputs(task):
                 self._failed_readers.pop(task, None)
                 self._failed_holders.pop(task, None)
+                self._relayed.pop(task, None)
                 for worker, state in states.items():
                     if state & _HELD:
                         released.setdefault(worker, []).append((task, digest))

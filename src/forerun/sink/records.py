@@ -126,8 +126,8 @@ class CommitBatch(Struct):
     domains: dict[str, str] = {}  # Name in workers or auditors -> its failure domain. Empty in version 1.
     mount_fingerprints: dict[str, bytes] = {}  # Mount path -> what the commands of this batch saw there.
     superseded: list[int] = []  # Attempt ids that can never commit.
-    # (task index, input digest) of those that had a command's result. No failure on such inputs is omissible.
-    superseded_successes: list[tuple[int, bytes]] = []
+    # (task index, input digest) of a command's result that is superseded or disputed. No failure on those is omissible.
+    successes: list[tuple[int, bytes]] = []
     adoption_epoch: int = 0  # If set, every attempt of an earlier epoch that adopted omits is superseded.
     adopted: list[int] = []  # Attempt ids.
     commands: dict[int, CommandRecord] = {}  # By task index: the primary execution of each command in tasks.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from forerun.costs.estimates import CostEstimates
-from forerun.job.format.graph import COMMAND_FLAG, PUBLISH_FLAG
+from forerun.job.format.graph import PUBLISH_FLAG
 from forerun.lineage.tasks import COMMITTED, VERIFIED, TaskTable
 from forerun.outputs import Output
 from forerun.partition.commit.groups import GroupCounter, encode_task_bitmap
@@ -81,6 +81,7 @@ class CommitPipeline:
         self._verified: list[Attempt | int] = []  # An int is the vertex of a reused result that has no attempt yet.
         self._vertex_count = 0  # Of those.
         self._superseded: list[Attempt] = []
+        self._successes: list[tuple[int, bytes]] = []
         self._adopted_ids: list[int] | None = None
         self._failures: list[TaskFailure] = []
         self._has_exports = False
@@ -130,13 +131,8 @@ class CommitPipeline:
         self._superseded += attempts
         self._is_urgent |= is_urgent and bool(attempts)
 
-    def list_successes(self, attempts: list[Attempt]) -> list[tuple[int, bytes]]:
-        """Return the task index and input digest of each attempt of a command in which an execution has succeeded."""
-        return [
-            (self._tasks.get_task(each.vertex), each.input_digest)
-            for each in attempts
-            if self._tasks.flags[each.vertex] & COMMAND_FLAG and (each.worker or each.auditor)
-        ]
+    def add_success(self, task: int, input_digest: bytes) -> None:
+        self._successes.append((task, input_digest))
 
     def add_adopted(self, attempt_ids: list[int]) -> None:
         self._adopted_ids, self._is_urgent = attempt_ids, True
@@ -164,7 +160,7 @@ class CommitPipeline:
             return has_unlogged_recovery
         if self._is_urgent or self._omissions.unlogged or now >= self.launches.first_launched_at + MAX_LINGER_S:
             return True
-        if not (self._verified or self._failures or self._superseded) and self.count_unsettled():
+        if not (self._verified or self._failures or self._superseded or self._successes) and self.count_unsettled():
             return has_unlogged_recovery and now >= self.appended_at + MIN_LINGER_S
         is_awaited = not has_ready_tasks and (self._has_exports or self._superseded or not self._tasks.live_count)
         linger_s = min(max(LINGER_FRACTION * turnaround_s, 0 if is_awaited else MIN_LINGER_S), MAX_LINGER_S)
@@ -193,7 +189,7 @@ class CommitPipeline:
             command_count=len(batch.commands), reused_count=sum(map(len, batch.reused_from.values()))
         )
         self._logged_attempts = attempts + self._superseded
-        self._failures, self._superseded, self._adopted_ids = later_failures, [], None
+        self._failures, self._superseded, self._successes, self._adopted_ids = later_failures, [], [], None
         self._is_urgent = bool(later_failures or (self._verified and len(attempts) < MAX_BATCH_TASKS))
         self._has_exports = self._has_exports and bool(self._verified)
         if batch.omitted_inputs:
@@ -264,7 +260,7 @@ class CommitPipeline:
             domains=domains,
             mount_fingerprints=self._mount_fingerprints,
             superseded=[attempt.id for attempt in self._superseded],
-            superseded_successes=self.list_successes(self._superseded),
+            successes=self._successes,
             adoption_epoch=0 if self._adopted_ids is None else self._claim.ownership.epoch,
             adopted=self._adopted_ids or [],
             commands=commands,

@@ -138,7 +138,7 @@ class Exports:
             # A verified attempt stays unverified for other partitions until it is committed, so that the union of
             # the logs is closed under ancestry.
             committed_digest=outputs.get_digest(vertex) if tasks.states[vertex] == COMMITTED else b"",
-            holders=self._replicas.list_holders(blob.task, blob.digest) if blob else [],
+            holders=self._replicas.locate_holders(blob.task, blob.digest) if blob else {},
             is_published=outputs.is_published(vertex),
             is_checkpointed=outputs.is_checkpointed(vertex),
         )

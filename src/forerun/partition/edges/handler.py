@@ -122,6 +122,8 @@ def _store_outputs(parts: Components, received: dict[int, RemoteOutput]) -> None
                 outputs.mark_checkpointed(vertex, is_readable=True)
             if outputs.has_blobs and (blob := outputs.find_blob(vertex)):
                 parts.replicas.add_holders(blob.task, blob.digest, remote.holders)
+                if vertex in missing:
+                    parts.replicas.add_relayed_sources(blob.task, blob.digest, remote.holders)
             if vertex in missing:
                 parts.recovery.resume_if_available(vertex)
 

@@ -101,7 +101,7 @@ class FailureAttribution:
                 return True
             if vertex in (self._first_failed_vertices.setdefault(step, vertex), self._last_failed_vertices.get(step)):
                 return True
-        elif history.has_succeeded or self._rollbacks.has_superseded_result(vertex):
+        elif history.has_succeeded or self._rollbacks.has_success(vertex):
             return self._fail_task(vertex, _add_hint(failure, history, "it succeeded elsewhere"))
         elif history.has_only_data_errors or step.job_task_count == 1 or step.has_verified_task:
             if self._may_omit_inputs or (step.has_verified_task and not history.has_only_data_errors):

@@ -181,9 +181,10 @@ class FailureHandler:
     def handle_error(self, attempt: Attempt, role: int, site: Site, failure: Failure) -> None:
         """Respond to the error of a current execution."""
         error = HeldError(attempt, role, site, failure, self._is_speculative(attempt))
-        if failure.kind is not ErrorKind.TASK_FAILED or attempt.role != PRIMARY:
-            return self._apply_error(*error)
-        self.held.add_error(error)
+        if failure.kind is ErrorKind.TASK_FAILED and attempt.role == PRIMARY:
+            self.held.add_error(error)
+        else:
+            self._apply_error(*error)
         self.apply_held_errors([attempt])
 
     def _is_speculative(self, attempt: Attempt) -> bool:
@@ -203,6 +204,7 @@ class FailureHandler:
             return self._end_comparison(vertex, failure.message)
         if kind in ATTEMPT_LIMITS:
             self._queue.buckets.prioritize_retry(vertex)
+            self._rollbacks.record_successes([attempt])
         is_speculative = self._is_speculative(attempt)
         if is_speculative and kind in _INPUT_DEPENDENT and attempt.phase == AWAITS_BOTH:
             return self.stop_speculation(attempt, site, "failed on unverified inputs")

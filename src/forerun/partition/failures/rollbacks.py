@@ -1,6 +1,6 @@
 """Supersedes attempts, and carries that to the workers, the other partitions and the log."""
 
-from forerun.job.format.graph import HUB_FLAG
+from forerun.job.format.graph import COMMAND_FLAG, HUB_FLAG
 from forerun.lineage.tags import encode_hub
 from forerun.lineage.tasks import TaskTable
 from forerun.messages.worker import Cause
@@ -38,10 +38,19 @@ class Rollbacks:
         self._commits = commits
         self._statistics = statistics
         self._instructions = instructions
-        self._successes = {each for batch in batches for each in batch.superseded_successes}
+        self._successes = {each for batch in batches for each in batch.successes}
 
-    def has_superseded_result(self, vertex: int) -> bool:
-        """Return whether a superseded execution succeeded on the task's present inputs, which must be verified."""
+    def record_successes(self, attempts: list[Attempt]) -> None:
+        """Log the inputs on which those of attempts that may never commit have a command's result."""
+        for attempt in attempts:
+            if self._tasks.flags[attempt.vertex] & COMMAND_FLAG and (attempt.worker or attempt.auditor):
+                success = self._tasks.get_task(attempt.vertex), attempt.input_digest
+                if success not in self._successes:
+                    self._successes.add(success)
+                    self._commits.add_success(*success)
+
+    def has_success(self, vertex: int) -> bool:
+        """Return whether record_successes has seen a result on the task's present inputs, which must be verified."""
         input_digest = combine_input_digests(map(self._outputs.get_digest, self._tasks.get_inputs(vertex)))
         return (self._tasks.get_task(vertex), input_digest) in self._successes
 
@@ -66,7 +75,7 @@ class Rollbacks:
         own = self._attempts.close_attempts(own_vertices)
         messages = self._instructions.withdraw_executions(own, cause, self._outputs.has_blobs)
         messages += self._exports.announce_superseded(own, cause)
-        self._successes.update(self._commits.list_successes(own))
+        self.record_successes(own)
         self._commits.add_superseded(own, is_urgent=bool(cause.revoked_hubs))
         self._deferrals.remove_deferrals(own_vertices)
         self._outputs.unmark_published(superseded)

@@ -207,7 +207,7 @@ class OutputTable:
         blob = self.find_blob(vertex)
         if blob is None or self.is_stored(vertex):
             return self.values[vertex] is not None
-        return bool(self._replicas.list_holders(blob.task, blob.digest))
+        return bool(self._replicas.list_sources(blob.task, blob.digest))
 
     def list_blob_inputs(self, vertex: int) -> list[BlobOutput]:
         values = self.values
