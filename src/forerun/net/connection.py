@@ -17,7 +17,7 @@ from typing import Any, TypeVar
 from msgspec import DecodeError, msgpack
 
 from forerun.net.counters import SendCounters, read_send_counters
-from forerun.net.framing import DEFAULT_MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
+from forerun.net.framing import MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
 from forerun.net.reader_set import ReaderSet
 from forerun.net.tls import Role, get_peer_role
 
@@ -67,10 +67,13 @@ class Connection:
         decoder: "msgpack.Decoder[T]",
         on_message: Callable[[T], object],
         on_close: Callable[[], object] | None = None,
-        max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES,
+        max_frame_bytes: int | None = MAX_FRAME_BYTES,
         readers: ReaderSet | None = None,
     ) -> None:
-        """Begin to receive. on_close runs exactly once, from the event loop, whichever side closes."""
+        """Begin to receive. on_close runs exactly once, from the event loop, whichever side closes.
+
+        max_frame_bytes is as in FrameParser.
+        """
         self._decode: Callable[[memoryview], Any] = decoder.decode
         self._on_message: Callable[[Any], object] = on_message
         self._parser = FrameParser(max_frame_bytes)

@@ -1,12 +1,15 @@
-"""Frames: a 4-byte big-endian payload length, then one MessagePack value. No I/O."""
+"""Frames: a 4-byte big-endian payload length, then one MessagePack value. No I/O.
+
+A longer value than MAX_FRAME_BYTES is preceded by *fragments* of exactly that size, whose header is FRAGMENT_HEADER.
+"""
 
 import struct
 
 from msgspec import msgpack
 
-DEFAULT_MAX_FRAME_BYTES = 64 << 20
-MAX_FRAME_BYTES = 1 << 30  # The widest join with the largest inline inputs fits.
+MAX_FRAME_BYTES = 64 << 20
 HEADER_BYTES = 4
+FRAGMENT_HEADER = 0xFFFFFFFF
 
 _pack_header = struct.Struct(">I").pack
 _unpack_header = struct.Struct(">I").unpack_from
@@ -19,23 +22,31 @@ class FrameTooLargeError(ValueError):
 
 def encode_frame(message: object) -> bytes:
     payload = _encode_message(message)
-    return _pack_header(len(payload)) + payload
+    if len(payload) <= MAX_FRAME_BYTES:
+        return _pack_header(len(payload)) + payload
+    view = memoryview(payload)
+    *fragments, last = (view[start : start + MAX_FRAME_BYTES] for start in range(0, len(view), MAX_FRAME_BYTES))
+    parts = [part for fragment in fragments for part in (_pack_header(FRAGMENT_HEADER), fragment)]
+    return b"".join([*parts, _pack_header(len(last)), last])
 
 
 class FrameParser:
     """Splits a byte stream into payloads in linear time. It allocates only for bytes that have arrived."""
 
-    __slots__ = ("_chunks", "_max_frame_bytes", "_missing_bytes")
+    __slots__ = ("_accepts_fragments", "_chunks", "_fragments", "_max_frame_bytes", "_missing_bytes")
 
-    def __init__(self, max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES) -> None:
-        if max_frame_bytes > MAX_FRAME_BYTES:
+    def __init__(self, max_frame_bytes: int | None = MAX_FRAME_BYTES) -> None:
+        """With max_frame_bytes=None it accepts fragments, and so payloads of any size."""
+        if max_frame_bytes is not None and max_frame_bytes > MAX_FRAME_BYTES:
             raise ValueError(f"max_frame_bytes={max_frame_bytes} exceeds {MAX_FRAME_BYTES}")
-        self._max_frame_bytes = max_frame_bytes
+        self._accepts_fragments = max_frame_bytes is None
+        self._max_frame_bytes = MAX_FRAME_BYTES if max_frame_bytes is None else max_frame_bytes
+        self._fragments = bytearray()
         self._chunks: list[bytes] = []  # The start of an incomplete frame.
         self._missing_bytes = 0
 
     def parse_frames(self, data: bytes) -> list[memoryview]:
-        """Return the payloads that data completes. They are views of immutable bytes, so they stay valid."""
+        """Return the payloads that data completes. Their bytes never change, so they stay valid."""
         if self._chunks:
             self._chunks.append(data)
             self._missing_bytes -= len(data)
@@ -49,15 +60,24 @@ class FrameParser:
         offset = 0
         while offset < size:
             start = end = offset + HEADER_BYTES
+            is_fragment = False
             if start <= size:
                 (length,) = _unpack_header(data, offset)
-                if length > self._max_frame_bytes:
+                if is_fragment := length == FRAGMENT_HEADER and self._accepts_fragments:
+                    length = MAX_FRAME_BYTES
+                elif length > self._max_frame_bytes:
                     raise FrameTooLargeError(f"frame of {length} bytes exceeds max_frame_bytes={self._max_frame_bytes}")
                 end += length
             if end > size:
                 self._chunks.append(data[offset:])
                 self._missing_bytes = end - size
                 break
-            payloads.append(view[start:end])
+            if not (is_fragment or self._fragments):
+                payloads.append(view[start:end])
+            else:
+                self._fragments += view[start:end]
+                if not is_fragment:
+                    payloads.append(memoryview(self._fragments))
+                    self._fragments = bytearray()
             offset = end
         return payloads

@@ -29,7 +29,7 @@ from msgspec import DecodeError, Raw, Struct, msgpack
 from forerun.errors import ClusterUnavailableError, ForerunError, InvalidInputError
 from forerun.net.connection import Connection
 from forerun.net.dialer import connect, describe_error
-from forerun.net.framing import DEFAULT_MAX_FRAME_BYTES, HEADER_BYTES, encode_frame
+from forerun.net.framing import HEADER_BYTES, MAX_FRAME_BYTES, encode_frame
 from forerun.net.tls import Credentials, Role
 
 T = TypeVar("T")
@@ -128,7 +128,7 @@ class _CallTimer:
 class RpcServer:
     """Dispatches requests to handlers. Pass get_acceptors() to a Listener after the last register()."""
 
-    def __init__(self, max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES) -> None:
+    def __init__(self, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
         self.connections = WeakSet[Connection]()
         self._max_frame_bytes = max_frame_bytes
         self._handlers: dict[type[Struct], tuple[Callable[[Any], object], Collection[Role]]] = {}
@@ -260,7 +260,7 @@ class RpcClient:
     """Calls the node at address, which must have the given role. Connects on first use and after a failure."""
 
     def __init__(
-        self, address: str, credentials: Credentials, role: Role, max_frame_bytes: int = DEFAULT_MAX_FRAME_BYTES
+        self, address: str, credentials: Credentials, role: Role, max_frame_bytes: int = MAX_FRAME_BYTES
     ) -> None:
         self.address = address
         self.reply_count = 0  # Grows as long as the server is alive.

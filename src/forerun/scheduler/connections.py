@@ -9,7 +9,6 @@ from msgspec import msgpack
 from forerun.messages.peer import PeerHello
 from forerun.messages.worker import Hello
 from forerun.net.connection import Connection
-from forerun.net.framing import MAX_FRAME_BYTES
 from forerun.net.reader_set import ReaderSet
 
 HelloT = TypeVar("HelloT", bound=Hello | PeerHello)
@@ -67,8 +66,8 @@ class NamedConnections(Generic[HelloT]):
             self._decoder,
             receive_frame,
             lambda: self._remove_connection(name, connection),
-            MAX_FRAME_BYTES,
-            self._readers,
+            max_frame_bytes=None,
+            readers=self._readers,
         )
 
     def _remove_connection(self, name: str | None, connection: Connection) -> None:

@@ -35,7 +35,6 @@ from forerun.messages.worker import (
 )
 from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_connection
-from forerun.net.framing import MAX_FRAME_BYTES
 from forerun.net.tls import Role
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.worker.cache.hold_log import HoldKey
@@ -194,7 +193,7 @@ class WorkerServer:
         self._connections[scheduler] = connection
         self._slots.add_scheduler(scheduler)
         on_close = partial(self._remove_connection, scheduler)
-        connection.start(_DECODER, partial(self._receive_frame, scheduler), on_close, MAX_FRAME_BYTES)
+        connection.start(_DECODER, partial(self._receive_frame, scheduler), on_close, max_frame_bytes=None)
         connection.send(self._greeting)
 
     def _remove_connection(self, scheduler: str) -> None:

@@ -10,10 +10,12 @@ from msgspec.structs import replace
 from forerun.cluster.certificates import create_authority, issue_credentials
 from forerun.cluster.ports import reserve_ports
 from forerun.errors import ForerunError
+from forerun.messages.worker import Hello, ToolVersions
 from forerun.net import handshake
 from forerun.net.dialer import connect, maintain_connection
 from forerun.net.framing import encode_frame
 from forerun.net.tls import Role, create_context
+from forerun.scheduler.connections import NamedConnections
 
 DECODER = msgpack.Decoder(bytes)
 
@@ -180,3 +182,21 @@ async def test_port_in_use_is_reported(network):
     listener, address = network.start_listener({})
     with pytest.raises(ForerunError, match=f"cannot listen on {address}"):
         network.start_listener({}, listener.port)
+
+
+async def test_scheduler_receives_a_frame_of_over_one_gibibyte_and_the_next(network):
+    hello, sizes = Hello("worker", "host", 1, 1, ""), asyncio.Queue()
+    connections = NamedConnections(
+        msgpack.Decoder(list[Hello | ToolVersions]),
+        Hello,
+        on_open=lambda _: None,
+        on_frame=lambda _, messages: sizes.put_nowait([len(each.versions["tool"]) for each in messages]),
+        on_close=lambda _: sizes.put_nowait("closed"),
+    )
+    _, address = network.start_listener({Role.CLIENT: connections.accept_connection})
+    connection, _ = await open_client(network, address)
+    connection.send([hello])
+    connection.send([ToolVersions(1, {"tool": bytes(1 << 20)})] * 1025)
+    connection.send([ToolVersions(1, {"tool": b"1"})])
+    for expected in [], [1 << 20] * 1025, [1]:
+        assert await sizes.get() == expected

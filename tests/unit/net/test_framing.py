@@ -1,11 +1,12 @@
 from itertools import pairwise
+from unittest.mock import patch
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from forerun.net.framing import FrameParser, FrameTooLargeError, encode_frame
+from forerun.net.framing import MAX_FRAME_BYTES, FrameParser, FrameTooLargeError, encode_frame
 
 CUTS = st.lists(st.integers(0, 400))
 
@@ -47,3 +48,16 @@ def test_arbitrary_bytes_parse_as_in_the_naive_parser(parts, cuts):
             parse_stream(stream, cuts, 10)
     else:
         assert parse_stream(stream, cuts, 10) == expected
+
+
+@settings(deadline=None)
+@given(st.lists(st.binary(max_size=80)), CUTS)
+def test_fragmented_messages_survive_any_segmentation(messages, cuts):
+    with patch("forerun.net.framing.MAX_FRAME_BYTES", 10):
+        payloads = parse_stream(b"".join(map(encode_frame, messages)), cuts, None)
+    assert [msgpack.decode(payload) for payload in payloads] == messages
+
+
+def test_parser_with_a_limit_refuses_a_fragment():
+    with pytest.raises(FrameTooLargeError):
+        FrameParser().parse_frames(encode_frame(bytes(MAX_FRAME_BYTES))[:100])
