@@ -25,4 +25,4 @@ The steps are in docs/architecture.md. The order changes at 40%, because the sam
 The same job finishes in 147 s (one run, shared machine, `cluster up --workers 4 --disk-mb 40`). About 650 results are
 unverified at any time. A file is freed only when its consumer commits, so the rate is the budget divided by the audit delay.
 
-Not solved: a recomputation chain is not throttled, so evicting the inputs of a very wide join can overflow the disks again.
+The conditions for a spill, and a limit on recomputations, came later: see [the bug](bugs/placement-full-disks-never-spill.md). The inputs of one very wide join must still fit on a disk.

@@ -397,7 +397,7 @@ def test_job_runs_on_disks_that_the_inputs_of_a_task_without_workers_have_filled
         replace_workers(cluster, [min(cluster.list_workers(), key=lambda worker: worker.get_disk_usage())])
         submit_waiting_join(cluster, count=8, duration_s=0.01)
         cluster.run_for(10)
-    assert all(worker.get_disk_usage() > 0.8 for worker in cluster.list_workers())
+    assert all(worker.get_disk_usage() > 0.8 for worker in cluster.list_workers()) == (not capacity_bytes)
     job = cluster.submit_job([make_step("a")])
     cluster.run_until(lambda: job.record.state == "succeeded")
 

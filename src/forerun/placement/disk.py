@@ -1,27 +1,40 @@
 """Responds to workers' disks filling up, in steps that each cost more than the previous (journal/disk-pressure.md)."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 
 from forerun.lineage.tasks import COMMITTED
-from forerun.messages.worker import PartitionKey
+from forerun.messages.worker import AUDIT, PartitionKey
 from forerun.partition.state.outputs import BlobOutput
+from forerun.placement.batches import Subqueue
 from forerun.placement.loads import WorkerLoad
 from forerun.placement.tables import Partition, PlacementTables
+from forerun.placement.waiting import SubqueueKey
 
 # Shares of a worker's disk budget. loads.FULL_DISK_USAGE, above both, stops launches.
 DEPTH_FIRST_USAGE = 0.4  # On average. Tasks that finish a sample, and so free its files, launch first.
 SURPLUS_USAGE = 0.6  # Third and later copies are released; on a full disk, second ones too.
-EVICTION_FRACTION = 0.2  # Of a full worker's outputs, once nothing that is under way can free any.
+EVICTION_FRACTION = 0.2  # Of a full worker's outputs, at a time.
 EVICTION_INTERVAL_S = 1.0  # Lets the workers report their usage again.
 
 
 class DiskPressure:
+    """A move to the stores waits for nothing. An eviction loses work, so it waits until nothing else can free space."""
+
     def __init__(self, tables: PlacementTables, partitions: Mapping[PartitionKey, Partition]) -> None:
         self._tables = tables
         self._partitions = partitions
         self._next_eviction_at = 0.0
+        self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those for which a full worker was chosen since then.
+        self._irreducible: set[WorkerLoad] = set()  # Full workers with no output to release, move or evict.
+
+    def record_full_choice(self, subqueue: Subqueue) -> None:
+        self._constrained[subqueue.key] = subqueue
+
+    def can_launch(self, subqueue: Subqueue, load: WorkerLoad) -> bool:
+        """Return whether a full worker may cause a launch, because waiting would free no space on it."""
+        return load in self._irreducible and self._is_subqueue_quiescent(subqueue)
 
     def reduce_usage(self, now: float) -> None:
         loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
@@ -31,20 +44,61 @@ class DiskPressure:
         if now < self._next_eviction_at:
             return
         self._next_eviction_at = now + EVICTION_INTERVAL_S
-        is_stalled = self.is_quiescent() and sum(not load.is_disk_full for load in loads) < 2
+        stalled, self._constrained, self._irreducible = self._find_stalled(loads), {}, set()
         for load in loads:
-            for partition in self._partitions.values() if load.disk_usage > SURPLUS_USAGE else ():
-                unused = list(self._list_unused_outputs(partition, load))
-                min_holder_count = 2 if load.is_disk_full else 3
-                evicted = [blob for blob in unused if _count_copies(partition, blob) >= min_holder_count]
-                if not evicted and is_stalled and load.is_disk_full:
-                    evicted = _spill_outputs(partition, _select_needed_last(partition, unused))
-                partition.replicas.release_worker_holds(load.worker.name, evicted)
+            if load.disk_usage > SURPLUS_USAGE:
+                outcomes = [self._free_space(each, load, load in stalled) for each in self._partitions.values()]
+                if load.is_disk_full and not any(outcomes):
+                    self._irreducible.add(load)
 
-    def is_quiescent(self) -> bool:
-        """Return whether no execution or commit is under way, so that waiting would free nothing."""
-        has_commits = any(reactor.parts.commits.uncommitted_count for reactor, _ in self._partitions.values())
-        return not (has_commits or any(self._tables.executions.by_worker.values()))
+    def _free_space(self, partition: Partition, load: WorkerLoad, may_evict: bool) -> bool:
+        """Take the cheapest step that applies. Returns whether the partition has space to free, now or later."""
+        parts, unused = partition.reactor.parts, list(self._list_unused_outputs(partition, load))
+        min_holder_count = 2 if load.is_disk_full else 3
+        released = [blob for blob in unused if _count_copies(partition, blob) >= min_holder_count]
+        if load.is_disk_full and not released:
+            by_vertex = {parts.tasks.get_vertex(blob.task): blob for blob in unused}
+            own = [
+                each for each in by_vertex if each < parts.tasks.task_count and parts.tasks.states[each] == COMMITTED
+            ]
+            if parts.checkpoints.rescue_outputs(np.array(_select_needed_last(partition, own), np.int32)):
+                return True
+            # The producer of a remote input keeps a copy for as long as it is needed.
+            released = [blob for vertex, blob in by_vertex.items() if vertex >= parts.tasks.task_count]
+            # This scheduler cannot tell whether another partition's tasks are about to read an exported output.
+            evictable = [each for each in own if not (parts.exports.is_exported[each] or _is_awaited(partition, each))]
+            if evictable and not released:
+                if not may_evict:
+                    return True
+                released = [by_vertex[vertex] for vertex in _select_needed_last(partition, evictable)]
+        partition.replicas.release_worker_holds(load.worker.name, released)
+        return bool(released)
+
+    def _find_stalled(self, loads: list[WorkerLoad]) -> set[WorkerLoad]:
+        """Return the workers on which some work needs space that no execution or commit in progress could free."""
+        if _count_domains_with_space(loads) < 2 and self._is_quiescent(loads, self._partitions):
+            return set(loads)  # The work may be another scheduler's.
+        stalled: set[WorkerLoad] = set()
+        for key, subqueue in self._constrained.items():
+            candidates = subqueue.candidates.list_loads()
+            required_count = 2 if key.role <= AUDIT and not key.excluded_domain else 1
+            if _count_domains_with_space(candidates) < required_count:
+                subqueue.partition.reactor.parts.queue.prefer_depth()  # Other workers may keep the average low.
+                stalled.update(candidates if self._is_subqueue_quiescent(subqueue) else ())
+        return stalled
+
+    def _is_subqueue_quiescent(self, subqueue: Subqueue) -> bool:
+        job_key = subqueue.key.partition_key.job_key
+        keys = (key for key in self._partitions if key.job_key == job_key)
+        return self._is_quiescent(subqueue.candidates.pool.loads, keys)
+
+    def _is_quiescent(self, loads: Iterable[WorkerLoad], keys: Iterable[PartitionKey]) -> bool:
+        """Return whether loads have no execution, and keys no commit. Retries do not count: they may lack space."""
+        by_worker = self._tables.executions.by_worker
+        executions = (each for load in loads for each in by_worker.get(load.worker.name, {}).values())
+        return all(each.attempt.requirements.avoided for each in executions) and not any(
+            self._partitions[key].reactor.parts.commits.uncommitted_count for key in keys
+        )
 
     def _list_unused_outputs(self, partition: Partition, load: WorkerLoad) -> Iterator[BlobOutput]:
         """Yield the outputs that the worker holds and that none of its unreported executions reads or writes.
@@ -65,35 +119,38 @@ class DiskPressure:
                 yield blob
 
 
+def has_recomputation_backlog(subqueue: Subqueue) -> bool:
+    """Return whether launches must wait for the outputs that are being restored.
+
+    A task whose input was evicted takes no slot at its launch. Unless the stores can take those inputs, launching all
+    such tasks would fill the disks with outputs that no consumer has the space to read.
+    """
+    parts = subqueue.partition.reactor.parts
+    return (
+        len(parts.recovery.lost_sizes) >= subqueue.candidates.pool.slot_count
+        and parts.recovery.lost_bytes > parts.checkpoints.table.max_free_bytes
+    )
+
+
 def _count_copies(partition: Partition, blob: BlobOutput) -> int:
     parts = partition.reactor.parts
     is_stored = parts.outputs.is_stored(parts.tasks.get_vertex(blob.task))
     return len(partition.replicas.list_holders(blob.task, blob.digest)) + is_stored
 
 
-def _spill_outputs(partition: Partition, blobs: list[BlobOutput]) -> list[BlobOutput]:
-    """Copy blobs to the stores. If those take none, return the ones to delete anyway, and to recompute later.
+def _count_domains_with_space(loads: list[WorkerLoad]) -> int:
+    return len({load.worker.site.domain for load in loads if not load.is_disk_full})
 
-    This scheduler cannot tell whether another partition's tasks are about to read an output, so it keeps those.
-    """
+
+def _is_awaited(partition: Partition, vertex: int) -> bool:
     parts = partition.reactor.parts
-    vertices = [parts.tasks.get_vertex(blob.task) for blob in blobs]
-    if parts.checkpoints.rescue_outputs(np.array(vertices, np.int32)):
-        return []
-    return [blob for blob, vertex in zip(blobs, vertices, strict=True) if not parts.exports.is_exported[vertex]]
+    return any(
+        parts.tasks.is_live(each) or each in parts.attempts.auxiliary for each in parts.tasks.get_consumers(vertex)
+    )
 
 
-def _select_needed_last(partition: Partition, blobs: list[BlobOutput]) -> list[BlobOutput]:
-    """Return the committed outputs whose consumers launch last."""
-    parts = partition.reactor.parts
-    tasks = parts.tasks
-
-    def is_evictable(vertex: int) -> bool:
-        is_awaited = any(
-            tasks.is_live(each) or each in parts.attempts.auxiliary for each in tasks.get_consumers(vertex)
-        )
-        return vertex < tasks.task_count and tasks.states[vertex] == COMMITTED and not is_awaited
-
-    evictable = [blob for blob in blobs if is_evictable(tasks.get_vertex(blob.task))]
-    evictable.sort(key=lambda blob: (parts.levels[tasks.get_vertex(blob.task)], -blob.task))
-    return evictable[: int(EVICTION_FRACTION * len(evictable)) + 1]
+def _select_needed_last(partition: Partition, vertices: list[int]) -> list[int]:
+    """Return the part of vertices whose consumers launch last."""
+    levels = partition.reactor.parts.levels
+    ranked = sorted(vertices, key=lambda vertex: (_is_awaited(partition, vertex), levels[vertex], -vertex))
+    return ranked[: int(EVICTION_FRACTION * len(ranked)) + 1]

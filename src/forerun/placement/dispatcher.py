@@ -7,7 +7,8 @@ from math import ceil, inf, log2
 from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, DemandKey, PartitionKey, Rank
 from forerun.placement.batches import Batcher, Subqueue
 from forerun.placement.demands import Backlog, Backlogs
-from forerun.placement.disk import DiskPressure
+from forerun.placement.disk import DiskPressure, has_recomputation_backlog
+from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import Candidates, Request
 from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
@@ -153,11 +154,13 @@ class Dispatcher:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
         while ready_count and not (
-            self._waiting.get_subqueue(subqueue.key) or self._has_restricted_backlog(subqueue.key)
+            self._waiting.get_subqueue(subqueue.key)
+            or self._has_restricted_backlog(subqueue.key)
+            or has_recomputation_backlog(subqueue)
         ):
             request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
-            if not load or (load.is_disk_full and (self._has_runnable_waiting() or not self._disks.is_quiescent())):
+            if not load or (load.is_disk_full and not self._can_launch_on_full_disk(subqueue, load)):
                 break
             keys = self._launch_attempts(subqueue.key, self._batcher.get_batch_size(subqueue, load), now)
             for launched in self._find_subqueues(keys):
@@ -165,9 +168,12 @@ class Dispatcher:
             ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
         return ready_count
 
-    def _has_runnable_waiting(self) -> bool:
-        """An execution that no worker can run will free no disk space, so no launch waits for it."""
-        return any(self._subqueues.get(key, True) for key in self._waiting.list_keys())
+    def _can_launch_on_full_disk(self, subqueue: Subqueue, load: WorkerLoad) -> bool:
+        """The waiting executions that the worker could run go first, because they may free space on it."""
+        self._disks.record_full_choice(subqueue)
+        return self._disks.can_launch(subqueue, load) and not any(
+            load in each.candidates.pool.loads for each in self._find_subqueues(self._waiting.list_keys())
+        )
 
     def _has_restricted_backlog(self, key: SubqueueKey) -> bool:
         """A task's programs are known only at its launch, so a worker that differs in them could launch every task."""
@@ -211,6 +217,8 @@ class Dispatcher:
                 return self._check_congestion(subqueue) if key.role == AUDIT else None
             audit_keys: dict[SubqueueKey, None] = {}
             for load, batch in batches.items():
+                if load.is_disk_full:
+                    self._disks.record_full_choice(subqueue)
                 attempts = self._batcher.send_batch(subqueue, load, batch, now)
                 for attempt in attempts if key.is_wide else ():
                     inputs = subqueue.partition.reactor.parts.tasks.get_inputs(attempt.vertex)

@@ -49,6 +49,8 @@ class Recovery:
         instructions: Instructions,
     ) -> None:
         self.missing: dict[int, list[tuple[Attempt, int]]] = {}  # Vertex -> the (attempt, role) that wait for it.
+        self.lost_sizes: dict[int, int] = {}  # By vertex, of those that own tasks have committed.
+        self.lost_bytes = 0  # Their sum.
         self.absent = absent
         self._tasks = tasks
         self._attempts = attempts
@@ -75,6 +77,9 @@ class Recovery:
         if vertex not in self.missing:
             self.missing[vertex] = []
             self._unchecked.append(vertex)
+            if vertex < self._tasks.task_count and self._tasks.states[vertex] == COMMITTED:
+                self.lost_sizes[vertex] = int(self._outputs.unpublished_bytes[vertex])
+                self.lost_bytes += self.lost_sizes[vertex]
 
     def suspend_execution(self, attempt: Attempt, role: int, unavailable_vertices: list[int]) -> None:
         """Start restoring the unavailable inputs of an execution, and request it again when the last one is back."""
@@ -158,6 +163,7 @@ class Recovery:
     def _end_wait(self, vertex: int, has_returned: bool) -> list[tuple[Attempt, int]]:
         """Returns the (attempt, role) that waited."""
         waiting = self.missing.pop(vertex, [])
+        self.lost_bytes -= self.lost_sizes.pop(vertex, 0)
         self._suspended_audits.difference_update([attempt for attempt, role in waiting if role == AUDIT])
         self._uncopied.pop(vertex, None)
         self.absent.end_wait(vertex, has_returned)

@@ -1,0 +1,30 @@
+# Full disks never spilled to the stores
+
+A model-run check of workers and placement found this. Four workers with 64 MiB disks ran a cohort job with 80 outputs of 4 MB.
+In some runs it stopped for ever, retrying executions that had no space, while the stores were empty.
+
+**Cause.** A spill required that no execution was assigned at the instant of a check, once a second. The dispatcher used the
+same condition to launch one more task, and nearly always saw it first. Once the disks were really full, the retries kept the
+cluster busy. An output whose consumer had been launched was never spilled, although that consumer could not get space. For the
+same reason, one long task anywhere in the cluster delayed every spill.
+
+**Fix.** One condition had guarded two actions with very different costs. A move to the stores loses nothing, so a full worker
+now makes it without any condition, and awaited outputs only go last. An eviction loses work, and still waits until nothing is in
+progress; retries do not count. A full worker causes a launch only if the latest check found nothing that could leave it, so the
+two no longer race. It also releases its copies of other partitions' outputs, whose producers keep one.
+
+**The first attempt was incomplete.** With stores that had no space either, two simulated cohorts still stopped. A consumer of an
+evicted output takes no slot at its launch, so all were launched in one step. Their recomputations outrank them, and filled the
+disks with outputs that could not be evicted, because their consumers were live. Launches now wait while the outputs being restored
+outnumber the slots and exceed the stores' free space. Three other limits were considered and not built:
+
+| Option | Why not |
+| --- | --- |
+| Count only the outputs that this owner has evicted | A failover forgets them. |
+| Limit all recomputations by the slots | A lost chain runs serially, and would idle the other slots after every departure of a worker. |
+| Keep recomputations off full workers | The first level of many chains would fill the disks before any second level ran. |
+
+**Cost.** A worker with a small disk now sends outputs to the stores even if other workers have space. That was not measured.
+
+**Test.** `tests/simulation/test_disk_pressure.py`. `test_job_runs_on_disks_that_the_inputs_of_a_task_without_workers_have_filled`
+had asserted that awaited outputs stay on full disks beside empty stores. It now expects that only with full stores.

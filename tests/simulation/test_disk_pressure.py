@@ -1,0 +1,67 @@
+"""Jobs whose intermediate outputs exceed the disks of the workers that can run them."""
+
+import pytest
+
+from tests.simulation.jobs import BLOB_BYTES, Program, make_command, make_synthetic
+from tests.simulation.scenarios import finish_job, make_workers, start_cluster
+from tests.simulation.worker import WorkerOptions
+
+SMALL_DISK = {"max_blob_count": 12, "disk_blob_count": 16, "memory_mb": 4000}
+STORE_CAPACITIES = pytest.mark.parametrize("capacity_bytes", [0, 1 << 40], ids=["full stores", "empty stores"])
+
+
+def make_cohort(sample_count):
+    """Each sample has a blob that is read before and after the cohort step. No task reads two blobs."""
+
+    def make_step(task_id, inputs, output_bytes=32):
+        return make_command(task_id, inputs, Program(duration_s=0.3, output_bytes=output_bytes), memory_mb=1000)
+
+    samples = range(sample_count)
+    return [
+        *(make_step(f"align-{index}", [], BLOB_BYTES) for index in samples),
+        *(make_step(f"stats-{index}", [f"align-{index}"]) for index in samples),
+        make_step("cohort", [f"stats-{index}" for index in samples]),
+        *(make_step(f"call-{index}", [f"align-{index}", "cohort"]) for index in samples),
+    ]
+
+
+def start_small_cluster(workers, capacity_bytes=1 << 40, **options):
+    return start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=(capacity_bytes,) * 3, **options)
+
+
+def run_cohort(cluster, sample_count=48, **options):
+    job = cluster.submit_job(make_cohort(sample_count), **options)
+    cluster.run_until(lambda: not job.is_running, timeout_s=300)
+    assert job.record.state == "succeeded"
+    return job
+
+
+@STORE_CAPACITIES
+@pytest.mark.parametrize(("worker_count", "slots"), [(2, 1), (4, 2), (3, 4)])
+def test_outputs_leave_equal_disks(worker_count, slots, capacity_bytes):
+    cluster = start_small_cluster(make_workers(worker_count, slots=slots, **SMALL_DISK), capacity_bytes)
+    finish_job(cluster, run_cohort(cluster))
+    assert bool(cluster.counts["recomputations"]) == (not capacity_bytes)
+
+
+@STORE_CAPACITIES
+@pytest.mark.parametrize("is_busy", [False, True], ids=["idle", "busy"])
+def test_workers_that_cannot_run_the_job_do_not_count(is_busy, capacity_bytes):
+    small_workers = [WorkerOptions(f"small-{index}", slots=8, memory_mb=500) for index in range(2)]
+    cluster = start_small_cluster([*make_workers(2, slots=1, **SMALL_DISK), *small_workers], capacity_bytes)
+    if is_busy:
+        cluster.submit_job([make_synthetic("long", sleep_ms=500_000, cpus=8)])
+    run_cohort(cluster, 34)
+
+
+def test_long_task_on_the_same_workers_delays_no_move_to_the_stores():
+    cluster = start_small_cluster(make_workers(2, **SMALL_DISK))
+    cluster.submit_job([make_synthetic("long", sleep_ms=500_000)])
+    run_cohort(cluster)
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+def test_inputs_from_another_partition_leave_the_disks(scheduler_count):
+    cluster = start_small_cluster(make_workers(2, **SMALL_DISK), scheduler_count=scheduler_count)
+    finish_job(cluster, run_cohort(cluster, partitions=[0] * 48 + [1] * 97))
+    assert not cluster.counts["recomputations"]
