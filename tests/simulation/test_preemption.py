@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.simulation import internals
 from tests.simulation.jobs import Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
@@ -115,3 +116,37 @@ def test_starved_audit_without_a_victim_does_not_hide_another():
 
     cluster.run_for(20 + 8)
     assert cluster.counts["preemptions"] == 1
+
+
+def delay_preparations(worker, is_blocked):
+    """From now on, the worker prepares an execution only while it runs no other."""
+    prepare_request = worker._prepare_request
+
+    def prepare_when_idle(execution, request):
+        worker.slots.set_blocked(execution, is_blocked)
+        try:
+            while internals.list_running_executions(worker.slots):
+                yield 0.25
+        finally:
+            worker.slots.set_blocked(execution, False)
+        yield from prepare_request(execution, request)
+
+    worker._prepare_request = prepare_when_idle
+
+
+@pytest.mark.parametrize("scheduler_count", [1, 2])
+@pytest.mark.parametrize("is_blocked", [True, False], ids=["waits for disk space", "long transfer"])
+def test_audit_with_a_slot_preempts_only_for_disk_space(is_blocked, scheduler_count):
+    cluster = start_cluster(make_workers(3, slots=4), scheduler_count=scheduler_count, tick_interval_s=0.25)
+    program = Program(Behavior.HANGS_ON_CORRUPT_INPUT)
+    lines = [make_command("a", [], Program(), corrupt_attempts=1, audit_delay_ms=15_000)]
+    lines += [make_command(f"b-{index}", ["a"], program, step="b") for index in range(3)]
+    job = cluster.submit_job(lines, partitions=[0] + [scheduler_count - 1] * 3)
+    _, auditor = wait_for_dispatch(cluster, job["a"])
+    cluster.run_for(5)
+    for worker in cluster.list_workers():
+        delay_preparations(worker, is_blocked)
+    cluster.kill_node(auditor)
+
+    cluster.run_for(150)
+    assert (job.record.state == "succeeded") == bool(cluster.counts["preemptions"]) == is_blocked

@@ -3,7 +3,7 @@
 from collections import deque
 from itertools import count
 
-from forerun.messages.worker import MIN_HORIZON_S, Grant
+from forerun.messages.worker import MIN_HORIZON_S, Grant, Occupancy
 from forerun.placement.registry import Worker
 
 MAX_HORIZON_S = 0.4  # The horizon grows to this while at least as much work remains to be launched.
@@ -26,7 +26,8 @@ class WorkerLoad:
         self.grant = Grant.from_capacity(worker.size.slots, worker.size.memory_mb)  # Less what was sent since.
         self.deductions: deque[tuple[int, int, float]] = deque()  # Those that grant.dispatch_count does not cover.
         self.takes_instant = False  # It counts as spare even if its grant is not fillable.
-        self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s, in order of start.
+        self.long_running: dict[int, float] = {}  # The latest Occupancy.elapsed_s.
+        self.blocked: list[int] = []  # The latest Occupancy.blocked.
         self.disk_usage = 0.0
         self.execution_count = 0
         self.use_number = 0  # Higher for a worker that was used later.
@@ -53,6 +54,7 @@ class LoadTable:
         """Also call this when a known worker reconnects."""
         load = self.by_name.setdefault(worker.name, WorkerLoad(worker))
         load.grant, load.long_running = Grant.from_capacity(worker.size.slots, worker.size.memory_mb), {}
+        load.blocked = []
         load.deductions.clear()
         self._update_availability(load)
 
@@ -145,5 +147,5 @@ class LoadTable:
     def record_disk_usage(self, name: str, disk_usage: float) -> None:
         self.by_name[name].disk_usage = disk_usage
 
-    def record_occupancy(self, load: WorkerLoad, elapsed_s: dict[int, float]) -> None:
-        load.long_running = elapsed_s
+    def record_occupancy(self, load: WorkerLoad, occupancy: Occupancy) -> None:
+        load.long_running, load.blocked = occupancy.elapsed_s, occupancy.blocked

@@ -1,7 +1,7 @@
-"""Takes slots from speculative executions for the audits that would decide their inputs (journal/preemption.md).
+"""Takes capacity from speculative executions for the audits that would decide their inputs (journal/preemption.md).
 
-A task may hang on a corrupted input. If such tasks fill every slot that the input's audit could use, nothing else
-ever frees one.
+A task may hang on a corrupted input. If such tasks fill every slot that the input's audit could use, or the disk
+space that it waits for, nothing else ever frees that.
 """
 
 from collections import Counter
@@ -24,6 +24,7 @@ class Preemptor:
         self._tables = tables
         self._partitions = partitions
         self._starved: dict[SubqueueKey, tuple[Attempt, float]] = {}  # Each subqueue's first one, and since when it is.
+        self._blocked_since: dict[Execution, float] = {}
         self._repetition_counts: Counter[PartitionKey] = Counter()
         self._next_check_at = 0.0
 
@@ -34,6 +35,7 @@ class Preemptor:
         self._next_check_at = now + PREEMPTION_INTERVAL_S
         for partition_key in self._repetition_counts.keys() - self._partitions.keys():
             del self._repetition_counts[partition_key]
+        self._tables.selector.refresh_pools()  # It may change the keys of the subqueues.
         waiting, previous, self._starved = self._tables.executions.waiting, self._starved, {}
         for key in waiting.list_keys():
             if attempt := next(
@@ -44,21 +46,42 @@ class Preemptor:
                 self._starved[key] = (
                     previous[key] if key in previous and previous[key][0] is attempt else (attempt, since)
                 )
-        waits: dict[int, dict[str, float]] = {}
-        for key, (_, since) in sorted(self._starved.items(), key=lambda item: item[1][1], reverse=True):
+        self._blocked_since = {each: self._blocked_since.get(each, now) for each in self._iterate_blocked()}
+        starved = [
+            (now - since, execution.attempt.partition_key, [execution.site.worker])
+            for execution, since in self._blocked_since.items()
+            if now - since >= MIN_WAIT_S
+        ]
+        for key, (_, since) in self._starved.items():
             if now - since >= MIN_WAIT_S and (workers := self._list_workers(key)):
-                priority = self._partitions[key.partition_key].reactor.claim.job.priority
-                waits.setdefault(priority, {}).update(dict.fromkeys(workers, now - since))
+                waiting.move_to_front(key)  # Otherwise a speculative execution may take the freed slot.
+                starved.append((now - since, key.partition_key, workers))
+        waits: dict[int, dict[str, float]] = {}
+        for waited_s, partition_key, workers in sorted(starved):
+            priority = self._partitions[partition_key].reactor.claim.job.priority
+            waits.setdefault(priority, {}).update(dict.fromkeys(workers, waited_s))
         return Preempt(waits) if waits else None
 
+    def _iterate_blocked(self) -> Iterator[Execution]:
+        """Yield the decisive executions that have a worker, and wait for disk space there."""
+        for name, load in self._tables.loads.by_name.items():
+            assigned = self._tables.executions.by_worker.get(name, {})
+            for execution in filter(None, map(assigned.get, load.blocked if load.worker.is_responsive else ())):
+                if execution.cpus and self._may_block_consumers(execution.attempt, execution.role):
+                    yield execution
+
     def _is_decisive(self, attempt: Attempt, role: int, now: float) -> bool:
-        """Return whether a speculative execution may be unable to end before this one has run."""
+        """Return whether the execution needs a worker, and may block consumers."""
         if not attempt.awaits_result(role):
             return False
         if original := self._tables.executions.find_latest(attempt, role):
             worker = self._tables.registry.workers[original.site.worker]
             if not original.is_suspect or (not worker.is_responsive and now < worker.absent_since + BRIEF_SILENCE_S):
                 return False
+        return self._may_block_consumers(attempt, role)
+
+    def _may_block_consumers(self, attempt: Attempt, role: int) -> bool:
+        """Return whether a speculative execution may be unable to end before this one has run."""
         reactor = self._partitions[attempt.partition_key].reactor
         has_consumers = (role == AUDIT and attempt.worker) or (role == PRIMARY and reactor.is_adopted(attempt))
         return role == RECOMPUTE or (bool(has_consumers) and not reactor.is_speculative(attempt))
@@ -66,7 +89,6 @@ class Preemptor:
     def _list_workers(self, key: SubqueueKey) -> list[str]:
         """A wide execution gains only from the workers that reserve for it."""
         tables = self._tables
-        tables.selector.refresh_pools()
         candidates = tables.selector.find_candidates(key.partition_key, key.size, key.excluded_domain, key.avoided)
         loads = candidates.list_loads() if candidates else []
         reserving = tables.demands.list_reserving(key.partition_key, *tables.executions.waiting.get_largest(key))

@@ -46,7 +46,7 @@ class Duplicator:
             if not execution.is_suspect and self._needs_duplicate(reactor, execution, scaled_s):
                 reactor.record_slow_execution(attempt, execution.site, elapsed_s)
                 self._executions.duplicate_execution(execution)
-            elif self._needs_restart(reactor, execution, scaled_s):
+            elif execution_id not in load.blocked and self._needs_restart(reactor, execution, scaled_s):
                 reactor.parts.attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)
                 reactor.parts.attempts.update_requirements(attempt)
                 self._executions.restart_execution(execution)

@@ -114,6 +114,9 @@ class WaitingQueue:
             subqueues[key] = subqueue  # Last, because one that keeps growing would otherwise starve the later ones.
         return taken
 
+    def move_to_front(self, key: SubqueueKey) -> None:
+        self._subqueues[key.stage] = {key: self._subqueues[key.stage][key]} | self._subqueues[key.stage]
+
     def take_subqueue(self, key: SubqueueKey) -> list[Attempt]:
         return list(self._subqueues[key.stage].pop(key, ()))
 

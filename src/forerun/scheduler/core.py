@@ -207,7 +207,7 @@ class Scheduler:
 
     def _accept_occupancy(self, worker: Worker, occupancy: Occupancy) -> None:
         load = self.tables.loads.by_name[worker.name]
-        self.tables.loads.record_occupancy(load, occupancy.elapsed_s)
+        self.tables.loads.record_occupancy(load, occupancy)
         self._duplicator.duplicate_stragglers(load)
         # These descend from a hub whose revocation has not reached the worker.
         unknown = [

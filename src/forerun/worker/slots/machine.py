@@ -5,7 +5,7 @@ The caller delivers any number of events, then calls run_step, and calls it agai
 
 from collections.abc import Iterator, Sequence
 from heapq import heappop, heappush
-from itertools import chain, count, takewhile
+from itertools import chain, count
 from math import inf
 from operator import attrgetter
 from random import Random
@@ -90,6 +90,7 @@ class WorkerSlots:
         self._queue = ExecutionQueue(slots)
         self._running: dict[AcceptedExecution, None] = {}  # In order of start.
         self._finishing: dict[AcceptedExecution, None] = {}
+        self._blocked: set[AcceptedExecution] = set()  # They wait for disk space.
         self._aborting: set[AcceptedExecution] = set()  # Dropped after their start, and perhaps not yet dead.
         self._unconfirmed: list[tuple[str, Revoke | Cancel, Selector]] = []  # Each waits for one of those.
         self._sleeping: list[tuple[float, int, AcceptedExecution]] = []  # Heap by wake-up time.
@@ -466,6 +467,10 @@ class WorkerSlots:
                 self._step_hashing_s += hashing_s
                 self._end_execution(execution, now + hashing_s)
 
+    def set_blocked(self, execution: AcceptedExecution, is_blocked: bool) -> None:
+        """Record whether execution waits for the disk space of others."""
+        (self._blocked.add if is_blocked else self._blocked.discard)(execution)
+
     def end_preparation(self, execution: AcceptedExecution) -> None:
         self._queue.mark_prepared(execution)
 
@@ -522,13 +527,14 @@ class WorkerSlots:
 
     def _report_occupancy(self, now: float) -> None:
         waits = self._queue.list_transfer_waits(self._free_slots)
-        self._occupancy_at = now + LONG_RUNNING_S if self._running or self._queue.executions else inf
-        long_running = list(takewhile(lambda execution: now - execution.started_at >= LONG_RUNNING_S, self._running))
-        start_times = {execution: execution.started_at for execution in long_running}
+        self._occupancy_at = now + LONG_RUNNING_S if any(self._iterate_accepted()) else inf
+        started = chain(self._finishing, self._running)
+        start_times = {each: each.started_at for each in started if now - each.started_at >= LONG_RUNNING_S}
         start_times |= {execution: since for execution, since in waits.items() if now - since >= LONG_TRANSFER_S}
         by_owner: dict[str, dict[int, float]] = {}
         for execution, started_at in start_times.items():
             if execution.partition.owner is not None:
                 by_owner.setdefault(execution.partition.owner, {})[execution.id] = now - started_at
         for scheduler, elapsed_s in by_owner.items():
-            self._results.add_message(scheduler, Occupancy(elapsed_s))
+            blocked = sorted(each.id for each in self._blocked if each.id in elapsed_s)
+            self._results.add_message(scheduler, Occupancy(elapsed_s, blocked))
