@@ -110,3 +110,15 @@ def test_failed_call_does_not_run_again_when_it_is_published_later(run_source):
 
     first, second = reports.values()
     assert first.job_id in second.failures[0].message
+
+
+def test_oversized_variable_fails_only_its_call(run_source, tmp_path):
+    text = """task fill { input { Int n } command <<< printf %0~{n}d 0 >>> output { String s = read_string(stdout()) } }
+      task t { input { env String s } command <<< echo ${#s} > size >>> output { File f = "size" } }
+      workflow w { scatter (n in [131069, 131070]) { call fill { n } call t { s = fill.s } }
+        output { Array[File] sizes = t.f } }"""
+
+    with pytest.raises(ForerunError, match="the variable 's' has 131,072 bytes"):
+        run_source(text)
+
+    assert [path.read_text() for path in tmp_path.rglob("size")] == ["131069\n"]

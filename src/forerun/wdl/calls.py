@@ -7,8 +7,9 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from WDL import Expr, Tree, Value
+from WDL import Error, Expr, Tree, Value
 
+from forerun.job.format.schema import validate_mounts_and_environment
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, list_ancestors, parse_output_path
@@ -123,6 +124,10 @@ class TaskCall:
                 has_paths(declaration.type) or declaration.name in _list_output_operands(self._task)
             ):
                 raise PendingError
+        try:
+            validate_mounts_and_environment((), environment)
+        except ValueError as error:  # The whole job would be refused, with the other samples' calls.
+            raise Error.EvalError(self._task, str(error)) from None
         return environment
 
     def _evaluate_runtime(self, inputs: Mapping[str, PartialValue], options: CallOptions) -> Runtime:

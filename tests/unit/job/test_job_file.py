@@ -83,6 +83,7 @@ def test_invalid_line_is_named_with_its_value(tmp_path, line, expected):
         ({"inject": {"audit_failure_rate": 1.5}}, "found 1.5"),
         ({"mounts": ["tools"]}, "'tools' must be an absolute path"),
         ({"environment": {"A=B": "c"}}, "'A=B' is not a valid variable name"),
+        ({"environment": {"GENES": "é" * 65_533}}, "'GENES' has 131,072 bytes; the limit is 131,071"),
         ({"title": "x"}, "unknown field `title`"),
     ],
 )

@@ -114,6 +114,11 @@ def validate_mounts_and_environment(mounts: Iterable[str], environment: Mapping[
             raise ValueError(f"environment: {quote_value(name)} is not a valid variable name")
         if "\0" in value:
             raise ValueError(f"environment: {name} contains a NUL character: {quote_value(value)}")
+        if (size := len(f"{name}={value}".encode())) > limits.MAX_VARIABLE_BYTES:
+            raise ValueError(
+                f"environment: the variable {quote_value(name)} has {size:,} bytes; the limit is "
+                f"{limits.MAX_VARIABLE_BYTES:,}, so pass its value in a file"
+            )
 
 
 def decode_line(line: bytes, line_number: int, line_type: type[T]) -> T:
