@@ -13,6 +13,11 @@ PIN_KEY_BYTES = 8
 PROGRAM = "program "
 LIBRARY = "library "  # Also the interpreter of a script.
 LARGE_FILE = "mounted file "
+FILE = "file "  # A path of the host that an execution accessed or looked up.
+MODULE_NAME = "module "  # Before a directory and a name: its entries with that name and any suffix.
+LIBRARY_NAME = "location of "  # Before a library's base name: its paths in ld.so.cache.
+TRACED_KINDS = (FILE, MODULE_NAME, LIBRARY_NAME)
+INSTALLATION = "content of /usr and /etc"  # Replaces those for an execution without a complete trace.
 
 # Workers answer these like the names of tools, but they decide only reuse.
 HOST_PROGRAMS = "host programs"

@@ -23,6 +23,7 @@ from forerun.tools.sets import Program, ToolSet, encode_tool_set
 from forerun.worker.host.programs import add_packages, are_current, describe_program, hash_file
 from forerun.worker.host.resolver import ProgramResolver, ReadFile
 from forerun.worker.host.scan import HostPrograms
+from forerun.worker.host.used_files import observe_paths, read_used_version
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.calls import BlockingCalls
 from forerun.worker.mounts.content import hash_large_file
@@ -92,7 +93,7 @@ class ToolObserver:
         key = tuple(before.programs.items()), frozenset(before.identities.items())
         if (packages := self._packages.get(key)) is None:
             packages = self._packages[key] = asyncio.create_task(self._add_packages(before.programs))
-        is_checked = False
+        is_checked, started_ns = False, time.time_ns()
 
         async def check_tools(record: CommandRecord | None) -> CommandRecord | None:
             nonlocal is_checked
@@ -115,7 +116,15 @@ class ToolObserver:
             if changes := after.versions.items() ^ before.versions.items():
                 tool = describe_tool(min(changes)[0])
                 raise ExecutionError(ErrorKind.TERMINATED, f"the {tool} changed while the task ran")
-            tool_set = encode_tool_set(ToolSet(versions | after.versions, await asyncio.shield(packages)))
+            if (uses := request.used_paths) is not None:
+                roots = [*scanners, *fingerprints]
+                versions |= await self._calls.run_call(lambda: observe_paths(uses, roots, started_ns))
+                versions |= _remove_unused_absences(after.versions, uses)
+            else:
+                versions |= after.versions
+                if record and not settings.image:
+                    versions[names.INSTALLATION] = record.tools[:VERSION_BYTES]
+            tool_set = encode_tool_set(ToolSet(versions, await asyncio.shield(packages)))
             return record and replace(record, mount_stamps=tuple(stamps), tool_set=tool_set)
 
         self._used_mounts.update(scanners.keys())
@@ -156,6 +165,10 @@ class ToolObserver:
             )
         if (path := tool.removeprefix(names.STAMP)) != tool:
             return (await self._get_scanner(path).read_snapshot()).stamp
+        if tool.startswith(names.TRACED_KINDS):
+            return await self._calls.run_call(read_used_version, tool, is_rehash)
+        if tool == names.INSTALLATION:
+            return (await asyncio.shield(self.host_programs.get_current_scan()))[:VERSION_BYTES]
         if tool == names.HOST_PROGRAMS:
             return await self.host_programs.read_fingerprint()
         subject, *earlier_answers = tool.removeprefix(names.CHANGE).split("\0")
@@ -176,6 +189,12 @@ class ToolObserver:
             watchers = self._watcher, self._large_file_watcher
             self._scanners[path] = MountScanner(path, self._private_paths, *watchers, self._calls)
         return self._scanners[path]
+
+
+def _remove_unused_absences(versions: dict[str, bytes], uses: dict[str, int]) -> dict[str, bytes]:
+    """Return versions without the absent programs whose names the execution never looked up."""
+    used_names = set(map(os.path.basename, uses))
+    return {tool: version for tool, version in versions.items() if version or os.path.basename(tool) in used_names}
 
 
 def _check_mount(path: str, snapshot: MountSnapshot, first_snapshot: MountSnapshot) -> None:

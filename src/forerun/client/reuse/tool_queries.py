@@ -16,7 +16,7 @@ from forerun.errors import ClusterUnavailableError
 from forerun.messages.fingerprints import GetFingerprints, WorkerFingerprints
 from forerun.net.rpc import PeerUnreachableError
 from forerun.text import MAX_NAME_COUNT, join_names
-from forerun.tools.names import CHANGE, HOST_PROGRAMS, LIBRARY, PROGRAM, STAMP
+from forerun.tools.names import CHANGE, HOST_PROGRAMS, LIBRARY, PROGRAM, STAMP, TRACED_KINDS
 from forerun.tools.sets import decode_tool_set
 
 MAX_QUERY_COUNT = 10  # Workers reconnect to a restarted scheduler within a few of these.
@@ -27,7 +27,9 @@ async def query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[Sour
     """Also predict the pins of the job's mounts. A scheduler discards the plan if they turn out otherwise."""
     earlier_mounts = {path for source in sources for each in source.mount_fingerprints for path in each}
     mounts = sorted(earlier_mounts.intersection(job.settings.mounts + job.settings.task_mounts))
-    workers = await _query_workers(monitor, [*mounts, *(STAMP + path for path in mounts), HOST_PROGRAMS])
+    tool_sets = {record.tool_set for source in sources for record in source.templates if record}
+    files = {tool for each in tool_sets for tool in decode_tool_set(each).versions if tool.startswith(TRACED_KINDS)}
+    workers = await _query_workers(monitor, [*mounts, *(STAMP + path for path in mounts), HOST_PROGRAMS, *files])
     fingerprints = {}
     for path in mounts:
         reports = sorted({(worker.domain, worker.fingerprints[path]) for worker in workers})

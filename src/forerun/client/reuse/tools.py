@@ -11,7 +11,7 @@ from forerun.job.arrays import Array
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.messages.fingerprints import WorkerFingerprints
 from forerun.sink.records import MAX_PIN_SET_SIZE, CommandRecord
-from forerun.tools.names import LIBRARY, PROGRAM, compute_pin_key, is_mount
+from forerun.tools.names import LIBRARY, PROGRAM, TRACED_KINDS, compute_pin_key, is_mount
 from forerun.tools.sets import decode_tool_set, unpack_pins
 
 
@@ -47,6 +47,12 @@ def compare_tools(
         )
 
     @cache
+    def has_same_files(tool_set: bytes) -> bool:
+        """A host's fingerprint misses an edit that was undone between two scans."""
+        files = {item for item in decode_tool_set(tool_set).versions.items() if item[0].startswith(TRACED_KINDS)}
+        return not files or any(files <= worker.fingerprints.items() for worker in tools.workers)
+
+    @cache
     def add_pins(tool_set: bytes) -> bool:
         new_pins = {}
         for tool, version in decode_tool_set(tool_set).versions.items():
@@ -69,7 +75,7 @@ def compare_tools(
         if not has_same_mounts(mounts, record.mount_stamps, batch):
             return Reason.MOUNTS
         has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
-        if not (has_same_programs or job.get_settings(task).image):
+        if not ((has_same_programs and has_same_files(record.tool_set)) or job.get_settings(task).image):
             return Reason.HOST_PROGRAMS
         return Reason.NONE if add_pins(record.tool_set) else Reason.PINS
 

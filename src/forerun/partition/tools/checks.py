@@ -17,7 +17,7 @@ from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
 from forerun.partition.state.specs import SpecTable
 from forerun.partition.tools.table import CapableWorkers, ToolTable
-from forerun.tools.names import ABSENT, LARGE_FILE, PROGRAM, get_requirement, is_mount
+from forerun.tools.names import ABSENT, FILE, LARGE_FILE, PROGRAM, get_requirement, is_mount
 from forerun.tools.sets import decode_tool_set
 from forerun.tools.words import list_candidates, list_command_words, list_path_directories
 
@@ -129,7 +129,7 @@ class ToolChecks:
         return False
 
     def _open_ballot(self, attempt: Attempt, tools: Iterable[str], present_tools: list[str]) -> None:
-        programs = [tool for tool in present_tools if tool.startswith(PROGRAM)]
+        programs = [tool for tool in present_tools if tool.startswith((PROGRAM, FILE))]
         size = attempt.requirements.cpus, attempt.requirements.memory_mb
         capable_workers: CapableWorkers = {size: partial(self._instructions.list_capable_workers, attempt.requirements)}
         self.table.open_ballot([tool for tool in tools if not tool.startswith(LARGE_FILE)], programs, capable_workers)

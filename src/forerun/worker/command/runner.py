@@ -17,6 +17,7 @@ from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, l
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
 from forerun.sink.records import CommandRecord
+from forerun.tools import words
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
@@ -131,6 +132,7 @@ class CommandRunner:
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
                 request.slot.release()
+                request.set_used_paths(result.used_paths)
                 await self.startup_window.wait_until_passed()
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
                 return ProducedOutput(bytes([result.exit_status]), {})
@@ -226,6 +228,7 @@ class CommandRunner:
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
+            traced_roots=(*words.PROGRAM_ROOTS, "/etc") if settings.confined and not image else (),
         )
 
     async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:

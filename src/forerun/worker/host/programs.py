@@ -25,7 +25,7 @@ from forerun.worker.mounts.calls import report_progress
 # A change of these may give a program other libraries, or another package.
 _DATABASE_PATHS = ("/etc/ld.so.cache", "/var/lib/dpkg/status", "/var/lib/rpm/rpmdb.sqlite", "/var/lib/rpm/Packages")
 _LOADED_LIBRARY = re.compile(r"^\t(?:.* => )?(/.*) \(0x[0-9a-f]+\)$", re.MULTILINE)
-_PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
+PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
 _MAX_SHEBANG_BYTES = 256
 _MAX_INTERPRETER_DEPTH = 4  # As in Linux.
 _CACHE_FILE_COUNT = 4096  # A collision only causes another hash.
@@ -143,7 +143,7 @@ def _read_shebang(path: str) -> list[str]:
 def _list_libraries(path: str, library_path: str) -> list[str]:
     """The loader runs no code of the program. It lists nothing for a static one, or if a library is missing."""
     output = _read_output([_find_loader(), "--library-path", library_path, "--list", os.path.realpath(path)])
-    return [_PROCESSOR_VARIANT.sub("", each) for each in _LOADED_LIBRARY.findall(output)]
+    return [PROCESSOR_VARIANT.sub("", each) for each in _LOADED_LIBRARY.findall(output)]
 
 
 @cache

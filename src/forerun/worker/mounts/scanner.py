@@ -87,8 +87,9 @@ class MountScanner:
             self._snapshot = MountSnapshot(generation=self._snapshot.generation + 1, error=str(error))
         git_times = b""
         for path in self._snapshot.git_paths:  # They have no watches.
-            with suppress(OSError):
-                git_times += b"%s\0%d\0" % (path, os.stat(path).st_mtime_ns)
+            for each in sorted({path, *(directory for directory, _, _ in os.walk(path))}):
+                with suppress(OSError):
+                    git_times += b"%s\0%d\0" % (each, os.stat(each).st_mtime_ns)
         git_digest = git_times and sha256(git_times).digest()[:VERSION_BYTES]
         return replace(self._snapshot, stamp=self._snapshot.stamp + git_digest)
 

@@ -24,8 +24,8 @@ from forerun.worker.mounts.layout import get_denied_access
 from forerun.worker.mounts.tree import FileBatch, read_status
 from forerun.worker.request import MountLinks
 
-# A commit or a tag changes one of these, and so what `git describe` prints.
-_GIT_ENTRIES = (b"HEAD", b"logs/HEAD", b"packed-refs", b"refs/heads", b"refs/tags")
+# A commit or a tag changes one of these or a subdirectory, and so what `git describe` prints.
+_GIT_ENTRIES = (b"HEAD", b"logs/HEAD", b"packed-refs", b"refs", b"reftable")
 _SCAN_FILE_COUNT = 1024  # A collision only causes another hash.
 
 

@@ -26,6 +26,7 @@ _CREDENTIAL_NAMES = (
     *("environment", "fstab", "systemd", "ssh", "netplan", "cloud", "docker", "kubernetes"),
     *("apt", "yum.repos.d", "pip.conf", "npmrc", "wgetrc"),
 )
+EXCLUDED_NAMES = (*GENERATED_CONFIGURATION, *_HOST_SPECIFIC_NAMES, *_CREDENTIAL_NAMES)
 
 
 def copy_configuration(source: str, destination: str, private_paths: list[str]) -> Callable[[], bool]:
@@ -46,8 +47,7 @@ def copy_configuration(source: str, destination: str, private_paths: list[str]) 
 
 def scan_configuration(source: str, private_paths: list[str]) -> dict[str, os.stat_result]:
     """Return the public entries, parents first. Other filesystems, such as a container's secrets, are skipped."""
-    excluded_names = (*GENERATED_CONFIGURATION, *_HOST_SPECIFIC_NAMES, *_CREDENTIAL_NAMES)
-    excluded_paths = {*private_paths, *(f"{source}/{name}" for name in excluded_names)}
+    excluded_paths = {*private_paths, *(f"{source}/{name}" for name in EXCLUDED_NAMES)}
     device = os.stat(source).st_dev
 
     def scan_directory(directory: str) -> Iterator[tuple[str, os.stat_result]]:

@@ -40,6 +40,10 @@ _SECCOMP_SET_MODE_FILTER = 1
 _FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG_NEW_LISTENER.
 _WAIT_KILLABLE = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
 
+_SPEC_ALLOW = 0x4
+_PTRACE_GETREGS = 12
+_MAX_PATH_BYTES = 4096
+
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -121,7 +125,7 @@ def enable_loopback() -> None:
 def install_filter(seccomp_number: int, program: bytes) -> int:
     """Install a seccomp filter, and return the descriptor of its notifications."""
     buffer = array("B", program)
-    header = struct.pack("HP", len(program) // 8, buffer.buffer_info()[0])
+    header = _pack_filter_header(buffer)
     with suppress(OSError):
         return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS | _WAIT_KILLABLE, header)
     return _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _FILTER_FLAGS, header)
@@ -131,3 +135,30 @@ def write_memory(pid: int, address: int, data: bytes) -> None:
     buffer = array("B", data)
     local, remote = (struct.pack("PN", start, len(data)) for start in (buffer.buffer_info()[0], address))
     _call_libc("process_vm_writev", pid, local, 1, remote, 1, 0)
+
+
+def install_trace_filter(seccomp_number: int, program: bytes) -> None:
+    buffer = array("B", program)
+    _call_libc("syscall", seccomp_number, _SECCOMP_SET_MODE_FILTER, _SPEC_ALLOW, _pack_filter_header(buffer))
+
+
+def _pack_filter_header(program: "array[int]") -> bytes:
+    return struct.pack("HP", len(program) // 8, program.buffer_info()[0])
+
+
+def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
+    _call_libc("ptrace", request, pid, address, data)
+
+
+def read_registers(pid: int, size: int) -> bytes:
+    buffer = array("B", bytes(size))
+    call_ptrace(_PTRACE_GETREGS, pid, 0, buffer.buffer_info()[0])
+    return buffer.tobytes()
+
+
+def read_path(pid: int, address: int) -> str:
+    """Return the NUL-terminated string at address in pid. The read ends early at an unmapped page."""
+    buffer = array("B", bytes(_MAX_PATH_BYTES))
+    local, remote = (struct.pack("PN", start, len(buffer)) for start in (buffer.buffer_info()[0], address))
+    _call_libc("process_vm_readv", pid, local, 1, remote, 1, 0)
+    return os.fsdecode(buffer.tobytes().partition(b"\0")[0])

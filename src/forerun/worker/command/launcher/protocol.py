@@ -19,6 +19,7 @@ READY_MESSAGE = b"ready"
 INTERCEPTING_MESSAGE = b"intercepting"  # Replaces READY_MESSAGE if the supervisors intercept system calls.
 END, CONTINUE = (), (True,)
 LENGTH_BYTES = 8
+USE_ABSENT, USE_PRESENT, USE_LISTED = range(3)  # What a command found at a path, or that it listed the directory.
 
 SANDBOX_USER_NAME = "forerun"
 SANDBOX_USER_ID = 1000
@@ -75,6 +76,7 @@ class Launch(NamedTuple):
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
     outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.
     inline_bytes: int = 0
+    traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, nothing is traced.
 
 
 class ProcessResult(NamedTuple):
@@ -87,6 +89,7 @@ class ProcessResult(NamedTuple):
     cpu_s: float = 0.0
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
+    used_paths: dict[str, int] | None = None  # Below Launch.traced_roots. None without a complete trace.
 
     @property
     def stdout_text(self) -> str:

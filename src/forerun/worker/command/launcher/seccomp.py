@@ -26,6 +26,15 @@ _SYSTEM_CALLS = {
 }
 CALL_NUMBERS = {name: fields[_MACHINE == "aarch64"] for name, fields in _SYSTEM_CALLS.items()}
 
+CAN_TRACE = _MACHINE == "x86_64"  # The numbers below are those of x86-64.
+OPENING_CALLS = (2, 257, 437)  # open, openat, openat2.
+LISTING_CALLS = (78, 217)  # getdents, getdents64.
+# openat, newfstatat, readlinkat, faccessat, execveat, statx, openat2, faccessat2.
+RELATIVE_PATH_CALLS = (257, 262, 267, 269, 322, 332, 437, 439)
+# open, stat, lstat, access, execve, chdir, readlink.
+TRACED_CALLS = (2, 4, 6, 21, 59, 80, 89, *RELATIVE_PATH_CALLS, *LISTING_CALLS)
+_JUMP_IF_AT_LEAST, _TRACE, _X32_CALL_BIT = 0x35, 0x7FF0_0000, 0x4000_0000
+
 
 def build_filter(has_memory_limit: bool) -> bytes:
     """Return a classic BPF program. Each instruction is (operation, skip if true, skip if false, operand)."""
@@ -39,4 +48,23 @@ def build_filter(has_memory_limit: bool) -> bytes:
         if has_memory_limit or name != "sysinfo":
             instructions += [(_JUMP_IF_EQUAL, 0, 1, CALL_NUMBERS[name]), (_RETURN, 0, 0, action)]
     instructions.append((_RETURN, 0, 0, _ALLOW))
+    return _encode_instructions(instructions)
+
+
+def _build_trace_filter() -> bytes:
+    """It also stops every call of another ABI, so that the tracer knows its record to be incomplete."""
+    instructions = [
+        (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
+        (_JUMP_IF_EQUAL, 0, len(TRACED_CALLS) + 3, _AUDIT_ARCHITECTURES["x86_64"]),
+        (_LOAD, 0, 0, _NUMBER_OFFSET),
+        (_JUMP_IF_AT_LEAST, len(TRACED_CALLS) + 1, 0, _X32_CALL_BIT),
+        *((_JUMP_IF_EQUAL, len(TRACED_CALLS) - index, 0, number) for index, number in enumerate(TRACED_CALLS)),
+    ]
+    return _encode_instructions([*instructions, (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRACE)])
+
+
+def _encode_instructions(instructions: list[tuple[int, int, int, int]]) -> bytes:
     return b"".join(struct.pack("HBBI", *instruction) for instruction in instructions)
+
+
+TRACE_FILTER = _build_trace_filter()

@@ -2,6 +2,7 @@
 
 import math
 import os
+import resource
 import select
 import signal
 import time
@@ -12,7 +13,10 @@ from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.interception import Interceptor
 from forerun.worker.command.launcher.process_tree import ProcessTree
 from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
+from forerun.worker.command.launcher.tracing import Tracer
 
+_WAIT_ALL = 0x4000_0000  # __WALL: also threads.
+_MAX_STOP_BATCH_SIZE = 64  # Busy tracees must not keep the supervisor from enforcing limits.
 _TAIL_BYTES = 4096
 _MAX_PIPE_BYTES = 1 << 20
 _SAMPLE_INTERVAL_S = 0.1
@@ -31,7 +35,9 @@ class Supervisor:
         self._interceptor = interceptor
         self._tree = ProcessTree("/dev/shm" if launch.mounts else None)
         self._exit_status: int | None = None
-        self._exited_at = self._cpu_s = 0.0
+        self._exited_at = 0.0
+        self._initial_cpu_s = _measure_children_cpu_s()
+        self._tracer = Tracer(launch.traced_roots)
         self._max_rss_kb = 0
         if os.getpid() != 1:
             linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
@@ -49,7 +55,9 @@ class Supervisor:
         """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
         self._started_at = time.monotonic()
         self._is_shell = bool(standard_fds)
-        self._script_pid = os.posix_spawn(
+        is_traced = self._launch.traced_roots and not self._is_shell
+        traced_pid = self._tracer.start_process(self._execute_script) if is_traced else None
+        self._script_pid = traced_pid or os.posix_spawn(
             self._launch.arguments[0],
             self._launch.arguments,
             self._launch.environment,
@@ -82,10 +90,24 @@ class Supervisor:
             stdout_tail,
             stderr_tail,
             round(duration_s, 6),
-            round(self._cpu_s, 6),
+            round(_measure_children_cpu_s() - self._initial_cpu_s, 6),
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
+            used_paths=self._tracer.get_used_paths(),
         )
+
+    def _execute_script(self) -> None:
+        """In a forked child, do what posix_spawn does in start_script."""
+        for index, fd in enumerate(self._standard_fds):
+            os.dup2(fd, index)
+        os.setpgid(0, 0)
+        for signal_number in _IGNORED_SIGNALS:
+            signal.signal(signal_number, signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())
+        try:
+            os.execve(self._launch.arguments[0], self._launch.arguments, self._launch.environment)
+        except (OSError, ValueError) as error:
+            os.write(2, os.fsencode(f"cannot start the command: {error}"))
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
@@ -129,18 +151,22 @@ class Supervisor:
         return self._worker_fd not in ready_fds
 
     def _reap_children(self) -> bool:
-        """Collect the children that have exited, and return whether any descendant is left."""
+        """Resume stopped tracees, collect the children that have exited, and return whether any descendant is left."""
         with suppress(ChildProcessError):
-            while True:
-                pid, wait_status, usage = os.wait4(-1, os.WNOHANG)
+            for _ in range(_MAX_STOP_BATCH_SIZE):
+                pid, wait_status, usage = os.wait4(-1, os.WNOHANG | _WAIT_ALL)
                 if pid == 0:
                     return True
-                self._cpu_s += usage.ru_utime + usage.ru_stime
+                if os.WIFSTOPPED(wait_status):
+                    self._tracer.resume_tracee(pid, wait_status)
+                    continue
                 self._max_rss_kb = max(self._max_rss_kb, usage.ru_maxrss)
                 if pid == self._script_pid and self._exit_status is None:
                     exit_code = os.waitstatus_to_exitcode(wait_status)
                     self._exit_status = exit_code if exit_code >= 0 else 128 - exit_code
                     self._exited_at = time.monotonic()
+            signal.raise_signal(signal.SIGCHLD)  # The next poll must return at once.
+            return True
         return False
 
     def _kill_descendants(self) -> None:
@@ -151,3 +177,9 @@ class Supervisor:
                     os.kill(pid, signal.SIGKILL)
             if select.select([self._wakeup_fd], [], [], _SAMPLE_INTERVAL_S)[0]:
                 os.read(self._wakeup_fd, _TAIL_BYTES)
+
+
+def _measure_children_cpu_s() -> float:
+    """wait4 would report a tracee's time twice: at its own exit, and at its parent's."""
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
