@@ -111,7 +111,7 @@ def test_jobs_open_whole_and_finish_with_the_same_results(tmp_path, source):
 
 def test_salvage_of_damaged_data_directories_equals_the_backup(tmp_path):
     def list_pins(image):
-        return unpack_pins(b"".join(each.pins for each in image.pin_sets.values()))
+        return unpack_pins(each.pins for each in image.pin_sets.values())
 
     def load_job(backup, digest):
         """A segment is compared by its entries, because it is written in the current format."""

@@ -9,14 +9,14 @@ from forerun.job.format.spec import CommandSpec
 from forerun.messages.worker import RECOMPUTE, ErrorKind
 from forerun.outputs import FileSet, combine_input_digests, compute_output_digest
 from forerun.sink.records import CommandRecord
-from forerun.tools.names import ABSENT, PROGRAM, is_mount
+from forerun.tools.names import ABSENT, FILE, is_mount
 from forerun.tools.sets import ToolSet, encode_tool_set
 from forerun.worker.cache.packs import WRITE_DELAY_S
 from forerun.worker.request import ExecutionError
 from tests.simulation.jobs import Behavior, list_blobs
 
 HANG_DURATION_S = 1e9
-PROGRAM_TOOL = f"{PROGRAM}/usr/bin/tool"
+PROGRAM_TOOL = f"{FILE}/usr/bin/tool"
 REFERENCE_VERSION = b"v1"  # The checker takes the outputs of any other version for wrong ones.
 BROKEN_VERSION = b"broken"
 COLLECTION_DURATION_S = 0.0005
@@ -106,9 +106,9 @@ class Executor:
     def run_request(self, request, role, slowdown):
         """A routine that returns (output, input digest, CommandRecord or None) or raises ExecutionError."""
         is_command = isinstance(request.spec, CommandSpec)
-        tools = [*request.settings.mounts, *[PROGRAM_TOOL] * bool(self.program_version)] * is_command
+        tools = [*request.settings.mounts, *[PROGRAM_TOOL] * (self.program_version is not None)] * is_command
         record = None
-        if tools or (is_command and self.program_version == ABSENT):
+        if tools:
             record = CommandRecord(
                 0, 0, 0, b"", b"", b"", 0, tool_set=encode_tool_set(ToolSet(self.get_tool_versions(tools)))
             )

@@ -28,7 +28,7 @@ def install_versions(cluster, versions):
 
 
 def make_chains(count, duration_s=0.2):
-    program = Program(duration_s=duration_s, context="; /usr/bin/tool")  # A command word, for the scheduler.
+    program = Program(duration_s=duration_s)
     lines = [make_command(f"s{index}/a", [], program) for index in range(count)]
     return lines + [make_command(f"s{index}/b", [f"s{index}/a"], program) for index in range(count)]
 
@@ -95,7 +95,7 @@ def test_new_owner_keeps_to_the_pin_although_most_domains_were_upgraded():
 
 @pytest.mark.parametrize("is_pinned", [True, False])
 @pytest.mark.parametrize("is_repaired", [True, False])
-@pytest.mark.parametrize("tool", ["program /usr/bin/tool", "mount /opt/tool"])
+@pytest.mark.parametrize("tool", [PROGRAM_TOOL, "mount /opt/tool"])
 def test_task_waits_for_two_matching_domains_and_then_fails_naming_the_file(tool, is_repaired, is_pinned):
     cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
     executor, field = cluster.nodes["worker-1"].executor, "mount_fingerprint" if "mount" in tool else "program_version"

@@ -90,7 +90,7 @@ class Components:
             batches, tasks, attempts, outputs, deferrals, exports, commits, statistics, instructions
         )
         settings, has_commands = decode_settings(manifest.settings), bool((graph.flags & COMMAND_FLAG).any())
-        self.tools = ToolChecks(settings, has_commands, specs, attempts, rollbacks, instructions)
+        self.tools = ToolChecks(settings, has_commands, steps, attempts, rollbacks, instructions)
         self.adoption = Adoption(claim.job.run, batches, tasks, attempts, outputs, rollbacks, instructions)
         absent = AbsentOutputs(
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions

@@ -84,10 +84,10 @@ class ToolShortages:
         return compute_max_wait_s(float(work_s), MIN_REDO_S, self._tables.loads.count_idle_slots())
 
     def _fail_attempts(self, reactor: PartitionReactor, attempts: list[Attempt], requirements: Iterable[str]) -> None:
-        """If nothing differs, the workers have all lost a tool that the attempt saw, and it runs again."""
+        """An attempt runs again instead if all workers have lost a tool that it saw, or if it may not need them."""
         details = _describe_shortage(reactor, requirements)
         for attempt in attempts:
-            if attempt.phase != CLOSED and details:
+            if attempt.phase != CLOSED and details and not reactor.parts.tools.drop_step_tools(attempt):
                 reactor.parts.failures.fail_attempt(
                     attempt, f"Fewer than two failure domains have its tools. {details}"
                 )

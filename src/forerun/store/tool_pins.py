@@ -12,7 +12,7 @@ from forerun.sink.records import MAX_PIN_SET_SIZE, Assignment, PinSet
 from forerun.store.ordering.table import RecordReader, Table, Transaction
 from forerun.store.tables import format_job_key
 from forerun.tools.names import PIN_KEY_BYTES, compute_pin_key, is_mount
-from forerun.tools.sets import pack_pins, unpack_pins
+from forerun.tools.sets import count_packed_entries, pack_pins, unpack_pins
 
 _PIN_BUCKET_COUNT = 256  # A pin's bucket is the first byte of its key.
 _OWN_SET_NAME = ""
@@ -63,14 +63,14 @@ def export_pin_sets(records: RecordReader, job_key: int) -> dict[str, PinSet]:
         return {}
     buckets = (_read_pins(records, job_key, index).items() for index in range(_PIN_BUCKET_COUNT))
     pins = dict(islice(chain.from_iterable(buckets), MAX_PIN_SET_SIZE + 1))
-    is_complete = len(pins) <= MAX_PIN_SET_SIZE and _LOST not in set_ids.values()
+    is_complete = count_packed_entries(pins.values()) <= MAX_PIN_SET_SIZE and _LOST not in set_ids.values()
     return {_OWN_SET_NAME: PinSet(pack_pins(pins) if is_complete else None)}
 
 
 def import_pin_sets(transaction: Transaction, job_key: int, pin_sets: dict[str, PinSet]) -> None:
     if any(each.pins is None for each in pin_sets.values()):
         transaction.put_record(_JOB_PIN_SETS, format_job_key(job_key), {_LOST.decode(): _LOST})
-    _add_pins(transaction, job_key, unpack_pins(b"".join(each.pins or b"" for each in pin_sets.values())))
+    _add_pins(transaction, job_key, unpack_pins(each.pins for each in pin_sets.values()))
 
 
 def delete_pin_sets(transaction: Transaction, job_key: int) -> None:

@@ -1,8 +1,9 @@
-"""A *tool* is a mount, a large mounted file, a host program or one of its libraries. Its *version* is a digest.
+"""A *tool* is a mount, a large mounted file, or something that a command uses of its host. Its *version* is a digest.
 
 A mount's name is its path, and its version is its fingerprint. The other names start with their kind.
 """
 
+import os
 from hashlib import sha256
 from urllib.parse import quote, unquote, unquote_to_bytes
 
@@ -10,14 +11,21 @@ ABSENT = b""  # The version of a tool that is missing or unreadable.
 VERSION_BYTES = 8  # Except for mounts.
 PIN_KEY_BYTES = 8
 
-PROGRAM = "program "
-LIBRARY = "library "  # Also the interpreter of a script.
 LARGE_FILE = "mounted file "
-FILE = "file "  # A path of the host that an execution accessed or looked up.
-MODULE_NAME = "module "  # Before a directory and a name: its entries with that name and any suffix.
-LIBRARY_NAME = "location of "  # Before a library's base name: its paths in ld.so.cache.
-TRACED_KINDS = (FILE, MODULE_NAME, LIBRARY_NAME)
-INSTALLATION = "content of /usr and /etc"  # Replaces those for an execution without a complete trace.
+
+# Each of these precedes a quoted path, or name, on the host.
+FILE = "file "  # What the path leads to. It may be a directory, or nothing.
+DIRECTORY = "listing of "  # The names in a directory.
+SEARCH_DIRECTORY = "modules in "  # The names that Python can import from a directory. See modules.py.
+MODULE_NAME = "module "  # The entries of such a directory that have the base name and any suffix.
+LIBRARY_NAME = "location of "  # The path that ld.so.cache gives for a library's name.
+PROGRAM_DIRECTORY = "content of "  # The files in a directory on the PATH of an unconfined command.
+HOST_KINDS = (FILE, DIRECTORY, SEARCH_DIRECTORY, MODULE_NAME, LIBRARY_NAME, PROGRAM_DIRECTORY)
+
+INSTALLATION = "installation in /usr and /etc"  # The host's fingerprint, for an execution without a complete trace.
+# Those two ways to pin a host cannot be compared, so a job uses either the workers that trace or the others.
+TRACING = "permission to trace commands"
+TRACING_VERSION = b"ptrace".ljust(VERSION_BYTES)
 
 # Workers answer these like the names of tools, but they decide only reuse.
 HOST_PROGRAMS = "host programs"
@@ -27,6 +35,16 @@ CHANGE = "change of "  # Before one of those two, a NUL and earlier answers in h
 
 def is_mount(tool: str) -> bool:
     return tool.startswith("/")
+
+
+def name_host_tool(kind: str, path: str) -> str:
+    return kind + quote(os.fsencode(path), safe="/+@")
+
+
+def split_host_tool(tool: str) -> tuple[str, str]:
+    """Undo name_host_tool. What follows a NUL does not concern the host."""
+    kind, space, path = tool.partition("\0")[0].rpartition(" ")
+    return kind + space, os.fsdecode(unquote_to_bytes(path))
 
 
 def name_large_file(mount: str, suffix: bytes) -> str:

@@ -2,6 +2,8 @@
 
 import struct
 import zlib
+from collections import defaultdict
+from collections.abc import Iterable
 from functools import lru_cache
 
 from msgspec import Struct, msgpack
@@ -11,7 +13,7 @@ from forerun.tools.names import ABSENT, PIN_KEY_BYTES, VERSION_BYTES
 _PACKED_ABSENT = bytes(VERSION_BYTES)
 
 
-class Program(Struct, frozen=True, omit_defaults=True, gc=False):
+class Program(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True, gc=False):
     """A host program as the ledger shows it."""
 
     path: str
@@ -24,8 +26,8 @@ class Program(Struct, frozen=True, omit_defaults=True, gc=False):
 
 
 class ToolSet(Struct, array_like=True, frozen=True):
-    versions: dict[str, bytes] = {}  # By tool. A program is ABSENT in the directories before its own on PATH.
-    programs: dict[str, Program] = {}  # By the word of the script.
+    versions: dict[str, bytes] = {}  # By tool.
+    programs: dict[str, Program] = {}  # Those that were executed, by name.
 
 
 def encode_tool_set(tool_set: ToolSet) -> bytes:
@@ -39,13 +41,27 @@ def decode_tool_set(data: bytes) -> ToolSet:
 
 
 def pack_pins(pins: dict[bytes, bytes]) -> bytes:
-    """Encode PinSet.pins. pins are by compute_pin_key."""
-    return b"".join(key + (version or _PACKED_ABSENT) for key, version in sorted(pins.items()))
+    """Encode PinSet.pins. pins are by compute_pin_key. A long version takes several entries with the same key."""
+    return b"".join(
+        key + (version[offset : offset + VERSION_BYTES] or _PACKED_ABSENT)
+        for key, version in sorted(pins.items())
+        for offset in range(0, len(version) or 1, VERSION_BYTES)
+    )
 
 
-def unpack_pins(data: bytes) -> dict[bytes, bytes]:
-    pairs = struct.iter_unpack(f"{PIN_KEY_BYTES}s{VERSION_BYTES}s", data)
-    return {key: ABSENT if version == _PACKED_ABSENT else version for key, version in pairs}
+def count_packed_entries(versions: Iterable[bytes]) -> int:
+    return sum(len(version) // VERSION_BYTES or 1 for version in versions)
+
+
+def unpack_pins(packed_sets: Iterable[bytes | None]) -> dict[bytes, bytes]:
+    """Undo pack_pins for each of packed_sets, and merge the results."""
+    pins = {}
+    for data in filter(None, packed_sets):
+        versions = defaultdict[bytes, bytes](bytes)
+        for key, part in struct.iter_unpack(f"{PIN_KEY_BYTES}s{VERSION_BYTES}s", data):
+            versions[key] += part
+        pins.update({key: ABSENT if version == _PACKED_ABSENT else version for key, version in versions.items()})
+    return pins
 
 
 _compress_bytes = lru_cache(64)(zlib.compress)

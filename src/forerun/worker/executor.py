@@ -4,7 +4,6 @@ import asyncio
 import math
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
-from functools import partial
 from itertools import chain
 from pathlib import Path
 
@@ -22,13 +21,12 @@ from forerun.messages.worker import ErrorKind, PartitionKey, TransferSpeeds
 from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
-from forerun.outputs import FileSet, Output, OutputFile, combine_input_digests, compute_output_digest
+from forerun.outputs import FileSet, Output, combine_input_digests, compute_output_digest
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.cache.hold_log import HoldKey, HoldLog
 from forerun.worker.cache.holds import HoldTable
 from forerun.worker.command.directory import create_scratch_root
-from forerun.worker.command.layout import select_scripts
 from forerun.worker.command.runner import CommandRunner
 from forerun.worker.difference import DIFFERENCE_REMEDY, describe_file_difference, list_differing_files
 from forerun.worker.mounts.tree import CACHE_MARKER
@@ -75,7 +73,7 @@ class Executor:
         private_paths = [self._node.data_dir, *_list_key_paths(self._config)]
         self._fetcher = InputFetcher(self._config, self._cache, piece_server, self._address, private_paths)
         self.small_tasks = SmallTaskRunner(self._cache, self.holds, self._fetcher, self._address)
-        self._tools = ToolObserver(private_paths)
+        self._tools = ToolObserver(private_paths, lambda: self._command_runner.can_trace())
         self._command_runner = CommandRunner(
             self._cache, self._hold_files, self._tools.host_programs, private_paths, scratch_root
         )
@@ -98,7 +96,7 @@ class Executor:
         if not isinstance(spec := request.spec, CommandSpec):
             plan = await self._hold_inputs(request.partition_key, request.input_tasks, request.inputs, [])
             plan.allow_packs(math.inf)
-            return await self._execute_task(request, plan, [], self._synthetic_runner.run_task(request))
+            return await self._execute_task(request, plan, self._synthetic_runner.run_task(request))
         request = replace(request, settings=(settings := get_task_settings(request.settings, spec)))
         layouts = []
         async with self._convert_errors():
@@ -112,8 +110,7 @@ class Executor:
         plan.allow_packs(_MAX_PACKED_INPUT_BYTES, _MAX_PACKED_TOTAL_BYTES)
         if not method.has_overlay:
             plan.require_copies()
-        scripts = list(chain(select_scripts(spec.files), *(each.scripts for each in layouts)))
-        return await self._execute_task(request, plan, scripts, self._command_runner.run_task(request, layouts, method))
+        return await self._execute_task(request, plan, self._command_runner.run_task(request, layouts, method))
 
     async def check_confinement(self) -> str:
         """Return why this worker cannot run confined commands, or an empty string if it can."""
@@ -128,14 +125,13 @@ class Executor:
         self,
         request: ExecutionRequest,
         plan: InputPlan,
-        scripts: list[ExternalFile],
         task: AbstractAsyncContextManager[ProducedOutput],
     ) -> ExecutionResult:
         """Entering task runs it, and leaving it deletes its remaining files."""
         async with (
             self._convert_errors(),
             self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
-            self._tools.guard_tools(request, scripts, partial(self._read_file, request)) as check_tools,
+            self._tools.guard_tools(request) as check_tools,
             task as produced,
         ):
             record = await check_tools(produced.command)
@@ -225,11 +221,6 @@ class Executor:
         async with self._fetcher.hold_inputs(plan) as copies:
             yield
             await self._fetcher.check_inputs(plan, copies)
-
-    async def _read_file(self, request: ExecutionRequest, file: ExternalFile) -> bytes:
-        async with self._hold_files(request, [file]):
-            chunks = self._cache.blobs.read_files([OutputFile(file.name, file.digest, file.size)])
-            return await run_blocking(b"".join, chunks)
 
     async def _hold_inputs(
         self, key: PartitionKey, tasks: list[int], inputs: Sequence[Output], external_files: list[ExternalFile]

@@ -1,7 +1,7 @@
 """The contract between a worker's slots and the executor of tasks that read or write files."""
 
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -82,14 +82,14 @@ class ExecutionRequest(Struct):
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
     names_rsync: bool = False  # Whether the command, or a script that it names, does.
-    used_paths: dict[str, int] | None = None  # As in ProcessResult, once the command has ended.
+    trace: tuple[Any, ...] | None = None  # As in ProcessResult. None unless the script has run to its end.
 
     @property
     def partition_key(self) -> PartitionKey:
         return PartitionKey(self.job_key, self.partition)
 
-    def set_used_paths(self, used_paths: dict[str, int] | None) -> None:
-        self.used_paths = used_paths
+    def set_trace(self, trace: tuple[Any, ...]) -> None:
+        self.trace = trace
 
     def set_tool_facts(self, mount_links: dict[str, MountLinks], names_rsync: bool) -> None:
         self.mount_links, self.names_rsync = mount_links, names_rsync

@@ -5,28 +5,29 @@ import logging
 import os
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
-from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import ExitStack, asynccontextmanager, closing
 from functools import cached_property
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from forerun.host_cache import get_cache_root
-from forerun.job.format.spec import CommandSpec, ExternalFile
-from forerun.lru import LruCache
+from forerun.job.format.spec import CommandSpec, JobSettings
 from forerun.messages.worker import ErrorKind
 from forerun.sink.records import CommandRecord
 from forerun.tools import names
 from forerun.tools.names import ABSENT, VERSION_BYTES, describe_tool
 from forerun.tools.sets import Program, ToolSet, encode_tool_set
-from forerun.worker.host.programs import add_packages, are_current, describe_program, hash_file
-from forerun.worker.host.resolver import ProgramResolver, ReadFile
+from forerun.worker.command.launcher.protocol import Trace
+from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.scan import HostPrograms
-from forerun.worker.host.used_files import observe_paths, read_used_version
+from forerun.worker.host.used_files import TraceReader, build_change_error, read_program_directories
+from forerun.worker.host.versions import read_host_version
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.calls import BlockingCalls
 from forerun.worker.mounts.content import hash_large_file
+from forerun.worker.mounts.layout import is_inside, normalize_mount
 from forerun.worker.mounts.scanner import MountScanner
 from forerun.worker.mounts.snapshot import MountSnapshot
 from forerun.worker.mounts.watcher import Watcher
@@ -47,14 +48,13 @@ CheckTools = Callable[[CommandRecord | None], Awaitable[CommandRecord | None]]
 class ToolObserver:
     """Fingerprints leave out private_paths, and the cache to which their own scans write."""
 
-    def __init__(self, private_paths: list[Path]) -> None:
+    def __init__(self, private_paths: list[Path], can_trace: Callable[[], Awaitable[bool]]) -> None:
+        self._can_trace = can_trace
         self._private_paths = [*private_paths, get_cache_root()]
         self._resources = ExitStack()
         self._calls = BlockingCalls()
         self._scanners: dict[str, MountScanner] = {}
         self._used_mounts = Counter[str]()  # The number of executions.
-        self._resolver = ProgramResolver(self._calls)
-        self._packages = LruCache[Hashable, asyncio.Task[dict[str, Program]]](1024)
         self.host_programs = HostPrograms(self._private_paths, self._calls, lambda: self._watcher)
 
     async def read_versions(self, tools: list[str], repeat_count: int) -> dict[str, bytes]:
@@ -64,20 +64,16 @@ class ToolObserver:
             if names.is_mount(tool) and (is_rehash or not repeat_count):
                 self._get_scanner(tool).request_scan(is_rehash)
             try:
-                versions[tool] = await self._read_version(tool, is_rehash)
+                versions[tool] = await self._read_version(tool, is_rehash, is_rehash or not repeat_count)
             except OSError as error:
                 logger.warning("cannot read the %s: %s", describe_tool(tool), error)
-        if is_rehash:
-            self._resolver.clear_cache()
         for path, scanner in list(self._scanners.items()):
             if not self._used_mounts[path] and time.monotonic() > scanner.read_at + _MOUNT_IDLE_TIMEOUT_S:
                 self._scanners.pop(path).close()
         return versions
 
     @asynccontextmanager
-    async def guard_tools(
-        self, request: ExecutionRequest, scripts: list[ExternalFile], read_file: ReadFile
-    ) -> AsyncIterator[CheckTools]:
+    async def guard_tools(self, request: ExecutionRequest) -> AsyncIterator[CheckTools]:
         """The caller awaits the check before it accepts a result. A change also replaces an error of the block."""
         spec, settings = request.spec, request.settings
         scanners = {path: self._get_scanner(path) for path in sorted(settings.mounts) if isinstance(spec, CommandSpec)}
@@ -85,14 +81,8 @@ class ToolObserver:
         for path, snapshot in snapshots.items():
             _check_mount(path, snapshot, snapshot)
         open_position = self._large_file_watcher.read_events() if scanners else 0
-        fingerprints = {os.fsdecode(each.root): each.fingerprint for each in snapshots.values()}
-        arguments = spec.command if isinstance(spec, CommandSpec) else "", settings, fingerprints, scripts, read_file
-        before = await self._resolver.resolve_script(*arguments)
-        request.set_tool_facts({path: snapshot.links for path, snapshot in snapshots.items()}, before.names_rsync)
-        # A package database takes far longer than the hashing, so it is read beside the command.
-        key = tuple(before.programs.items()), frozenset(before.identities.items())
-        if (packages := self._packages.get(key)) is None:
-            packages = self._packages[key] = asyncio.create_task(self._add_packages(before.programs))
+        names_rsync = isinstance(spec, CommandSpec) and "rsync" in spec.command
+        request.set_tool_facts({path: snapshot.links for path, snapshot in snapshots.items()}, names_rsync)
         is_checked, started_ns = False, time.time_ns()
 
         async def check_tools(record: CommandRecord | None) -> CommandRecord | None:
@@ -112,19 +102,8 @@ class ToolObserver:
                 _check_mount(path, snapshot := await scanner.read_snapshot(), snapshots[path])
                 versions[path] = snapshot.fingerprint
                 stamps.append(snapshot.stamp if snapshot.stamp == snapshots[path].stamp else b"changed")
-            after = before if are_current(before.identities) else await self._resolver.resolve_script(*arguments)
-            if changes := after.versions.items() ^ before.versions.items():
-                tool = describe_tool(min(changes)[0])
-                raise ExecutionError(ErrorKind.TERMINATED, f"the {tool} changed while the task ran")
-            if (uses := request.used_paths) is not None:
-                roots = [*scanners, *fingerprints]
-                versions |= await self._calls.run_call(lambda: observe_paths(uses, roots, started_ns))
-                versions |= _remove_unused_absences(after.versions, uses)
-            else:
-                versions |= after.versions
-                if record and not settings.image:
-                    versions[names.INSTALLATION] = record.tools[:VERSION_BYTES]
-            tool_set = encode_tool_set(ToolSet(versions, await asyncio.shield(packages)))
+            host_tools = await self._observe_host(request, record, started_ns) if record else ToolSet()
+            tool_set = encode_tool_set(ToolSet(versions | host_tools.versions, host_tools.programs))
             return record and replace(record, mount_stamps=tuple(stamps), tool_set=tool_set)
 
         self._used_mounts.update(scanners.keys())
@@ -142,21 +121,31 @@ class ToolObserver:
     def close(self) -> None:
         self._resources.close()
 
-    async def _add_packages(self, programs: dict[str, Program]) -> dict[str, Program]:
-        with suppress(OSError):
-            return programs and await self._calls.run_call(add_packages, tuple(programs.items()))
-        return programs
+    async def _observe_host(self, request: ExecutionRequest, record: CommandRecord, started_ns: int) -> ToolSet:
+        """Return what the command has used of its host. Raises ExecutionError if that has changed since started_ns."""
+        settings = request.settings
+        if settings.image or request.trace is None:
+            return ToolSet()
+        versions, programs = dict[str, bytes](), dict[str, Program]()
+        if trace := Trace(*request.trace) if request.trace else None:
+            reader = TraceReader(trace, list_host_roots(), settings.mounts, self._private_paths, started_ns)
+            versions, programs = await self._calls.run_call(reader.read_tools)
+        if settings.confined:
+            versions[names.TRACING] = names.TRACING_VERSION if trace else ABSENT
+        else:
+            versions |= await self._calls.run_call(read_program_directories, _list_search_paths(settings), started_ns)
+        if not (trace and trace.is_complete):
+            if not record.tools or record.tools != await self.host_programs.read_fingerprint():
+                raise build_change_error(names.INSTALLATION)
+            versions[names.INSTALLATION] = record.tools[:VERSION_BYTES]
+        return ToolSet(versions, programs)
 
     async def _hash_large_file(self, snapshot: MountSnapshot, suffix: bytes, is_rehash: bool) -> bytes:
         return await self._calls.run_call(hash_large_file, snapshot.root + suffix, snapshot.image_id, is_rehash)
 
-    async def _read_version(self, tool: str, is_rehash: bool) -> bytes:
+    async def _read_version(self, tool: str, is_rehash: bool, needs_scan: bool = False) -> bytes:
         if names.is_mount(tool):
             return (await self._get_scanner(tool).read_snapshot()).fingerprint
-        if (path := tool.removeprefix(names.PROGRAM)) != tool:
-            return (await self._calls.run_call(describe_program, path, "", is_rehash)).versions[tool]
-        if (path := tool.removeprefix(names.LIBRARY)) != tool:
-            return (await self._calls.run_call(hash_file, path, is_rehash))[:VERSION_BYTES]
         if tool.startswith(names.LARGE_FILE):
             path, suffix = names.split_large_file(tool)
             snapshot = await self._get_scanner(path).read_snapshot()
@@ -165,12 +154,17 @@ class ToolObserver:
             )
         if (path := tool.removeprefix(names.STAMP)) != tool:
             return (await self._get_scanner(path).read_snapshot()).stamp
-        if tool.startswith(names.TRACED_KINDS):
-            return await self._calls.run_call(read_used_version, tool, is_rehash)
+        if tool.startswith(names.HOST_KINDS):
+            return await self._calls.run_call(read_host_version, tool, is_rehash)
+        if tool == names.TRACING:
+            return names.TRACING_VERSION if await self._can_trace() else ABSENT
         if tool == names.INSTALLATION:
-            return (await asyncio.shield(self.host_programs.get_current_scan()))[:VERSION_BYTES]
+            scan = self.host_programs.read_fingerprint() if needs_scan else self.host_programs.get_current_scan()
+            return (await asyncio.shield(scan))[:VERSION_BYTES]
         if tool == names.HOST_PROGRAMS:
             return await self.host_programs.read_fingerprint()
+        if not tool.startswith(names.CHANGE):  # A result of an earlier release has named it.
+            return ABSENT
         subject, *earlier_answers = tool.removeprefix(names.CHANGE).split("\0")
         earlier_digests = frozenset(bytes.fromhex(each)[:VERSION_BYTES] for each in earlier_answers)
         digest = (await self._read_version(subject, False))[:VERSION_BYTES]
@@ -191,10 +185,12 @@ class ToolObserver:
         return self._scanners[path]
 
 
-def _remove_unused_absences(versions: dict[str, bytes], uses: dict[str, int]) -> dict[str, bytes]:
-    """Return versions without the absent programs whose names the execution never looked up."""
-    used_names = set(map(os.path.basename, uses))
-    return {tool: version for tool, version in versions.items() if version or os.path.basename(tool) in used_names}
+def _list_search_paths(settings: JobSettings) -> tuple[str, ...]:
+    """Return the directories with programs and libraries that no fingerprint covers."""
+    paths = {path for name in ("PATH", "LD_LIBRARY_PATH") for path in settings.environment.get(name, "").split(":")}
+    covered_paths = (*list_host_roots(), *map(normalize_mount, settings.mounts))
+    directories = map(normalize_mount, filter(os.path.isabs, paths))
+    return tuple(sorted(path for path in directories if not is_inside(path, *covered_paths)))
 
 
 def _check_mount(path: str, snapshot: MountSnapshot, first_snapshot: MountSnapshot) -> None:

@@ -3,8 +3,10 @@ import asyncio
 import pytest
 import uvloop
 
+from forerun.worker.command import sandbox
 from forerun.worker.command.staging import StagingMethod
 from forerun.worker.command.trial import METHOD_VARIABLE
+from forerun.worker.mounts import layout
 from tests.unit.executor.harness import Harness
 
 
@@ -36,3 +38,13 @@ def method(request, monkeypatch):
     """Where the filesystem has no reflinks, that method copies."""
     monkeypatch.setenv(METHOD_VARIABLE, request.param)
     return request.param
+
+
+@pytest.fixture
+def system_root(tmp_path, monkeypatch):
+    """A directory that the worker treats like /usr/local."""
+    (root := tmp_path / "local" / "bin").mkdir(parents=True)
+    monkeypatch.setattr(sandbox, "PROGRAM_ROOTS", (*layout.PROGRAM_ROOTS, str(root.parent)))
+    for module in layout, sandbox:
+        monkeypatch.setattr(module, "SYSTEM_DIRECTORIES", (*module.SYSTEM_DIRECTORIES, str(root.parent)))
+    return root.parent

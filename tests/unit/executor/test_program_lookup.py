@@ -7,25 +7,11 @@ import threading
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools import words
-from forerun.tools.names import ABSENT, PROGRAM
-from forerun.tools.words import DEFAULT_PATH
-from forerun.worker.command import sandbox
-from forerun.worker.host import programs
-from forerun.worker.mounts import layout
+from forerun.tools.names import ABSENT, FILE
+from forerun.worker.host import versions
 from tests.unit.executor.harness import create_command
 from tests.unit.executor.test_mounts import read_version, write_file
-from tests.unit.executor.test_programs import install_program, read_tools
-
-
-@pytest.fixture
-def system_root(tmp_path, monkeypatch):
-    """A directory that the worker treats like /usr/local."""
-    (root := tmp_path / "local" / "bin").mkdir(parents=True)
-    monkeypatch.setattr(words, "PROGRAM_ROOTS", (*words.PROGRAM_ROOTS, str(root.parent)))
-    for module in layout, sandbox:
-        monkeypatch.setattr(module, "SYSTEM_DIRECTORIES", (*module.SYSTEM_DIRECTORIES, str(root.parent)))
-    return root.parent
+from tests.unit.executor.test_programs import DEFAULT_PATH, install_program, read_tools
 
 
 @pytest.fixture
@@ -67,14 +53,27 @@ def test_hidden_directory_of_the_search_path_is_refused(worker, tmp_path, source
         check_refusal(worker, "basename /system", path, environment={"PATH": f"{path.parent}:{DEFAULT_PATH}"})
 
 
+def test_hidden_interpreter_is_refused(worker, system_root, options, tmp_path):
+    install_program(interpreter := tmp_path / "opt/interpreter", "#!/bin/sh\necho site")
+    install_program(system_root / "bin/tool", f"#!{interpreter}")
+    check_refusal(worker, "tool", interpreter, **options)
+
+
+def test_hidden_program_that_the_command_does_not_need_is_not_refused(worker, system_root, tmp_path):
+    install_program(path := tmp_path / "opt/tool", "#!/bin/sh")
+    (system_root / "bin/link").symlink_to(path)
+    command = f"ls -l {system_root}/bin > /dev/null; mkdir -p {path.parent}; echo own > {path}; cat {path}"
+    assert worker.read_stdout(command) == "own\n"
+
+
 def test_hidden_library_is_refused(worker, tmp_path):
-    library = next(tool for tool in read_tools(worker, "cat /dev/null").versions if "libc.so" in tool).split()[1]
+    library = next(tool for tool in read_tools(worker, "cat /dev/null").versions if "/libc.so" in tool).split()[1]
     environment = {"LD_LIBRARY_PATH": os.path.dirname(copy := shutil.copy(library, tmp_path))}
     check_refusal(worker, "cat <<< site", copy, environment=environment)
 
 
 def test_installation_that_is_mounted_through_a_link_loads_its_own_libraries(worker, tmp_path):
-    library = next(tool for tool in read_tools(worker, "cat /dev/null").versions if "libc.so" in tool).split()[1]
+    library = next(tool for tool in read_tools(worker, "cat /dev/null").versions if "/libc.so" in tool).split()[1]
     for source, name in (library, "lib"), (shutil.which("cat", path=DEFAULT_PATH), "bin"):
         (directory := tmp_path / "tool-9" / name).mkdir(parents=True)
         shutil.copy(source, directory)
@@ -101,11 +100,12 @@ def test_argument_with_the_name_of_a_hidden_program_is_no_program(worker, system
         "bash -c 'type -P optional || true'",
         "python3 -c 'import shutil; shutil.which(\"optional\")'",
         "wrapper",
+        "name=option; ${name}al 2> /dev/null || true",
     ],
 )
 def test_absence_of_a_command_is_reported(worker, system_root, options, command):
     install_program(system_root / "bin/wrapper", "#!/bin/sh\ncommand -v optional || true")
-    tools = [f"{PROGRAM}{directory}/optional" for directory in options["environment"]["PATH"].split(":")]
+    tools = [f"{FILE}{directory}/optional" for directory in options["environment"]["PATH"].split(":")]
     assert read_tools(worker, command, **options).versions.items() >= dict.fromkeys(tools, ABSENT).items()
 
 
@@ -134,7 +134,7 @@ END
         "source {0}/outer; basename",
     ],
 )
-def test_program_is_not_listed_if_the_script_changes_the_search_path(worker, tmp_path, command):
+def test_program_that_ran_is_listed_if_the_script_changes_the_search_path(worker, tmp_path, command):
     install_program((directory := tmp_path / "env") / "basename", "#!/bin/sh\necho site")
     write_file(directory / "activate", f"export PATH={directory}:$PATH")
     install_program(directory / "conda", '#!/bin/sh\nexec "${0%/*}/$4"')
@@ -143,21 +143,16 @@ def test_program_is_not_listed_if_the_script_changes_the_search_path(worker, tmp
     command, mounts = command.format(directory), [str(directory)]
     assert worker.read_stdout(command, mounts=mounts) == "site\n"
     tools = read_tools(worker, command, mounts=mounts)
-    assert "basename" not in tools.programs
-    assert f"{PROGRAM}{shutil.which('basename', path=DEFAULT_PATH)}" in tools.versions
+    assert tools.programs["basename"].path == f"{directory}/basename"
+    assert "basename" not in str(tools.versions)
 
 
 def test_subcommand_is_not_listed_as_a_program(worker, system_root, options):
     install_program(system_root / "bin/toolkit", "#!/bin/sh")
     command = "toolkit sort 2>&1 | timeout 60 toolkit head x | /usr/bin/env cat | toolkit wc | wc"
     tools = read_tools(worker, command, **options)
-    assert tools.programs.keys() == {"toolkit", "timeout", "/usr/bin/env", "cat", "wc"}
-    assert f"{PROGRAM}/usr/bin/1" not in tools.versions
-
-
-def test_wrapper_that_changes_the_search_path_does_not_affect_its_caller(worker, system_root, options):
-    install_program(system_root / "bin/wrapper", "#!/bin/sh\nPATH=/bin:/usr/bin\nsort /dev/null")
-    assert read_tools(worker, "wrapper | cat", **options).programs.keys() == {"wrapper", "cat"}
+    assert tools.programs.keys() == {"bash", "sh", "toolkit", "timeout", "env", "cat", "wc"}
+    assert f"{FILE}/usr/bin/1" not in tools.versions
 
 
 @pytest.mark.parametrize(
@@ -171,16 +166,16 @@ def test_wrapper_that_changes_the_search_path_does_not_affect_its_caller(worker,
         ("export PATH={}/tool-9:$PATH; tool", "tool-9/tool"),
     ],
 )
-def test_file_of_the_system_that_a_script_names_is_a_tool(worker, system_root, options, command, name):
+def test_file_of_the_system_that_a_script_uses_is_a_tool(worker, system_root, options, command, name):
     write_file(system_root / "share/tool/tool.jar", "v1")
     write_file(system_root / "share/steps.sh", "inner")
     install_program(system_root / "bin/wrapper", f"#!/bin/sh\nexec cat {system_root}/share/tool/tool.jar")
-    install_program(system_root / "bin/perl-wrapper", f"#!/usr/bin/perl\nprint '{system_root}/share/tool/tool.jar'")
+    install_program(system_root / "bin/perl-wrapper", f"#!/usr/bin/perl\nopen F, '{system_root}/share/tool/tool.jar'")
     install_program(system_root / "share/tool/run", '#!/bin/sh\ncat "$(dirname "$(readlink -f "$0")")/tool.jar"')
     (system_root / "bin/installed").symlink_to("../share/tool/run")
     for each in "bin/inner", "tool-9/tool":
         install_program(system_root / each, "#!/bin/sh\necho v1")
-    command, tool = command.format(system_root), f"{PROGRAM}{system_root / name}"
+    command, tool = command.format(system_root), f"{FILE}{system_root / name}"
     version = read_tools(worker, command, **options).versions[tool]
     assert version == read_version(worker, tool) != ABSENT
     (system_root / name).write_text("#!/bin/sh\necho v2")
@@ -195,7 +190,7 @@ def test_libraries_of_a_mounted_program_that_is_called_by_its_path_are_reported(
 
 def test_program_that_hangs_is_absent_and_blocks_one_thread(harness, worker, system_root, options, monkeypatch):
     install_program(path := system_root / "bin/tool", "#!/bin/sh")
-    gate, hash_file, hung_paths = threading.Event(), programs.hash_file, []
+    gate, hash_file, hung_paths = threading.Event(), versions.hash_file, []
 
     def hash_or_hang(each, *arguments):
         if each == str(path):
@@ -203,8 +198,8 @@ def test_program_that_hangs_is_absent_and_blocks_one_thread(harness, worker, sys
             gate.wait()
         return hash_file(each, *arguments)
 
-    monkeypatch.setattr(programs, "hash_file", hash_or_hang)
-    query = harness.start_task(worker.executor.read_tool_versions([tool := f"{PROGRAM}{path}"]))
+    monkeypatch.setattr(versions, "hash_file", hash_or_hang)
+    query = harness.start_task(worker.executor.read_tool_versions([tool := f"{FILE}{path}"]))
     try:
         harness.wait_until(lambda: hung_paths)
         with monkeypatch.context() as patch:

@@ -7,77 +7,171 @@ import subprocess
 import pytest
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.names import ABSENT, FILE, INSTALLATION, LIBRARY_NAME, MODULE_NAME, STAMP
+from forerun.tools.modules import decode_module_names
+from forerun.tools.names import (
+    ABSENT,
+    DIRECTORY,
+    FILE,
+    INSTALLATION,
+    LIBRARY_NAME,
+    MODULE_NAME,
+    PROGRAM_DIRECTORY,
+    SEARCH_DIRECTORY,
+    STAMP,
+    TRACING,
+)
+from forerun.worker.command.launcher.path_recorder import MAX_TRACED_PATH_COUNT
 from forerun.worker.command.launcher.seccomp import CAN_TRACE
-from forerun.worker.command.launcher.tracing import MAX_TRACED_PATH_COUNT
-from tests.unit.executor import test_program_lookup
+from forerun.worker.host import versions as host_versions
 from tests.unit.executor.harness import create_command
-from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, run_during_change, write_file
-from tests.unit.executor.test_programs import read_tools
+from tests.unit.executor.test_mounts import WAIT_FOR_TEST, read_version, replace_link, run_during_change, write_file
+from tests.unit.executor.test_programs import DEFAULT_PATH, install_program, list_conflicts, read_tools
 
 pytestmark = pytest.mark.skipif(not CAN_TRACE, reason="tracing needs x86-64")
-system_root = test_program_lookup.system_root
 
 
 @pytest.mark.parametrize(
     "command",
     [
-        "name=tool; cat {}/$name.awk",
-        "awk -f{}/tool.awk",
-        "(cd {}/bin; cat ../tool.awk)",
-        "ln -s {} x; cat x/tool.awk",
+        "name=tool; cat {root}/$name.awk",
+        "awk -f{root}/tool.awk",
+        "(cd {root}/bin; cat ../tool.awk)",
+        "ln -s {root} x; cat x/tool.awk",
+        "ln -s {root}/tool.awk x; stat -Lc %s x",
+        "cat {mount}/link",
+        "python3 -c 'import threading; threading.Thread(target=open, args=[\"{root}/tool.awk\"]).start()'",
+        "(setsid sh -c 'sleep 0.1; cat {root}/tool.awk' &)",
     ],
 )
-def test_opened_file_is_reported(worker, system_root, command):
+def test_used_file_is_reported(worker, system_root, tmp_path, command):
     write_file(path := system_root / "tool.awk", "BEGIN { print 1 }")
-    before = read_tools(worker, command.format(system_root)).versions
+    (mount := tmp_path / "mount").mkdir()
+    (mount / "link").symlink_to(path)
+    command, mounts = command.format(root=system_root, mount=mount), [str(mount)]
+    before = read_tools(worker, command, mounts=mounts)
     path.write_text("BEGIN { print 2 }")
-    after = read_tools(worker, command.format(system_root)).versions
-    (tool,) = (tool for tool in before if before[tool] != after[tool])
-    assert tool.endswith("/tool.awk") and read_version(worker, tool) == after[tool]
+    after = read_tools(worker, command, mounts=mounts)
+    assert f"{FILE}{path}" in list_conflicts(before, after)
+    assert read_version(worker, f"{FILE}{path}") == after.versions[f"{FILE}{path}"]
 
 
 def test_shell_and_its_libraries_are_reported_but_no_host_specific_file(worker):
     versions = read_tools(worker, "echo $(< /etc/hostname) $(< /etc/passwd)").versions
     assert versions[f"{FILE}/bin/bash"] and versions[f"{LIBRARY_NAME}libc.so.6"]
+    assert versions[TRACING] == read_version(worker, TRACING) != ABSENT
     assert not [tool for tool in versions if tool.endswith(("hostname", "passwd", "ld.so.cache", INSTALLATION))]
 
 
+def test_version_of_a_library_name_is_its_path_in_the_cache_of_the_loader(worker, tmp_path, monkeypatch):
+    library = next(tool for tool in read_tools(worker, "true").versions if "/libc.so" in tool).removeprefix(FILE)
+    monkeypatch.setattr(host_versions, "_LOADER_CACHE", cache := str(tmp_path / "cache"))
+    found_versions = []
+    for names in "a", "ab", "ba":
+        for name in names:
+            (tmp_path / name).mkdir(exist_ok=True)
+            shutil.copy(library, tmp_path / name)
+        write_file(tmp_path / "conf", "".join(f"{tmp_path / name}\n" for name in names))
+        subprocess.run(["/sbin/ldconfig", "-X", "-i", "-C", cache, "-f", tmp_path / "conf"], check=True)
+        found_versions.append(read_version(worker, f"{LIBRARY_NAME}libc.so.6"))
+    assert ABSENT != found_versions[0] == found_versions[1] != found_versions[2]
+
+
 def test_absence_is_reported_only_after_a_lookup(worker):
-    versions = read_tools(worker, "if false; then untaken; fi; bash -c 'optional || true'").versions
-    assert versions[f"{FILE}/usr/bin/optional"] == ABSENT and "untaken" not in str(versions)
+    dlopen = "python3 -c 'import ctypes; ctypes.CDLL(\"libfast.so.1\")' || true"
+    versions = read_tools(worker, f"if false; then untaken; fi; {dlopen}; bash -c 'optional || true'").versions
+    assert versions[f"{FILE}/usr/bin/optional"] == versions[f"{LIBRARY_NAME}libfast.so.1"] == ABSENT
+    assert "untaken" not in str(versions)
 
 
-def test_shadowing_module_changes_a_version_but_unrelated_module_does_not(worker, system_root):
-    write_file(system_root / "second/caller.py", "")
-    command = f"PYTHONPATH={system_root}/bin:{system_root}/second python3 -c 'import caller'"
-    before = read_tools(worker, command).versions
-    write_file(system_root / "bin/unrelated.py", "")
-    assert read_tools(worker, command).versions == before
-    write_file(system_root / "bin/caller.py", "")
-    tool = f"{MODULE_NAME}{system_root}/bin/caller"
-    assert read_tools(worker, command).versions[tool] != before[tool]
+@pytest.mark.parametrize(
+    "command", ["echo {}/*", "ls {}", "find {}", 'python3 -c \'import pathlib; print(*pathlib.Path("{}").glob("*"))\'']
+)
+def test_listed_names_are_reported(worker, system_root, command):
+    write_file((directory := system_root / "panels") / "a.bed")
+    before = read_tools(worker, command.format(directory))
+    write_file(directory / "b.bed")
+    after = read_tools(worker, command.format(directory))
+    assert list_conflicts(before, after) == [tool := f"{DIRECTORY}{directory}"]
+    assert read_version(worker, tool) == after.versions[tool]
 
 
-@pytest.mark.xfail(strict=True, reason="a name that a directory's listing lacks is not pinned")
-def test_optional_module_changes_a_version(worker, system_root):
-    command = f"(PYTHONPATH={system_root}/bin python3 -c 'import optional' || true)"
-    before = read_tools(worker, command).versions
-    write_file(system_root / "bin/optional.py", "")
-    assert any(before.get(tool, each) != each for tool, each in read_tools(worker, command).versions.items())
+def test_module_that_shadows_a_used_one_conflicts_but_another_only_shows_in_its_directory(worker, system_root):
+    write_file(system_root / "second/caller/__init__.py")
+    command = f"PYTHONPATH={system_root}/bin:{system_root}/second python3 -B -c 'import caller'"
+    before = read_tools(worker, command)
+    write_file(system_root / "bin/unrelated.py")
+    write_file(system_root / "second/caller/__pycache__/other.pyc")
+    after = read_tools(worker, command)
+    assert list_conflicts(before, after) == [tool := f"{SEARCH_DIRECTORY}{system_root}/bin"]
+    assert decode_module_names(after.versions[tool]) == {"unrelated"}
+    assert worker.runner.run(worker.executor.read_tool_versions(list(after.versions))) == after.versions
+    write_file(system_root / "bin/caller.py")
+    assert f"{MODULE_NAME}{system_root}/bin/caller" in list_conflicts(before, read_tools(worker, command))
 
 
-def test_change_of_a_used_file_replaces_the_result(harness, worker, system_root):
-    write_file(path := system_root / "data", "1")
-    request = create_command(f"name=data; cat {system_root}/$name > out; {WAIT_FOR_TEST}")
-    error = run_during_change(harness, worker, request, lambda: path.write_text("2")).exception()
-    assert (error.kind, str(error)) == (ErrorKind.TERMINATED, f"the file {path} changed while the task ran")
+@pytest.mark.parametrize("change", ["write", "undone write", "link", "rename", "creation", "listing"])
+def test_change_of_a_used_path_replaces_the_result(harness, worker, system_root, change):
+    for version in "12":
+        write_file(system_root / version / "data", version)
+    (link := system_root / "current").symlink_to("1")
+    changes = {
+        "write": lambda: (link / "data").write_text("2"),
+        "undone write": lambda: [(link / "data").write_text(each) for each in "21"],
+        "link": lambda: replace_link(link, "2"),
+        "rename": lambda: [(system_root / old).rename(system_root / new) for old, new in ("10", "21")],
+        "creation": (system_root / "2/optional").touch,
+        "listing": (system_root / "bin/new").touch,
+    }
+    command = f"cat {link}/data > out; ls {system_root}/bin; [ -e {system_root}/2/optional ] || true; {WAIT_FOR_TEST}"
+    error = run_during_change(harness, worker, create_command(command), changes[change]).exception()
+    assert error.kind == ErrorKind.TERMINATED and str(error).endswith("changed while the task ran")
 
 
-def test_execution_without_a_complete_trace_reports_the_installation(worker):
-    assert INSTALLATION in read_tools(worker, "true", confined=False).versions
-    command = f"for n in {{0..{MAX_TRACED_PATH_COUNT}}}; do [ ! -e /usr/$n ]; done"
-    assert INSTALLATION in read_tools(worker, command).versions
+def test_link_that_is_switched_and_restored_between_two_uses_replaces_the_result(harness, worker, system_root):
+    for version in "12":
+        write_file(system_root / version, version)
+    (link := system_root / "current").symlink_to("1")
+    wait = "echo > {0}; while [[ -s {0} ]]; do sleep 0.01; done"
+    request = create_command(f"cat {link}; {wait.format('first')}; cat {link} > out; {wait.format('second')}")
+    task = harness.start_task(worker.executor.run_request(request))
+    for marker, version in ("first", "2"), ("second", "1"):
+        harness.wait_until(lambda marker=marker: any(each.stat().st_size for each in worker.find_files(marker)))
+        replace_link(link, version)
+        worker.find_files(marker)[0].write_text("")
+    harness.wait_until(task.done)
+    assert str(task.exception()) == f"the file {link} changed while the task ran"
+
+
+def test_installation_of_an_unused_module_does_not_replace_the_result(harness, worker, system_root):
+    request = create_command(f"PYTHONPATH={system_root}/bin python3 -c 'import json' > out; {WAIT_FOR_TEST}")
+    assert run_during_change(harness, worker, request, (system_root / "bin/other.py").touch).result()
+
+
+@pytest.mark.parametrize(
+    "command",
+    [f"for n in {{0..{MAX_TRACED_PATH_COUNT}}}; do [ ! -e /usr/$n ]; done", "perl -e 'chroot q(/)'"],
+    ids=["overflow", "other root"],
+)
+def test_execution_with_an_incomplete_trace_reports_the_installation(worker, command):
+    versions = read_tools(worker, command).versions
+    assert versions[INSTALLATION] == read_version(worker, INSTALLATION) != ABSENT and versions[f"{FILE}/bin/bash"]
+
+
+def test_unconfined_command_reports_the_installation_and_its_search_path(worker, tmp_path):
+    install_program(path := tmp_path / "bin/tool", "#!/bin/sh\necho v1")
+    options = {"confined": False, "environment": {"PATH": f"{path.parent}:{DEFAULT_PATH}"}}
+    before = read_tools(worker, "tool", **options)
+    assert before.versions.keys() == {INSTALLATION, tool := f"{PROGRAM_DIRECTORY}{path.parent}"}
+    path.write_text("#!/bin/sh\necho v2")
+    assert list_conflicts(before, read_tools(worker, "tool", **options)) == [tool]
+
+
+def test_tool_of_an_earlier_release_is_absent(worker):
+    assert read_version(worker, "program /bin/bash") == ABSENT
+
+
+def test_command_that_cannot_be_started_says_why(worker):
+    assert "cannot start the command" in str(worker.get_error("true", environment={"LONG": "x" * 200_000}))
 
 
 def test_ignored_signal_does_not_interrupt_a_call(worker):
@@ -88,17 +182,33 @@ print(ctypes.CDLL(None).epoll_wait(poller.fileno(), ctypes.create_string_buffer(
     assert worker.read_stdout(f"python3 -c {shlex.quote(code)}") == "0\n"
 
 
+@pytest.mark.parametrize(
+    "call", ["os.write(1, data)", "os.writev(1, [data[:9], data[9:500_000], b'', data[500_000:]])"]
+)
+@pytest.mark.parametrize("has_handler", [False, True])
+def test_only_a_handled_signal_shortens_a_write(worker, call, has_handler):
+    code = f"""
+import os, signal, sys
+signal.signal(signal.SIGWINCH, (lambda *_: None) if {has_handler} else signal.SIG_DFL)
+data = open("data", "rb").read()
+open("pid", "w").write(str(os.getpid()))
+open("size", "w").write(str({call}))"""
+    reader = "head -c 1; for n in 1 2 3 4 5; do kill -WINCH $(< pid) || true; sleep 0.05; head -c 150000; done; cat"
+    command = f"seq 200000 > data; python3 -c {shlex.quote(code)} | {{ {reader}; }} > copy"
+    command += "; cmp -n $(< size) data copy; stat -c %s data copy; cat size"
+    data_size, copy_size, result = map(int, worker.read_stdout(command).split())
+    assert copy_size == result and (result < data_size if has_handler else result == data_size)
+
+
 def test_stopped_process_stays_stopped_until_it_is_continued(worker):
     command = "(sh -c 'until [ -e go ]; do :; done; echo b' & kill -STOP $!; touch go"
     command += "; sleep 0.3; echo a; kill -CONT $!; wait)"
     assert worker.read_stdout(command) == "a\nb\n"
 
 
-@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
 def test_nested_git_tag_changes_the_stamp_of_a_mount(worker, tmp_path):
-    (mount := tmp_path / "pipeline").mkdir()
-    script = "git init && git -c user.name=a -c user.email=a@example.org commit --allow-empty -m a && git tag r/1"
-    subprocess.run(script, shell=True, cwd=mount, check=True)
-    stamp = read_version(worker, f"{STAMP}{mount}")
-    subprocess.run(["git", "tag", "r/2"], cwd=mount, check=True)
-    assert read_version(worker, f"{STAMP}{mount}") != stamp
+    write_file(tmp_path / "pipeline/.git/refs/tags/release/1.0")
+    subprocess.run(["touch", "-d", "1 hour ago", tmp_path / "pipeline/.git/refs/tags/release"], check=True)
+    stamp = read_version(worker, tool := f"{STAMP}{tmp_path}/pipeline")
+    write_file(tmp_path / "pipeline/.git/refs/tags/release/1.1")
+    assert read_version(worker, tool) != stamp

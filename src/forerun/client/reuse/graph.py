@@ -60,6 +60,10 @@ class JobGraph:
         vars(self).pop("specs", None)
 
     @cached_property
+    def _step_indices(self) -> Array:
+        return _join_columns((each.step_indices for each in self._graphs), np.uint16)
+
+    @cached_property
     def consumers(self) -> RaggedArray:
         return self.inputs.transpose(len(self))
 
@@ -84,6 +88,9 @@ class JobGraph:
 
     def read_task_id(self, task: int) -> str:
         return self.decode_spec(task).id
+
+    def get_step_name(self, task: int) -> str:
+        return self.manifest.step_names[int(self._step_indices[task])]
 
     def list_inputs(self, tasks: Array) -> Array:
         return self.inputs.take_rows(tasks).values

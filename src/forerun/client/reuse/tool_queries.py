@@ -16,7 +16,7 @@ from forerun.errors import ClusterUnavailableError
 from forerun.messages.fingerprints import GetFingerprints, WorkerFingerprints
 from forerun.net.rpc import PeerUnreachableError
 from forerun.text import MAX_NAME_COUNT, join_names
-from forerun.tools.names import CHANGE, HOST_PROGRAMS, LIBRARY, PROGRAM, STAMP, TRACED_KINDS
+from forerun.tools.names import CHANGE, FILE, HOST_KINDS, HOST_PROGRAMS, STAMP
 from forerun.tools.sets import decode_tool_set
 
 MAX_QUERY_COUNT = 10  # Workers reconnect to a restarted scheduler within a few of these.
@@ -28,7 +28,7 @@ async def query_tools(monitor: ClusterMonitor, job: JobGraph, sources: list[Sour
     earlier_mounts = {path for source in sources for each in source.mount_fingerprints for path in each}
     mounts = sorted(earlier_mounts.intersection(job.settings.mounts + job.settings.task_mounts))
     tool_sets = {record.tool_set for source in sources for record in source.templates if record}
-    files = {tool for each in tool_sets for tool in decode_tool_set(each).versions if tool.startswith(TRACED_KINDS)}
+    files = {tool for each in tool_sets for tool in decode_tool_set(each).versions if tool.startswith(HOST_KINDS)}
     workers = await _query_workers(monitor, [*mounts, *(STAMP + path for path in mounts), HOST_PROGRAMS, *files])
     fingerprints = {}
     for path in mounts:
@@ -67,7 +67,7 @@ async def _describe_changes(
     earlier_answers = {each for host, stamps, _ in states for each in (host, *stamps) if each}
     tool_sets = {tool_set for _, _, tool_set in states if HOST_PROGRAMS in subjects}
     versions = {tool: version for each in tool_sets for tool, version in decode_tool_set(each).versions.items()}
-    programs = sorted(tool for tool in versions if tool.startswith((LIBRARY, PROGRAM)))
+    programs = sorted(tool for tool in versions if tool.startswith(FILE))
     changes = [
         (worker.worker, subject)
         for subject in subjects

@@ -11,8 +11,9 @@ from forerun.job.arrays import Array
 from forerun.job.format.spec import SANDBOX_VERSION
 from forerun.messages.fingerprints import WorkerFingerprints
 from forerun.sink.records import MAX_PIN_SET_SIZE, CommandRecord
-from forerun.tools.names import LIBRARY, PROGRAM, TRACED_KINDS, compute_pin_key, is_mount
-from forerun.tools.sets import decode_tool_set, unpack_pins
+from forerun.tools.modules import add_claims, is_claim, list_references
+from forerun.tools.names import HOST_KINDS, compute_pin_key, is_mount
+from forerun.tools.sets import count_packed_entries, decode_tool_set, unpack_pins
 
 
 @dataclass(frozen=True)
@@ -32,10 +33,9 @@ def compare_tools(
     # Programs that the source never ran with may be an upgrade that has not reached every worker yet.
     has_new_programs = bool(tools.host_fingerprints - {record.tools for record in source.templates if record})
     job_mounts = frozenset(job.settings.mounts)
-    source_pins = unpack_pins(b"".join(each.pins or b"" for each in source.pin_sets.values()))
+    source_pins = unpack_pins(each.pins for each in source.pin_sets.values())
     has_all_pins = all(each.pins is not None for each in source.pin_sets.values())
-    # The new job pins its mounts itself, and their programs with them.
-    mounted_prefixes = tuple(kind + path for path in tools.mount_fingerprints for kind in (PROGRAM, LIBRARY))
+    entry_count = count_packed_entries(pins.values())
 
     @cache
     def has_same_mounts(paths: frozenset[str], stamps: tuple[bytes, ...], batch: int) -> bool:
@@ -49,23 +49,29 @@ def compare_tools(
     @cache
     def has_same_files(tool_set: bytes) -> bool:
         """A host's fingerprint misses an edit that was undone between two scans."""
-        files = {item for item in decode_tool_set(tool_set).versions.items() if item[0].startswith(TRACED_KINDS)}
+        files = {item for item in decode_tool_set(tool_set).versions.items() if item[0].startswith(HOST_KINDS)}
         return not files or any(files <= worker.fingerprints.items() for worker in tools.workers)
 
     @cache
-    def add_pins(tool_set: bytes) -> bool:
-        new_pins = {}
-        for tool, version in decode_tool_set(tool_set).versions.items():
-            if not (is_mount(tool) or tool.startswith(mounted_prefixes)):
-                pin = source_pins.get(
-                    compute_pin_key(tool, tools.mount_fingerprints), None if has_all_pins else version
-                )
+    def add_pins(tool_set: bytes, step: str) -> bool:
+        nonlocal entry_count
+        versions = decode_tool_set(tool_set).versions
+        references = {tool: pins.get(tool, each) for tool, each in list_references(versions, step).items()}
+        versions, new_modules = add_claims(versions, step, references.get)
+        if new_modules:
+            return False
+        new_pins = {tool: version for tool, version in references.items() if tool not in pins}
+        for tool, version in versions.items():
+            if not is_mount(tool):  # The new job pins its mounts itself.
+                default = None if has_all_pins and not is_claim(tool) else version
+                pin = source_pins.get(compute_pin_key(tool, tools.mount_fingerprints), default)
                 if pins.get(tool, pin) not in (None, version):
                     return False
                 if pin is not None and tool not in pins:
                     new_pins[tool] = pin
-        if has_room := len(pins) + len(new_pins) <= MAX_PIN_SET_SIZE:
+        if has_room := entry_count + (new_count := count_packed_entries(new_pins.values())) <= MAX_PIN_SET_SIZE:
             pins.update(new_pins)
+            entry_count += new_count
         return has_room
 
     def compare_result(task: int, record: CommandRecord | None, batch: int) -> Reason:
@@ -77,7 +83,7 @@ def compare_tools(
         has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
         if not ((has_same_programs and has_same_files(record.tool_set)) or job.get_settings(task).image):
             return Reason.HOST_PROGRAMS
-        return Reason.NONE if add_pins(record.tool_set) else Reason.PINS
+        return Reason.NONE if add_pins(record.tool_set, job.get_step_name(task)) else Reason.PINS
 
     records = map(source.templates.__getitem__, source.template_indices[rows].data)
     return list(map(compare_result, tasks.data, records, source.batch_indices[rows].data))

@@ -6,20 +6,19 @@ and its worker. An attempt gets its verdict only once the tools that both execut
 
 from collections.abc import Iterable, Sequence
 from functools import partial
-from itertools import chain, takewhile
 
-from forerun.job.format.spec import CommandSpec, JobSettings, decode_spec, get_task_settings
+from forerun.job.format.spec import JobSettings
 from forerun.lru import LruCache
 from forerun.messages.worker import Failure, Result
 from forerun.partition.failures.retries import Site
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable, EndedExecution
-from forerun.partition.state.specs import SpecTable
+from forerun.partition.state.steps import StepTable
 from forerun.partition.tools.table import CapableWorkers, ToolTable
-from forerun.tools.names import ABSENT, FILE, LARGE_FILE, PROGRAM, get_requirement, is_mount
+from forerun.tools.modules import add_claims, is_claim, list_references, merge_references
+from forerun.tools.names import ABSENT, FILE, LARGE_FILE, TRACING, get_requirement, is_mount
 from forerun.tools.sets import decode_tool_set
-from forerun.tools.words import list_candidates, list_command_words, list_path_directories
 
 _PINNED_SET_CACHE_BYTES = 1 << 20
 
@@ -29,7 +28,7 @@ class ToolChecks:
         self,
         settings: JobSettings,
         has_commands: bool,
-        specs: SpecTable,
+        steps: StepTable,
         attempts: AttemptTable,
         rollbacks: Rollbacks,
         instructions: Instructions,
@@ -37,12 +36,14 @@ class ToolChecks:
         self.table = ToolTable(settings)
         self.held_attempts: dict[Attempt, list[str]] = {}  # With the tools whose pins their verdicts await.
         self._has_commands = has_commands
-        self._specs = specs
+        self._steps = steps
         self._attempts = attempts
         self._rollbacks = rollbacks
         self._instructions = instructions
-        self._pinned_sets = LruCache[bytes, bytes](_PINNED_SET_CACHE_BYTES, len)  # All of their versions are pins.
+        # By step and tool set, if all of its versions are pins.
+        self._pinned_sets = LruCache[tuple[str, bytes], bytes](_PINNED_SET_CACHE_BYTES, len)
         self._void_tools: dict[int, set[str]] = {}  # By vertex: those in which one of its executions differed.
+        self._step_tools: dict[str, set[str]] = {}  # The same by step.
         self._pin_version = 0
 
     def attach_table(self, table: ToolTable) -> None:
@@ -50,9 +51,17 @@ class ToolChecks:
         self.table = table
 
     def list_required_programs(self, vertex: int) -> list[str]:
-        """Return the task's programs in which some worker differs. Normally none does, and no script is read."""
-        void_tools = self.table.disputed_tools.intersection(self._void_tools.get(vertex, ()))
-        return sorted(tool for tool in void_tools.union(self._list_disputed_commands(vertex)) if not is_mount(tool))
+        """Return the task's tools in which some worker differs. At first, those of its step stand for them."""
+        tools = self._void_tools.get(vertex)
+        if tools is None and vertex not in self._attempts.histories:
+            tools = self._step_tools.get(self._steps.get_step(vertex).name)
+        return sorted(tool for tool in self.table.disputed_tools.intersection(tools or ()) if not is_mount(tool))
+
+    def drop_step_tools(self, attempt: Attempt) -> bool:
+        """Return whether the task has required tools only because of its step. Its later attempts do not."""
+        if is_assumed := attempt.vertex not in self._void_tools and not all(map(is_mount, attempt.requirements.mounts)):
+            self._void_tools[attempt.vertex] = set()
+        return is_assumed
 
     def remove_void_executions(
         self, site: Site, executions: Sequence[EndedExecution | None], outcomes: Sequence[Result | Failure]
@@ -87,25 +96,28 @@ class ToolChecks:
             return False
         attempt, tool_set = execution.attempt, outcome.command.tool_set
         self.table.set_outcome(site.worker, site.domain, is_error := isinstance(outcome, Failure))
-        if self._pinned_sets.get(tool_set) is not None and not self.table.disputed_tools:
+        step = self._steps.get_step(attempt.vertex).name
+        if self._pinned_sets.get((step, tool_set)) is not None and not self.table.disputed_tools:
             return False
-        if self._report_conflicts(site, attempt.vertex, versions := decode_tool_set(tool_set).versions):
+        observed = decode_tool_set(tool_set).versions
+        if self._report_conflicts(site, attempt.vertex, versions := add_claims(observed, step, self.table.pins.get)[0]):
             self._attempts.update_requirements(attempt)
             self._instructions.request_executions([attempt], execution.role)
             return True
-        if not self.table.list_unpinned(versions):
-            self._pinned_sets[tool_set] = tool_set
+        if not self.table.list_unpinned(versions | list_references(observed, step)):
+            self._pinned_sets[step, tool_set] = tool_set
         elif not is_error:  # A version that has only failed is not pinned, so that `retry` accepts its repair.
             self._open_ballot(attempt, versions, [tool for tool, version in versions.items() if version])
         return False
 
     def _check_attempt(self, attempt: Attempt) -> bool:
         assert attempt.command and attempt.worker and attempt.auditor
-        table, tool_set = self.table, attempt.command.tool_set
-        is_pinned = tool_set == attempt.audit_tool_set and self._pinned_sets.get(tool_set) is not None
+        table, tool_set, step = self.table, attempt.command.tool_set, self._steps.get_step(attempt.vertex).name
+        is_pinned = tool_set == attempt.audit_tool_set and self._pinned_sets.get((step, tool_set)) is not None
         if is_pinned and not table.disputed_tools:
             return True
-        first, second = decode_tool_set(tool_set).versions, decode_tool_set(attempt.audit_tool_set).versions
+        observed = [decode_tool_set(each).versions for each in (tool_set, attempt.audit_tool_set)]
+        (first, first_new), (second, second_new) = (add_claims(each, step, table.pins.get) for each in observed)
         executions = (attempt.worker, first), (attempt.auditor, second)
         if sum(self._report_conflicts(site, attempt.vertex, versions) for site, versions in executions):
             if attempt.phase != CLOSED:
@@ -113,51 +125,41 @@ class ToolChecks:
             return False
         # What only one execution saw has had no effect if the outputs are equal.
         tools = [tool for tool in first if tool in second]
-        if attempt.digest != attempt.audit_digest:
-            commands = chain.from_iterable(self._list_command_candidates(attempt.vertex))
-            tools += sorted((first.keys() ^ second.keys()).intersection(commands))
-        if not (unpinned := table.list_unpinned(tools)):
-            return True
-        self.held_attempts[attempt] = unpinned
-        self._open_ballot(attempt, tools, [tool for tool in tools if first.get(tool) and second.get(tool)])
-        # Other workers hash a large file only if its two readers disagree.
-        files = [tool for tool in tools if tool.startswith(LARGE_FILE)]
-        if disputed_files := [tool for tool in files if first[tool] != second[tool]][:1]:
-            table.open_ballot(disputed_files, disputed_files)
-        elif table.list_unpinned(files):
-            table.propose_pins({tool: first[tool] for tool in files})
-        return False
+        references = merge_references(*(list_references(each, step) for each in observed))
+        if unpinned := table.list_unpinned(filter(_needs_ballot, tools)):
+            self._open_ballot(attempt, tools, [tool for tool in tools if first[tool] and second[tool]])
+        elif unpinned := table.list_unpinned([*references, *first_new, *second_new]):
+            for tool in unpinned:
+                table.propose_pins({tool: references.get(tool, ABSENT)})
+        elif unpinned := table.list_unpinned(tools):
+            # Other workers are asked for a large file or a claim only if the two executions disagree in it.
+            if disputed_tools := [tool for tool in unpinned if first[tool] != second[tool]][:1]:
+                table.open_ballot(disputed_tools, [tool for tool in disputed_tools if not is_claim(tool)])
+            else:
+                table.propose_pins({tool: first[tool] for tool in tools if not _needs_ballot(tool)})
+        if unpinned:
+            self.held_attempts[attempt] = unpinned
+        return not unpinned
 
     def _open_ballot(self, attempt: Attempt, tools: Iterable[str], present_tools: list[str]) -> None:
-        programs = [tool for tool in present_tools if tool.startswith((PROGRAM, FILE))]
+        files = [tool for tool in present_tools if tool.startswith((FILE, TRACING))]
         size = attempt.requirements.cpus, attempt.requirements.memory_mb
         capable_workers: CapableWorkers = {size: partial(self._instructions.list_capable_workers, attempt.requirements)}
-        self.table.open_ballot([tool for tool in tools if not tool.startswith(LARGE_FILE)], programs, capable_workers)
+        self.table.open_ballot(filter(_needs_ballot, tools), files, capable_workers)
 
     def _report_conflicts(self, site: Site, vertex: int, versions: dict[str, bytes]) -> bool:
-        """Return whether an execution that saw versions is void. It is also if it lacked one of its commands."""
-        if conflicts := self.table.find_conflicts(
-            dict.fromkeys(self._list_disputed_commands(vertex), ABSENT) | versions
-        ):
+        """Return whether an execution that saw versions is void."""
+        if conflicts := self.table.find_conflicts(versions):
             self.table.record_versions(site.worker, site.domain, conflicts)
-            self._void_tools.setdefault(vertex, set()).update(map(get_requirement, conflicts))
+            requirements = set(map(get_requirement, conflicts))
+            self._void_tools.setdefault(vertex, set()).update(requirements)
+            self._step_tools.setdefault(self._steps.get_step(vertex).name, set()).update(requirements)
             self._require_programs()
         return bool(conflicts)
 
-    def _list_disputed_commands(self, vertex: int) -> set[str]:
-        tools, pins = set(), self.table.pins
-        for candidates in self._list_command_candidates(vertex) if self.table.disputed_tools else ():
-            absent_count = len(list(takewhile(lambda tool: pins.get(tool) == ABSENT, candidates)))
-            tools.update(candidates[: absent_count + 1])
-        return tools & self.table.disputed_tools
-
-    def _list_command_candidates(self, vertex: int) -> list[list[str]]:
-        """Return, for each word that starts a command of the task, the programs that it may name, in PATH order."""
-        spec = decode_spec(self._specs.read_spec(vertex))
-        if not isinstance(spec, CommandSpec) or (settings := get_task_settings(self.table.settings, spec)).image:
-            return []
-        directories, words = list_path_directories(settings.environment), list_command_words(spec.command)
-        return [[PROGRAM + path for path in list_candidates(word, directories)] for word in words]
-
     def _require_programs(self) -> None:
         self._attempts.require_programs(self.list_required_programs if self.table.disputed_tools else None)
+
+
+def _needs_ballot(tool: str) -> bool:
+    return not (tool.startswith(LARGE_FILE) or is_claim(tool))

@@ -13,11 +13,11 @@ from forerun.job.format.spec import JobSettings
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.partition.failures.retries import CapableWorker
 from forerun.text import join_names
-from forerun.tools.names import ABSENT, LIBRARY, describe_tool, get_requirement, is_mount
+from forerun.tools.names import ABSENT, HOST_KINDS, describe_tool, get_requirement, is_mount
 
 AGREEMENT_DELAY_S = 2.0  # How long two agreeing domains wait for the other workers, which may outnumber them.
 MAX_PIN_REQUEST_BYTES = 256 << 10
-_ENTRY_OVERHEAD_BYTES = 16
+_ENTRY_OVERHEAD_BYTES = 8
 _REMEDY = "Restore it, or run `forerun retry --accept-changed-mounts`."
 
 # By the size of a task: a function that lists the workers that are large enough for it.
@@ -96,7 +96,7 @@ class ToolTable:
                 self._proposals.append({})
                 byte_count = 0
             self._proposals[-1][tool] = version
-            byte_count += _count_bytes([tool])
+            byte_count += _count_bytes({tool: version})
 
     def take_proposals(self) -> list[dict[str, bytes | None]]:
         count = byte_count = 0
@@ -206,19 +206,23 @@ class ToolTable:
         """Name the workers that differ in those tools from the pins, or from each other. None stands for all tools."""
         names: defaultdict[tuple[str, bool], list[str]] = defaultdict(list)
         for name, worker in self.workers.items():
-            if requirements is None or not self._matches_pins(name, requirements):  # Its libraries may be the cause.
+            if requirements is None or not self._matches_pins(name, requirements):
                 for tool in worker.differing_tools.values():
                     names[tool, worker.versions[tool] == ABSENT].append(name)
-        for (tool, is_absent), workers in sorted(names.items()):
-            if is_absent and (requirements is not None or not tool.startswith(LIBRARY)):
+        described_workers = set[tuple[str, ...]]()  # One upgrade changes many files. The first stands for the others.
+        for (tool, is_absent), workers in sorted(names.items(), key=lambda item: _rank_tool(item[0][0], requirements)):
+            if tool.startswith(HOST_KINDS) and tuple(workers) in described_workers:
+                continue
+            described_workers.update([tuple(workers)] if tool.startswith(HOST_KINDS) else [])
+            if is_absent:
                 yield f"The {describe_tool(tool)} is missing on {join_names(workers)}; its tasks run elsewhere."
-            elif not is_absent and self.pins[tool] == ABSENT:
+            elif self.pins[tool] == ABSENT:
                 yield (
                     f"The {describe_tool(tool)} is on {join_names(workers)}, but the job has pinned its absence, so "
                     "its tasks do not run there. Install it on every worker, and run "
                     "`forerun retry --accept-changed-mounts`."
                 )
-            elif not is_absent:
+            else:
                 yield (
                     f"The {describe_tool(tool)} differs from the job's pinned version on {join_names(workers)}, so "
                     f"its tasks do not run there. {_REMEDY}"
@@ -244,5 +248,10 @@ def _rank_votes(versions: tuple[bytes, ...], voters: list[WorkerTools]) -> tuple
     return EMPTY_FINGERPRINT not in versions, len(working_domains), domain_count
 
 
-def _count_bytes(tools: Iterable[str]) -> int:
-    return sum(len(tool.encode()) + _ENTRY_OVERHEAD_BYTES for tool in tools)
+def _rank_tool(tool: str, requirements: Collection[str] | None) -> tuple[bool, bool, str]:
+    """The tools of the task in question come first, and then programs."""
+    return get_requirement(tool) not in (requirements or ()), "bin/" not in tool, tool
+
+
+def _count_bytes(versions: Mapping[str, bytes | None]) -> int:
+    return sum(len(tool.encode()) + len(each or b"") + _ENTRY_OVERHEAD_BYTES for tool, each in versions.items())

@@ -11,7 +11,6 @@ from forerun.job.format.paths import INPUTS_DIRECTORY, find_path_violation, iter
 from forerun.job.format.spec import ExternalDirectory, ExternalFile
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet
-from forerun.tools.words import may_be_script
 from forerun.worker.command.launcher.protocol import Entry
 from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES
 from forerun.worker.request import ExecutionError, ExecutionRequest
@@ -59,11 +58,6 @@ class DirectoryLayout:
         self.has_many_files = sum(file.size + _INODE_COST_BYTES for file in self.other_files) >= MIN_LAYER_BYTES
         self.large_sources = [file for file in manifest.files if file.size >= MIN_LAYER_BYTES]
         self.small_sources = [file for file in manifest.files if file.size < MIN_LAYER_BYTES and not file.is_directory]
-        self.scripts = select_scripts(self.small_sources)
-
-
-def select_scripts(files: Iterable[ExternalFile]) -> list[ExternalFile]:
-    return [file for file in files if may_be_script(file.name, file.size, file.executable)]
 
 
 def list_external_files(files: Iterable[ExternalFile], mtimes_ns: Mapping[str, int]) -> list[StagedFile]:

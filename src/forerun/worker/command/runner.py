@@ -5,7 +5,7 @@ import itertools
 import logging
 import os
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import astuple
@@ -17,7 +17,6 @@ from forerun.job.format.spec import SANDBOX_VERSION, CommandSpec, JobSettings, l
 from forerun.messages.worker import ErrorKind
 from forerun.outputs import FileSet, OutputFile
 from forerun.sink.records import CommandRecord
-from forerun.tools import words
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
@@ -31,7 +30,7 @@ from forerun.worker.command.launcher.trees import create_tree
 from forerun.worker.command.layout import DIRECTORY_MODE, FILE_MODES, DirectoryLayout
 from forerun.worker.command.process import Launcher, SupervisorConnection, build_launcher_command
 from forerun.worker.command.redirected_log import append_redirected_log
-from forerun.worker.command.sandbox import Sandbox, build_unavailable_error
+from forerun.worker.command.sandbox import Sandbox, build_unavailable_error, list_host_roots
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.shell import replace_script
 from forerun.worker.command.staging import TASK_DIRECTORY, WORKING_DIRECTORY, HoldFiles, Stager, StagingMethod
@@ -71,6 +70,7 @@ class CommandRunner:
         self._unconfined_launcher = Launcher(build_launcher_command)
         self._method: StagingMethod | None = None
         self._method_lock = asyncio.Lock()
+        self._can_trace = False
         self._directory_names = map(str, itertools.count())
 
     async def choose_method(self, is_confined: bool = True) -> StagingMethod:
@@ -80,6 +80,12 @@ class CommandRunner:
         async with self._method_lock:
             self._method = self._method or await self._try_methods()
             return self._method
+
+    async def can_trace(self) -> bool:
+        """Return whether this worker traces its confined commands."""
+        with suppress(ExecutionError):
+            await self.choose_method()
+        return self._can_trace
 
     @asynccontextmanager
     async def run_task(
@@ -132,7 +138,8 @@ class CommandRunner:
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
                 request.slot.release()
-                request.set_used_paths(result.used_paths)
+                if result.outcome not in ("lost", "not-started") and not shell_fds:
+                    request.set_trace(result.trace)
                 await self.startup_window.wait_until_passed()
             if shell_fds and result.outcome == "exited" and result.exit_status is not None:
                 return ProducedOutput(bytes([result.exit_status]), {})
@@ -228,7 +235,7 @@ class CommandRunner:
             layers=layers,
             outputs=list(map(astuple, list_output_rules(spec.outputs))),
             inline_bytes=request.inline_bytes,
-            traced_roots=(*words.PROGRAM_ROOTS, "/etc") if settings.confined and not image else (),
+            traced_roots=list_host_roots() if settings.confined and not image else (),
         )
 
     async def _hold_layer(self, key: str, entries: list[Entry], holds: AsyncExitStack) -> str:
@@ -253,6 +260,7 @@ class CommandRunner:
         for method in await run_blocking(list_candidate_methods, self._root):
             if (result := await self._run_trial(method)).exit_status == 0:
                 logger.info("staging files with the method %r", method.value)
+                self._can_trace = bool(result.trace)
                 return method
             reason = result.detail or result.stderr_text.strip() or f"the trial ended as {result.outcome!r}"
             logger.info("cannot stage files with the method %r: %s", method.value, reason)

@@ -19,7 +19,7 @@ from forerun.worker.command.launcher.protocol import (
 )
 from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.process import build_launcher_command
-from forerun.worker.mounts.layout import SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, plan_mounts
+from forerun.worker.mounts.layout import PROGRAM_ROOTS, SYSTEM_DIRECTORIES, TOPOLOGY_DIRECTORY, plan_mounts
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
 CONFIGURATION_DIRECTORY = "/etc"
@@ -96,6 +96,11 @@ class Sandbox:
                 top = destination if is_system else path.parent if os.path.isfile(private_path) else ""
                 mounts.append(("mask", str(top), str(path)))
         return mounts
+
+
+def list_host_roots() -> tuple[str, ...]:
+    """Return the directories whose files a job pins, unless it has an image."""
+    return (*PROGRAM_ROOTS, CONFIGURATION_DIRECTORY)
 
 
 def _is_root_link(path: str) -> bool:

@@ -1,4 +1,4 @@
-"""Hashes a program with the libraries that it loads, and finds its package. All functions block."""
+"""Hashes the host's files, and finds the package of a program. All functions block."""
 
 import glob
 import hashlib
@@ -7,83 +7,47 @@ import re
 import shutil
 import subprocess
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Hashable
 from contextlib import suppress
-from functools import cache
+from functools import lru_cache
 from pathlib import Path
-
-from msgspec import Struct
+from typing import Any, TypeVar, cast
 
 from forerun.blocking import CHUNK_BYTES
 from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
-from forerun.tools.names import ABSENT, LIBRARY, PROGRAM, VERSION_BYTES
+from forerun.tools.names import ABSENT
 from forerun.tools.sets import Program
 from forerun.worker.command.files import drop_cached_pages, get_version, is_recently_changed
 from forerun.worker.mounts.calls import report_progress
 
-# A change of these may give a program other libraries, or another package.
-_DATABASE_PATHS = ("/etc/ld.so.cache", "/var/lib/dpkg/status", "/var/lib/rpm/rpmdb.sqlite", "/var/lib/rpm/Packages")
-_LOADED_LIBRARY = re.compile(r"^\t(?:.* => )?(/.*) \(0x[0-9a-f]+\)$", re.MULTILINE)
-PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
-_MAX_SHEBANG_BYTES = 256
-_MAX_INTERPRETER_DEPTH = 4  # As in Linux.
-_CACHE_FILE_COUNT = 4096  # A collision only causes another hash.
+T = TypeVar("T")
 
-# By path: stat data that every change of the file alters. Empty if it is missing, and None if it is too new to tell.
-Identities = dict[str, tuple[int, ...] | None]
-
-
-class ProgramFiles(Struct):
-    """What is at one path. It holds while its identities do."""
-
-    identities: Identities
-    versions: dict[str, bytes]  # By tool: the file, and its libraries under the given LD_LIBRARY_PATH.
-    program: Program | None = None
-    env_command: str = ""  # What `#!/usr/bin/env` looks up for it.
-
-
-_FILES_FORMAT = StoredFormat("program-files", 3, tuple[str, ProgramFiles])
+_DATABASE_PATHS = ("/var/lib/dpkg/status", "/var/lib/rpm/rpmdb.sqlite", "/var/lib/rpm/Packages")
+_CACHE_FILE_COUNT = 4096  # A collision only causes another query.
+_MAX_CACHED_READ_COUNT = 50_000
 _PACKAGE_FORMAT = StoredFormat("program-package", 1, tuple[str, list[str]])
 
 
-def read_identities(paths: Iterable[str]) -> Identities:
-    """Call this before the paths are read."""
-    identities = {path: _read_identity(path) for path in paths}
-    return {path: None if each and is_recently_changed(each[-1]) else each for path, each in identities.items()}
+def describe_program(path: str) -> Program | None:
+    """Return None if there is no readable file at path. Raises OSError."""
+    real_path = os.path.realpath(path)
+    if not (digest := read_cached(hash_file, real_path)):
+        return None
+    path = os.path.normpath(path) if os.path.realpath(os.path.normpath(path)) == real_path else real_path
+    package = _get_package(real_path, digest, tuple(map(_read_identity, _DATABASE_PATHS)))
+    return Program(os.fsencode(path).decode(errors="replace"), digest.hex(), *package)
 
 
-def are_current(identities: Identities) -> bool:
-    return list(map(_read_identity, identities)) == list(identities.values())
+def read_cached(read: Callable[[str], T], path: str) -> T | None:
+    """Return read(path), which is called once for each version of the file or directory. None if path is missing."""
+    if not (identity := _read_identity(path)):
+        return None
+    return read(path) if is_recently_changed(identity[-1]) else cast(T, _read_once(read, path, identity))
 
 
-def describe_program(path: str, library_path: str = "", is_rehash: bool = False) -> ProgramFiles:
-    """Each version is read once per host. With is_rehash, no cache is trusted. Raises OSError."""
-    if not os.path.isfile(path):
-        return ProgramFiles({}, {PROGRAM + path: ABSENT})
-    key = f"{path}\0{library_path}"
-
-    def update_entry(entry: tuple[str, ProgramFiles] | None) -> tuple[str, ProgramFiles]:
-        is_usable = entry and entry[0] == key and not is_rehash and are_current(entry[1].identities)
-        return entry if entry and is_usable else (key, _read_files(path, library_path, is_rehash))
-
-    return update_cached_value(_name_cache_file("program", key), _FILES_FORMAT, update_entry)[1]
-
-
-def add_packages(programs: tuple[tuple[str, Program], ...]) -> dict[str, Program]:
-    """programs has the items of ToolSet.programs."""
-    database_identities = list(map(_read_identity, _DATABASE_PATHS))
-
-    def add_package(program: Program) -> Program:
-        key = ascii((real_path := os.path.realpath(program.path), program.sha256, database_identities))
-
-        def update_entry(entry: tuple[str, list[str]] | None) -> tuple[str, list[str]]:
-            return entry if entry and entry[0] == key else (key, _find_package(real_path))
-
-        _, package = update_cached_value(_name_cache_file("package", program.path), _PACKAGE_FORMAT, update_entry)
-        return Program(program.path, program.sha256, *package)
-
-    return {word: add_package(program) for word, program in programs}
+def forget_cached_reads() -> None:
+    _read_once.cache_clear()
 
 
 def hash_file(path: str, is_rehash: bool = False) -> bytes:
@@ -99,10 +63,6 @@ def hash_file(path: str, is_rehash: bool = False) -> bytes:
     return ABSENT
 
 
-def is_executable(path: str) -> bool:
-    return path.startswith("/") and os.path.isfile(path) and os.access(path, os.X_OK)
-
-
 def _read_identity(path: str) -> tuple[int, ...]:
     try:
         return (status := os.stat(path)).st_dev, *get_version(status)
@@ -110,46 +70,21 @@ def _read_identity(path: str) -> tuple[int, ...]:
         return ()
 
 
-def _name_cache_file(prefix: str, key: str) -> str:
-    return f"{prefix}-{zlib.crc32(key.encode()) % _CACHE_FILE_COUNT}"
+@lru_cache(_MAX_CACHED_READ_COUNT)
+def _read_once(read: Callable[[str], Any], path: str, _identity: Hashable) -> Any:
+    return read(path)
 
 
-def _read_files(path: str, library_path: str, is_rehash: bool) -> ProgramFiles:
-    identities = read_identities([path, *_DATABASE_PATHS, *filter(os.path.isabs, library_path.split(":"))])
-    chain, env_command = [path], ""  # The file and its interpreters.
-    while len(chain) <= _MAX_INTERPRETER_DEPTH and (shebang := _read_shebang(chain[-1])) and is_executable(shebang[0]):
-        chain.append(shebang[0])
-        if shebang[0].endswith("/env"):
-            env_command = next((each for each in shebang[1:] if each[0] != "-" and "=" not in each), "")
-    # The program's own version must not depend on a task's environment.
-    default_libraries = chain[1:] + _list_libraries(chain[-1], "")
-    libraries = chain[1:] + _list_libraries(chain[-1], library_path) if library_path else default_libraries
-    identities = read_identities(paths := {path, *default_libraries, *libraries}) | identities
-    digests = {each: hash_file(each, is_rehash) for each in paths}
-    combined_digest = hashlib.sha256(digests[path] + b"".join(sorted(digests[each] for each in default_libraries)))
-    combined_digest.update(b"" if is_executable(path) else b"not executable")
-    versions = {LIBRARY + each: digests[each][:VERSION_BYTES] for each in libraries}
-    versions[PROGRAM + path] = combined_digest.digest()[:VERSION_BYTES]
-    return ProgramFiles(identities, versions, Program(path, digests[path].hex()), env_command)
+@lru_cache(_CACHE_FILE_COUNT)
+def _get_package(real_path: str, digest: bytes, database_identities: Hashable) -> list[str]:
+    """The workers of a host share the results of _find_package."""
+    key = ascii((real_path, digest, database_identities))
 
+    def update_entry(entry: tuple[str, list[str]] | None) -> tuple[str, list[str]]:
+        return entry if entry and entry[0] == key else (key, _find_package(real_path))
 
-def _read_shebang(path: str) -> list[str]:
-    with suppress(PermissionError, FileNotFoundError), open(path, "rb") as file:
-        if (line := file.readline(_MAX_SHEBANG_BYTES)).startswith(b"#!"):
-            return line[2:].decode(errors="replace").split()
-    return []
-
-
-def _list_libraries(path: str, library_path: str) -> list[str]:
-    """The loader runs no code of the program. It lists nothing for a static one, or if a library is missing."""
-    output = _read_output([_find_loader(), "--library-path", library_path, "--list", os.path.realpath(path)])
-    return [PROCESSOR_VARIANT.sub("", each) for each in _LOADED_LIBRARY.findall(output)]
-
-
-@cache
-def _find_loader() -> str:
-    match = re.search(r"/\S*/ld-[^/\s]*\.so[.\d]*", Path("/proc/self/maps").read_text(errors="replace"))
-    return match[0] if match else "ld.so"
+    name = f"package-{zlib.crc32(os.fsencode(real_path)) % _CACHE_FILE_COUNT}"
+    return update_cached_value(name, _PACKAGE_FORMAT, update_entry)[1]
 
 
 def _find_package(real_path: str) -> list[str]:

@@ -22,12 +22,12 @@ from msgspec import Struct
 from forerun.formats import StoredFormat
 from forerun.host_cache import update_cached_value
 from forerun.tools.names import HOST_PROGRAMS
-from forerun.tools.words import PROGRAM_ROOTS
 from forerun.worker.command.launcher.configuration import scan_configuration
 from forerun.worker.host.programs import run_program
 from forerun.worker.listings import save_listing
 from forerun.worker.mounts.calls import BlockingCalls, report_progress
 from forerun.worker.mounts.content import hash_entry
+from forerun.worker.mounts.layout import PROGRAM_ROOTS
 from forerun.worker.mounts.watcher import Watcher, WatchSet
 
 logger = logging.getLogger(__name__)
@@ -82,6 +82,7 @@ class HostPrograms:
         self._current: asyncio.Task[bytes] | None = None
         self._latest: asyncio.Task[bytes] | None = None  # The scan that started last.
         self._watch_set = WatchSet()
+        self._forced_scan_lock = asyncio.Lock()  # The callers that wait for it share the next scan.
         self._expires_at = self._valid_until = 0.0
 
     def get_current_scan(self) -> asyncio.Future[bytes]:
@@ -101,8 +102,10 @@ class HostPrograms:
 
     async def read_fingerprint(self) -> bytes:
         """Return the result of a scan that starts after this call."""
-        self._latest = asyncio.create_task(self._read_scan(time.monotonic()))
-        return await asyncio.shield(self._latest)
+        called_at = time.monotonic()
+        async with self._forced_scan_lock:
+            self._latest = asyncio.create_task(self._read_scan(called_at))
+            return await asyncio.shield(self._latest)
 
     async def _read_scan(self, earliest_start: float) -> bytes:
         watcher, watch_set = self._get_watcher(), WatchSet()

@@ -1,132 +1,171 @@
-"""Turns the paths that a command used into tools, and reads their versions. All methods block."""
+"""Turns the trace of a command into tools. All functions block."""
 
 import os
 import re
 import stat
 import time
-from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
-from functools import lru_cache
-from hashlib import sha256
+from itertools import chain
 from pathlib import Path
-from typing import Any
-from urllib.parse import quote, unquote_to_bytes
 
 from forerun.messages.worker import ErrorKind
-from forerun.tools.names import ABSENT, FILE, LIBRARY_NAME, MODULE_NAME, VERSION_BYTES
-from forerun.worker.command.files import get_version, is_recently_changed
+from forerun.tools.modules import encode_module_names, get_module_name
+from forerun.tools.names import (
+    DIRECTORY,
+    FILE,
+    LIBRARY_NAME,
+    MODULE_NAME,
+    PROGRAM_DIRECTORY,
+    SEARCH_DIRECTORY,
+    describe_tool,
+    name_host_tool,
+)
+from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
-from forerun.worker.command.launcher.protocol import USE_ABSENT, USE_LISTED
-from forerun.worker.host.programs import PROCESSOR_VARIANT, hash_file
+from forerun.worker.command.launcher.protocol import Trace, read_identity
+from forerun.worker.host.programs import describe_program
+from forerun.worker.host.versions import list_names, read_host_version, select_module_entries
 from forerun.worker.mounts.calls import report_progress
-from forerun.worker.mounts.layout import is_inside
+from forerun.worker.mounts.layout import build_view, is_inside, normalize_mount
 from forerun.worker.request import ExecutionError
 
 _LOADER_CACHE = "/etc/ld.so.cache"
 # Caches that differ between equal installations. Their users also access the sources, which are pinned.
 _DERIVED_PATH = re.compile(r"/__pycache__(/|$)|\.jsa$|/\.uuid$|^/etc/ld\.so\.cache$")
-# A sandbox has its own version of these, or none.
-_REPLACED_PREFIXES = ("/proc/", "/dev/", "/sys/", "/tmp/", *(f"/etc/{name}/" for name in EXCLUDED_NAMES))
+_PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
+_LIBRARY_NAME = re.compile(r"lib.*\.so[.\d]*")
+_REPLACED_PATHS = tuple(f"/etc/{name}" for name in EXCLUDED_NAMES)
+_COPIED_FIELD_COUNT = 3  # Those of an identity that the sandbox's copy of /etc keeps.
 
 
-def observe_paths(uses: dict[str, int], mount_roots: Iterable[str], started_ns: int) -> dict[str, bytes]:
-    """Return the versions for ProcessResult.used_paths. Raises ExecutionError if one has changed since started_ns."""
-    versions, listed_paths = {}, {path for path, use in uses.items() if use == USE_LISTED}
-    search_directories = {path for path in listed_paths if os.path.dirname(path) not in listed_paths}
-    lookups, stems = set[str](), set[str]()
-    for path, use in uses.items():
-        report_progress()
-        if _DERIVED_PATH.search(path):
-            continue
-        real_path, status = os.path.realpath(path), _read_status(path)
-        is_replaced = any(f"{each}/".startswith(_REPLACED_PREFIXES) for each in (path, real_path))
-        if is_replaced or (is_inside(path, *mount_roots) and is_inside(real_path, *mount_roots)):
-            continue
-        if use != USE_ABSENT or status is None:  # Otherwise the sandbox hides it.
-            tool = _name_tool(FILE, PROCESSOR_VARIANT.sub("", path))
-            versions[tool] = read_used_version(tool)
-        if _has_changed(path, use, started_ns):
-            raise ExecutionError(ErrorKind.TERMINATED, f"the {_name_tool(FILE, path)} changed while the task ran")
-        directory, name = os.path.split(path)
-        if use != USE_ABSENT and directory in search_directories:
-            stems.add(name.partition(".")[0])
-        if use != USE_ABSENT and name.startswith("lib") and ".so" in name:
-            lookups.add(_name_tool(LIBRARY_NAME, name))
-    lookups.update(_name_tool(MODULE_NAME, f"{each}/{stem}") for each in search_directories for stem in stems)
-    return versions | {tool: read_used_version(tool) for tool in lookups}
+class TraceReader:
+    """Reads the trace of an execution that began at started_ns. Its methods raise ExecutionError and OSError."""
+
+    def __init__(
+        self, trace: Trace, roots: Iterable[str], mounts: list[str], private_paths: Iterable[Path], started_ns: int
+    ) -> None:
+        self._trace = trace
+        self._roots = tuple(roots)
+        self._mounts = mounts
+        self._mount_roots = (*map(normalize_mount, mounts), *map(os.path.realpath, mounts))
+        self._replaced_paths = (*_REPLACED_PATHS, *map(os.path.realpath, private_paths))
+        self._started_ns = started_ns
+
+    def read_tools(self) -> tuple[dict[str, bytes], dict[str, Program]]:
+        """Return the fields of a ToolSet. The files are checked after they are hashed."""
+        self._check_missing_paths()
+        files, directories = self._select_paths(self._trace.identities), self._select_paths(self._trace.listings)
+        search_directories = set(filter(self._is_search_directory, directories))
+        tools = {name_host_tool(DIRECTORY, path) for path in directories.keys() - search_directories}
+        module_names = set()
+        for path, real_path in files.items():
+            if not self._trace.identities[path] and read_identity(path):
+                continue  # The sandbox hides it, or it is new.
+            tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
+            if is_inside(real_path, *self._roots) and self._trace.identities[path]:
+                tools.add(name_host_tool(FILE, real_path))
+            directory, name = os.path.split(path)
+            if _LIBRARY_NAME.fullmatch(name) and _LOADER_CACHE in self._trace.identities:
+                tools.add(name_host_tool(LIBRARY_NAME, name))
+            module_names.update(_list_module_names(f"{os.path.realpath(directory)}/{name}", search_directories))
+        tools.update(
+            name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
+        )
+        versions = {tool: read_host_version(tool) for tool in tools}
+        for path in search_directories:  # As the command saw it, so that another package's installation is no change.
+            entries = select_module_entries(path, self._trace.listings[path])
+            versions[name_host_tool(SEARCH_DIRECTORY, path)] = encode_module_names(map(get_module_name, entries))
+        programs = self._describe_programs()
+        changed_paths = chain(
+            self._trace.changed_paths & (files.keys() | directories.keys()),
+            (path for path, real_path in files.items() if self._has_file_changed(path, real_path)),
+            filter(self._has_listing_changed, directories.keys() - search_directories),
+        )
+        if changed_path := min(changed_paths, default=""):
+            raise build_change_error(name_host_tool(FILE, changed_path))
+        return versions, programs
+
+    def _select_paths(self, paths: Iterable[str]) -> dict[str, str]:
+        """Return the real paths of those that stand for the host's installation."""
+        real_paths = {}
+        for path in paths:
+            report_progress()
+            if _DERIVED_PATH.search(path):
+                continue
+            real_path, is_absent = os.path.realpath(path), self._trace.identities.get(path) == ()
+            is_mounted = is_inside(path, *self._mount_roots) and is_inside(real_path, *self._mount_roots)
+            is_replaced = is_inside(path, *self._replaced_paths) or is_inside(real_path, *self._replaced_paths)
+            is_host_file = is_inside(real_path, *self._roots, *self._mount_roots)
+            if not (is_mounted or is_replaced) and (is_host_file or is_absent or _was_changed(path, self._started_ns)):
+                real_paths[path] = real_path
+        return real_paths
+
+    def _is_search_directory(self, path: str) -> bool:
+        """Python lists these only to look up modules. Its module `site` does so before the importer."""
+        is_package = "__init__" in map(get_module_name, self._trace.listings[path])
+        return not is_package and (path in self._trace.import_directories or path.endswith("-packages"))
+
+    def _has_file_changed(self, path: str, real_path: str) -> bool:
+        seen, current = self._trace.identities[path], read_identity(path)
+        if current and not seen:  # Its creation has changed one of these, unless the sandbox has hidden it.
+            parents = (each[: match.end()] for each in (path, real_path) for match in re.finditer("/[^/]+", each))
+            return any(_was_changed(each, self._started_ns) for each in parents if each.count("/") > 1)
+        if is_inside(real_path, "/etc"):
+            is_written = len(current) > 1 and _was_changed(real_path, self._started_ns)
+            return is_written or seen[:_COPIED_FIELD_COUNT] != current[:_COPIED_FIELD_COUNT]
+        return seen != current
+
+    def _has_listing_changed(self, path: str) -> bool:
+        if is_inside(path, "/etc"):
+            return _was_changed(path, self._started_ns)
+        return self._trace.listings[path] != list_names(path)
+
+    def _check_missing_paths(self) -> None:
+        """Refuse a command that has missed an installed file, a program or a library that its host has."""
+        for path in sorted(self._trace.missing_paths):
+            report_progress()
+            if is_inside(path, *self._mount_roots) or not os.path.isfile(path) or is_inside(path, *_REPLACED_PATHS):
+                continue
+            kind = "library" if _LIBRARY_NAME.fullmatch(os.path.basename(path)) else "file"
+            kind = "program" if kind == "file" and os.stat(path).st_mode & stat.S_IXUSR else kind
+            if kind != "file" or (is_inside(path, *self._roots) and not is_inside(path, "/etc")):
+                build_view(self._mounts, None).check_path(path, f"the {kind}")
+
+    def _describe_programs(self) -> dict[str, Program]:
+        """A program has its base name as its key, unless another with that name comes first."""
+        programs: dict[str, Program] = {}
+        for path in sorted(self._trace.programs):
+            if is_inside(path, *self._roots, *self._mount_roots) and (program := describe_program(path)):
+                name = os.path.basename(program.path)
+                is_alias = name in programs and programs[name].sha256 == program.sha256
+                programs.setdefault(name if is_alias or name not in programs else program.path, program)
+        return programs
 
 
-def read_used_version(tool: str, is_rehash: bool = False) -> bytes:
-    """tool starts with one of TRACED_KINDS. With is_rehash, no cached digest is trusted. Raises OSError."""
-    if tool.startswith(LIBRARY_NAME):
-        return _find_name(_index_libraries, _LOADER_CACHE, _parse_path(tool))
-    if tool.startswith(MODULE_NAME):
-        return _find_name(_index_directory, *os.path.split(_parse_path(tool)))
-    if (status := _read_status(path := _parse_path(tool))) is None:
-        return ABSENT
-    if not stat.S_ISREG(status.st_mode):
-        return _hash_values(stat.S_IFMT(status.st_mode))
-    digest = _read_cached(hash_file, path, status)
-    if is_rehash and digest != (digest := hash_file(path, is_rehash)):
-        _read_version_once.cache_clear()
-    return _hash_values(digest, bool(status.st_mode & stat.S_IXUSR))
+def read_program_directories(paths: Iterable[str], started_ns: int) -> dict[str, bytes]:
+    """Return the versions of the directories at paths. Raises ExecutionError if one has changed since started_ns."""
+    versions = {}
+    for path in paths:
+        tool = name_host_tool(PROGRAM_DIRECTORY, path)
+        versions[tool] = read_host_version(tool)
+        entries = (os.path.realpath(f"{path}/{name}") for name in list_names(path))
+        if any(_was_changed(each, started_ns) for each in (path, *filter(os.path.isfile, entries))):
+            raise build_change_error(tool)
+    return versions
 
 
-def _name_tool(kind: str, path: str) -> str:
-    return kind + quote(os.fsencode(path), safe="/+@")
+def build_change_error(tool: str) -> ExecutionError:
+    return ExecutionError(ErrorKind.TERMINATED, f"the {describe_tool(tool)} changed while the task ran")
 
 
-def _parse_path(tool: str) -> str:
-    return os.fsdecode(unquote_to_bytes(tool.rpartition(" ")[2]))
+def _list_module_names(path: str, search_directories: Iterable[str]) -> list[str]:
+    """Return the names under which a lookup in search_directories leads to path."""
+    suffixes = (path.removeprefix(f"{each}/") for each in search_directories if path.startswith(f"{each}/"))
+    return [get_module_name(suffix.partition("/")[0]) for suffix in suffixes]
 
 
-def _hash_values(*values: object) -> bytes:
-    return sha256(ascii(values).encode()).digest()[:VERSION_BYTES]
-
-
-def _read_status(path: str) -> os.stat_result | None:
+def _was_changed(path: str, started_ns: int) -> bool:
     with suppress(OSError):
-        return os.stat(path)
-    return None
-
-
-def _has_changed(path: str, use: int, started_ns: int) -> bool:
-    if (status := _read_status(path)) is None:
-        return use != USE_ABSENT
-    statuses = (each for each in (status, os.lstat(path)) if not stat.S_ISDIR(each.st_mode))
-    return any(started_ns <= each.st_ctime_ns <= time.time_ns() for each in statuses)
-
-
-def _find_name(build_index: Callable[[str], dict[str, list[str]]], path: str, name: str) -> bytes:
-    entries = (status := _read_status(path)) and _read_cached(build_index, path, status).get(name)
-    return _hash_values(*entries) if entries else ABSENT
-
-
-def _index_libraries(path: str) -> dict[str, list[str]]:
-    """Return the paths in the loader's cache by their base names."""
-    index = defaultdict(list)
-    for library in sorted(map(os.fsdecode, set(re.findall(rb"/[ -~]+(?=\0)", Path(path).read_bytes())))):
-        if "/i386-" not in library and "32/" not in library:  # The loader of a traced program skips these.
-            index[os.path.basename(library)].append(library)
-    return index
-
-
-def _index_directory(path: str) -> dict[str, list[str]]:
-    """Return the entries by their names up to the first dot."""
-    index = defaultdict(list)
-    with suppress(NotADirectoryError, FileNotFoundError, PermissionError):
-        for name in sorted(os.listdir(path)):
-            index[name.partition(".")[0]].append(name)
-    return index
-
-
-def _read_cached(read: Callable[[str], Any], path: str, status: os.stat_result) -> Any:
-    if is_recently_changed(status.st_ctime_ns):
-        return read(path)
-    return _read_version_once(read, path, (status.st_dev, *get_version(status)))
-
-
-@lru_cache(50_000)
-def _read_version_once(read: Callable[[str], Any], path: str, _version: tuple[int, ...]) -> Any:
-    return read(path)
+        return started_ns <= os.lstat(path).st_ctime_ns <= time.time_ns()
+    return False

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
 from forerun.messages.worker import ErrorKind
-from forerun.tools.words import PROGRAM_ROOTS
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
+PROGRAM_ROOTS = ("/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64")
 TOPOLOGY_DIRECTORY = "/sys/devices/system"
 SYSTEM_DIRECTORIES = (
     *PROGRAM_ROOTS,

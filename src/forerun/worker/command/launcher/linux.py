@@ -41,7 +41,10 @@ _FILTER_FLAGS = 0x4 | 0x8  # SECCOMP_FILTER_FLAG_SPEC_ALLOW, SECCOMP_FILTER_FLAG
 _WAIT_KILLABLE = 0x20  # Since Linux 5.19: no signal interrupts a call that the supervisor is handling.
 
 _SPEC_ALLOW = 0x4
-_PTRACE_GETREGS = 12
+_PTRACE_GETREGS, _PTRACE_SETREGS = 12, 13
+R10, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, _CS = 7, 10, 12, 13, 14, 15, 16, 17  # Indices of the registers of x86-64.
+_REGISTER_COUNT = 27
+_NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -150,15 +153,33 @@ def call_ptrace(request: int, pid: int, address: int, data: int) -> None:
     _call_libc("ptrace", request, pid, address, data)
 
 
-def read_registers(pid: int, size: int) -> bytes:
-    buffer = array("B", bytes(size))
+def read_registers(pid: int) -> list[int]:
+    buffer = array("q", [0]) * _REGISTER_COUNT
     call_ptrace(_PTRACE_GETREGS, pid, 0, buffer.buffer_info()[0])
+    return buffer.tolist()
+
+
+def write_registers(pid: int, registers: list[int]) -> None:
+    buffer = array("q", registers)
+    call_ptrace(_PTRACE_SETREGS, pid, 0, buffer.buffer_info()[0])
+
+
+def is_native_call(registers: list[int]) -> bool:
+    return registers[_CS] == _NATIVE_CODE_SEGMENT
+
+
+def read_memory(pid: int, address: int, size: int) -> bytes:
+    """Return size bytes, which are zeros from the first unmapped page on."""
+    buffer = array("B", bytes(size))
+    local, remote = (struct.pack("Pn", start, size) for start in (buffer.buffer_info()[0], address))
+    _call_libc("process_vm_readv", pid, local, 1, remote, 1, 0)
     return buffer.tobytes()
 
 
 def read_path(pid: int, address: int) -> str:
-    """Return the NUL-terminated string at address in pid. The read ends early at an unmapped page."""
-    buffer = array("B", bytes(_MAX_PATH_BYTES))
-    local, remote = (struct.pack("PN", start, len(buffer)) for start in (buffer.buffer_info()[0], address))
-    _call_libc("process_vm_readv", pid, local, 1, remote, 1, 0)
-    return os.fsdecode(buffer.tobytes().partition(b"\0")[0])
+    return os.fsdecode(read_memory(pid, address, _MAX_PATH_BYTES).partition(b"\0")[0])
+
+
+def read_process_file(pid: int, name: str) -> str:
+    with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+        return os.fsdecode(file.readall())

@@ -4,6 +4,8 @@ import errno
 import os
 import struct
 
+from forerun.worker.command.launcher.linux import R10, RDX
+
 _AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine
 IS_SUPPORTED = _MACHINE in _AUDIT_ARCHITECTURES
@@ -27,12 +29,20 @@ _SYSTEM_CALLS = {
 CALL_NUMBERS = {name: fields[_MACHINE == "aarch64"] for name, fields in _SYSTEM_CALLS.items()}
 
 CAN_TRACE = _MACHINE == "x86_64"  # The numbers below are those of x86-64.
-OPENING_CALLS = (2, 257, 437)  # open, openat, openat2.
+# By number: whether a directory's descriptor precedes the path, the register with the AT_ flags, and whether the call
+# otherwise follows a link in the last component.
+PATH_CALLS: dict[int, tuple[bool, int | None, bool]] = {
+    **dict.fromkeys((2, 4, 21, 59, 80), (False, None, True)),  # open, stat, access, execve, chdir.
+    **dict.fromkeys((6, 89), (False, None, False)),  # lstat, readlink.
+    **dict.fromkeys((257, 269, 322, 437), (True, None, True)),  # openat, faccessat, execveat, openat2.
+    **dict.fromkeys((262, 439), (True, R10, True)),  # newfstatat, faccessat2.
+    267: (True, None, False),  # readlinkat.
+    332: (True, RDX, True),  # statx.
+}
+EXECUTING_CALLS = (59, 322)
 LISTING_CALLS = (78, 217)  # getdents, getdents64.
-# openat, newfstatat, readlinkat, faccessat, execveat, statx, openat2, faccessat2.
-RELATIVE_PATH_CALLS = (257, 262, 267, 269, 322, 332, 437, 439)
-# open, stat, lstat, access, execve, chdir, readlink.
-TRACED_CALLS = (2, 4, 6, 21, 59, 80, 89, *RELATIVE_PATH_CALLS, *LISTING_CALLS)
+_REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
+TRACED_CALLS = (*PATH_CALLS, *LISTING_CALLS, *_REMAPPING_CALLS)
 _JUMP_IF_AT_LEAST, _TRACE, _X32_CALL_BIT = 0x35, 0x7FF0_0000, 0x4000_0000
 
 

@@ -82,6 +82,9 @@ class Supervisor:
         self._handle_events(timeout_s=0)
         if self._interceptor is not None:  # From now on, an intercepted call of this thread fails instead of blocking.
             os.close(self._interceptor.fd)
+        trace, start_error = self._tracer.finish_trace()
+        if start_error:
+            return ProcessResult("not-started", start_error)
         stdout_tail, stderr_tail = self._tails.values()
         return ProcessResult(
             outcome,
@@ -93,7 +96,7 @@ class Supervisor:
             round(_measure_children_cpu_s() - self._initial_cpu_s, 6),
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
-            used_paths=self._tracer.get_used_paths(),
+            trace=tuple(trace or ()),
         )
 
     def _execute_script(self) -> None:
@@ -104,10 +107,7 @@ class Supervisor:
         for signal_number in _IGNORED_SIGNALS:
             signal.signal(signal_number, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())
-        try:
-            os.execve(self._launch.arguments[0], self._launch.arguments, self._launch.environment)
-        except (OSError, ValueError) as error:
-            os.write(2, os.fsencode(f"cannot start the command: {error}"))
+        os.execve(self._launch.arguments[0], self._launch.arguments, self._launch.environment)
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
@@ -160,6 +160,7 @@ class Supervisor:
                 if os.WIFSTOPPED(wait_status):
                     self._tracer.resume_tracee(pid, wait_status)
                     continue
+                self._tracer.forget_tracee(pid)
                 self._max_rss_kb = max(self._max_rss_kb, usage.ru_maxrss)
                 if pid == self._script_pid and self._exit_status is None:
                     exit_code = os.waitstatus_to_exitcode(wait_status)
