@@ -1,5 +1,11 @@
-# The bash that runs a script was not pinned
+# One job used two versions of bash
 
-A model-run check got two versions into one job. The shell was pinned only if the script named it.
+A model-run check of leads gave two of four hosts a `/bin/bash` with another version string, and one job committed both values of
+`$BASH_VERSION`. Real versions differ in results too. Only the words of a script were pinned, and the shell that runs it is none of them.
 
-[Tracing](tools-job-mixes-two-versions.md) fixed it; that file has the cost and the tests.
+The trace now starts before the shell's own `execve`, so bash, its loader and its libraries are pinned for every command without an image.
+Adding bash to the list of words was not tried: it would have fixed this case alone. As a result every job now has a ballot before its first verdict.
+
+The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
+
+Test: `test_shell_and_its_libraries_are_reported_but_no_host_specific_file` in `tests/unit/executor/test_tracing.py`.

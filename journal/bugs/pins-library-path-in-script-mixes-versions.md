@@ -1,5 +1,12 @@
-# A library on a script's own LD_LIBRARY_PATH was not pinned
+# One job used two versions of a library on a script's own library path
 
-A model-run check of commands got two versions into one job. The variable was read only from `environment`.
+A model-run check of commands ran `export LD_LIBRARY_PATH=/usr/local/varcall/lib; varcall` on hosts with two versions of the library, and the
+job committed both. The worker listed a program's libraries with `ld.so --list` under the `environment` of the job. The loader did not find this
+one, printed nothing, and so none of the program's libraries was pinned.
 
-[Tracing](tools-job-mixes-two-versions.md) fixed it; that file has the cost and the tests.
+The trace has every file that the loader tries and opens, under whatever path, also for `dlopen`. The call of `ld.so --list` is deleted. The first
+version pinned a name's entry in `ld.so.cache` only if the library was found, which missed an optional library that other hosts have in the cache.
+
+The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
+
+Test: `test_interpreters_and_libraries_are_covered` in `tests/unit/executor/test_programs.py`.

@@ -1,5 +1,11 @@
-# The host libraries of a mounted program were not pinned
+# One job used two versions of a mounted program's host library
 
-A model-run check of commands got two versions into one job. A mounted path in an `environment` value was taken for data.
+A model-run check of commands started a mounted program as `"$VARCALL"`, with its path in `environment`. The job committed results of two
+versions of the host library that it is linked against. A mounted path that did not start a command was taken for data, so its libraries were not listed.
 
-[Tracing](tools-job-mixes-two-versions.md) fixed it; that file has the cost and the tests.
+The trace has the host's files that any process opens, wherever its program lies. That also covers a binary in `files`, and a link from a mount
+into `/usr`. The first version read an opened descriptor's path, which missed a `stat` through such a link and the links in between.
+
+The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
+
+Test: `test_libraries_of_a_mounted_program_are_reported` in `tests/unit/executor/test_program_lookup.py`.

@@ -1,5 +1,11 @@
-# A program that an installed script starts was not pinned
+# One job used two versions of a program that a script on PATH starts
 
-A model-run check of commands got two versions into one job. Only shell wrappers were searched for commands, not Perl or Python scripts.
+A model-run check of commands put a Perl script on `PATH` that calls `system("varcall")`. The job committed results of two versions of `varcall`.
+A script that was found through `PATH` counted as an installed wrapper, of which only shell commands and absolute paths were read, so that its
+other words would not be pinned.
 
-[Tracing](tools-job-mixes-two-versions.md) fixed it; that file has the cost and the tests.
+The trace has each `execve` of every descendant, in any language, and no script is read any more.
+
+The entry on [tracing](tools-job-mixes-two-versions.md) has the design, the failed attempts and the cost.
+
+Test: `test_file_of_the_system_that_a_script_uses_is_a_tool` in `tests/unit/executor/test_program_lookup.py`.

@@ -5,33 +5,70 @@ running jobs, which used a program inside `bash -c`, a Python module and a progr
 
 ## Cause
 
-A job pinned only what the text of its scripts appeared to name.
+A job pinned what the text of its scripts appeared to name. [That mechanism](../tool-pins.md) had grown to 14 regular expressions and a
+resolver, and each check found new gaps: seven more bugs in this directory have the same cause. It was also slow on odd input, because
+the worker's event loop parsed the script: 4,000 here-documents delayed another job by 27 s.
 
 ## Fix
 
-The supervisor traces a confined command without an image (`launcher/tracing.py`). A seccomp filter stops the calls that open, test, execute
-or list a path, and ptrace reads the path. Each path in `/usr` or `/etc` becomes a tool, present or absent (`worker/host/used_files.py`).
-The new tools have new names, so no stored format changes.
+The supervisor traces each confined command without an image. A seccomp filter stops the calls that open, test, execute or list a path,
+and ptrace reads the path (`launcher/tracing.py`). Each path in `/usr` or `/etc` becomes a tool, present or absent
+(`worker/host/used_files.py`). The parser and the resolver are deleted, and neither workers nor schedulers read a script for its tools.
 
 | Trap | Answer |
 | --- | --- |
-| The kernel opens interpreters unseen. | After each `execve`, the process's mappings and first argument count as used. |
-| A link elsewhere leads into `/usr`. | An `open` of any other path also stops at its exit, where the descriptor names the file. |
-| Two versions at different paths never conflict. | A name that was used in one listed directory is pinned in the others. A library's paths in `ld.so.cache` are pinned, and the cache is not. |
+| The kernel opens interpreters unseen. | The tracer reads `#!` lines before `execve`, and the mappings after it. |
+| A link in the working directory or a mount leads into `/usr`. | The tracer follows links until a path enters `/usr`. |
+| Two versions at different paths never conflict. | Failed lookups are pinned. A file's version includes its real path, since two installations may have equal launchers. A library's name is pinned to its path in `ld.so.cache`, and a module's name in every directory of the search path. |
+| A file changes while the command runs. | Its stat data is taken at every use, and compared with the host's after the hash. |
 | Equal hosts differ in `__pycache__`. | It is skipped. Python tests the source, which pins that. |
-| An ignored signal wakes a tracee, and `epoll_wait` fails with EINTR. | The tracer restarts the call, whose timeout then starts again. |
+| The sandbox hides a program, and the next on `PATH` runs. | A failed lookup of a program or library that the host has refuses the task, now after its run. |
+| A scheduler no longer knows a task's programs in advance. | After one void execution, the tasks of that step avoid the workers that differ. That is only a hint: a task drops it after an error, and before it would fail for lack of workers. |
 | `wait4` reports a tracee's CPU time twice. | The time comes from `getrusage`. |
-| There is no complete trace: the command is unconfined, is not x86-64, or uses over 20,000 paths, or the host forbids ptrace. | The host's whole fingerprint is pinned. |
+
+## Ignored signals
+
+Linux discards an ignored signal, unless its target is traced. An [earlier entry](../command-interception.md) rejected ptrace for that reason.
+`epoll_wait` did fail with EINTR when a child exited, so the tracer now restarts such a call; its timeout starts again.
+
+Reading the kernel's pipe code suggested a worse case, which the first version missed: a blocked `write` that has made progress returns
+early, and a program that ignores the count loses data. The tracer now makes the thread write the rest before it returns
+(`launcher/interruptions.py`). Other calls that may return a part, such as `sendfile` or `recv` with `MSG_WAITALL`, are not completed.
+
+## Listed directories
+
+The first version pinned no listing, so a glob, and `try: import fast`, still mixed versions. Python lists each directory of its search
+path and looks names up in memory, so no system call shows a module that it lacks. Only the last option was built.
+
+| Option | Problem |
+| --- | --- |
+| Pin every listing | Any unrelated package would exclude a host from all Python tasks. So would any program, since a script's own directory is on the search path. |
+| Accept an attempt if one of its executions saw the pinned listing | The job fails when those hosts leave, although the others differ harmlessly. |
+| Inject a `sitecustomize` that reports failed imports | It changes what commands see, and `PYTHONPATH=` or `-I` removes it. |
+| Pin absences for the whole job | After any Python task on small hosts, no task could import a module that only the large hosts have. |
+| Pin listings, except Python's search directories, which get claims by step (chosen) | Two steps may differ in an optional module. |
+
+A step's first verdict pins the names in each search directory. An execution claims the modules that it used, and the absence of each pinned
+name that its host lacks; a module outside the pinned names is pinned as absent (`tools/modules.py`). So no task of a step uses a module that
+another one lacked. The importer is recognized by its three `stat` calls before a listing. A miss only pins the whole listing.
+
+## Without a complete trace
+
+The host's fingerprint is pinned, from a scan that starts after the command. The first version used the last scan, which is up to 90 s old. It
+also let traced and untraced hosts work on one job, where their pins have no key in common and so never conflict. The permission to trace is
+now a tool itself. Unconfined commands are not traced, because that would break `sudo` and set-user-ID container runtimes.
+
+A traced command whose trace is incomplete reports both. The files that it used unseen are tied to the fingerprint, but not compared with
+the pins of other steps.
 
 ## Cost
 
-Debuggers, `strace` and LeakSanitizer cannot attach to a traced process. Untraced commands need two domains with equal installations.
-A task may run once on a worker that differs before it is placed elsewhere. The time that tracing adds was not measured in the worker.
+COST_TABLE
 
-## Open
+- A command cannot use ptrace, so LeakSanitizer fails.
+- One Python thread serves all processes of a command. It also waits if a mount hangs in a lookup, and enforces no timeout meanwhile.
+- Without a trace, hosts that differ harmlessly no longer work together: two hosts with one unrelated file in `/usr/local` fail the job after
+  30 s. So do one host that traces and one that does not. The ledger then lists no programs.
+- The pins of a job that began under an earlier release have other names, and do not bind its later executions.
 
-- A name that a listing lacks is not pinned, so an optional Python import or a glob in `/usr` can still differ between hosts.
-- The words of a script are still pinned too. They also give the ledger its programs and detect programs that the sandbox hides.
-- An untraced command's result can still be reused after an edit that was undone between two scans.
-
-Tests: `tests/unit/executor/test_tracing.py`.
+Tests: `tests/unit/executor/test_tracing.py` and `tests/faults/test_traced_tools.py`.

@@ -1,0 +1,124 @@
+"""A job uses one version of what its commands use without naming it. Each host has its own /usr/local/bin."""
+
+import signal
+import sys
+
+import pytest
+
+from tests.faults import test_host_programs
+from tests.faults.cluster import build_bind_prefix
+from tests.faults.jobs import BARRIER, SubmittedJob, create_command, list_suspected_workers
+from tests.harness.support import write_job_file
+
+cluster = test_host_programs.cluster
+
+TASK_IDS = [f"task-{index}" for index in range(1, 9)]
+PYTHON = "PYTHONPATH=/usr/local/bin python3 -B"
+OPTIONAL_IMPORT = f"{PYTHON} -c 'import fast' 2> /dev/null && echo fast > output || echo slow > output"
+# Installs a seccomp filter that fails ptrace with EPERM, as a container's profile may.
+FORBID_PTRACE = """
+import os, struct, sys
+from forerun.worker.command.launcher import linux, seccomp
+instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 101), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
+linux.install_trace_filter(seccomp.SECCOMP_NUMBER, b"".join(struct.pack("HBBI", *each) for each in instructions))
+os.execvp(sys.argv[1], sys.argv[1:])
+"""
+
+
+def add_hosts(cluster, hosts, files, can_trace=True, **options):
+    """Return the names of their workers. files has the text of each executable file by name."""
+    workers = []
+    for host in hosts:
+        (directory := cluster.directory / f"bin-{host}").mkdir()
+        for name, text in files.items():
+            (directory / name).parent.mkdir(parents=True, exist_ok=True)
+            (directory / name).write_text(text)
+            (directory / name).chmod(0o755)
+        prefix = build_bind_prefix(directory, "/usr/local/bin") + [sys.executable, "-c", FORBID_PTRACE] * (
+            not can_trace
+        )
+        workers += cluster.add_workers(1, domain=host, prefix=prefix, **options)
+    cluster.wait_until_ready()
+    return workers
+
+
+def start_job(cluster, command):
+    """Return the job once its first task is committed. The other tasks of that step wait behind a barrier."""
+    tasks = [create_command("task-0", command), create_command("barrier", BARRIER, "touch output")]
+    tasks += [create_command(task_id, command, inputs=["barrier"]) for task_id in TASK_IDS]
+    (job := SubmittedJob(cluster, tasks)).wait_for_commits(1)
+    return job
+
+
+def collect_outputs(cluster, job):
+    assert job.run_to_end().audit_failure_count == 0 and list_suspected_workers(cluster) == []
+    return {output.strip() for task_id, output in job.read_outputs().items() if task_id != "barrier"}
+
+
+@pytest.mark.parametrize(
+    ("command", "first_files", "later_files", "expected"),
+    [
+        ("kind=snv; call_$kind > output", {"call_snv": "echo v1"}, {"call_snv": "echo v2"}, "v1"),
+        (f"{PYTHON} -c 'import a.b' > output", {"a/b.py": "print(8)"}, {"a/b.py": "print(30)"}, "8"),
+        ("cat /usr/local/bin/*.bed > output", {"a.bed": "1"}, {"a.bed": "1", "b.bed": "2"}, "1"),
+        (OPTIONAL_IMPORT, {}, {"fast.py": ""}, "slow"),
+        (OPTIONAL_IMPORT, {"fast.py": ""}, {}, "fast"),
+    ],
+    ids=["computed name", "module", "glob", "new optional module", "missing optional module"],
+)
+def test_job_keeps_to_its_version_when_other_hosts_join(cluster, command, first_files, later_files, expected):
+    add_hosts(cluster, "ab", first_files, slot_count=1)
+    job = start_job(cluster, command)
+    add_hosts(cluster, "cd", later_files, slot_count=8)
+    assert collect_outputs(cluster, job) == {expected}
+
+
+@pytest.mark.parametrize("has_module", [False, True])
+def test_one_host_that_differs_in_an_optional_module_is_outvoted_without_blame(cluster, has_module):
+    add_hosts(cluster, "a", {"fast.py": ""} if has_module else {}, slot_count=16)
+    add_hosts(cluster, "bc", {} if has_module else {"fast.py": ""}, slot_count=1)
+    job = SubmittedJob(cluster, [create_command(task_id, OPTIONAL_IMPORT) for task_id in TASK_IDS])
+    assert collect_outputs(cluster, job) == {"slow" if has_module else "fast"}
+
+
+def test_hosts_that_differ_in_what_the_job_does_not_use_take_over(cluster):
+    files = {"used.py": "print(8)"}
+    workers = [add_hosts(cluster, host, files | {f"{host}.py": "", "both.py": "", "tool": host})[0] for host in "ab"]
+    job = start_job(cluster, f"{PYTHON} -c 'import used' > output")
+    for host in "cd":
+        add_hosts(cluster, host, files | {f"{host}/__init__.py": "", "tool": host})
+    job.stop_nodes(signal.SIGKILL, *workers)
+    assert collect_outputs(cluster, job) == {"8"}
+
+
+def test_later_step_uses_a_program_and_a_module_that_the_first_hosts_lack(cluster):
+    add_hosts(cluster, "abc", {}, slot_count=1)
+    sample = create_command("sample", f"if [ -e cohort ]; then joint; fi; {PYTHON} -c 'import json' > output")
+    joint = create_command("joint", f"joint; {PYTHON} -c 'import model' > output", inputs=["sample"], cpus=4)
+    (job := SubmittedJob(cluster, [sample, joint])).wait_for_commits(1)
+    add_hosts(cluster, "de", {"joint": "true", "model.py": "print('joint')"}, slot_count=4)
+    assert collect_outputs(cluster, job) == {"", "joint"}
+
+
+@pytest.mark.parametrize(("first_can_trace", "later_can_trace"), [(False, False), (False, True), (True, False)])
+def test_hosts_that_forbid_tracing_mix_no_versions(cluster, first_can_trace, later_can_trace):
+    add_hosts(cluster, "ab", {"call": "echo v1"}, first_can_trace, slot_count=1)
+    job = start_job(cluster, "name=call; $name > output")
+    add_hosts(cluster, "cd", {"call": "echo v2"}, later_can_trace, slot_count=8)
+    assert collect_outputs(cluster, job) == {"v1"}
+
+
+@pytest.mark.parametrize("can_trace", [True, False])
+def test_result_from_the_time_of_an_undone_edit_is_not_reused(cluster, can_trace):
+    add_hosts(cluster, "ab", {"a/b/c/limits.py": "print(8)"}, can_trace)
+    SubmittedJob(cluster, [create_command("scan", "touch output")], "earlier").run_to_end()
+    paths = [cluster.directory / f"bin-{host}/a/b/c/limits.py" for host in "ab"]
+    for path in paths:
+        path.rename(path.with_suffix(".orig"))
+        path.write_text("print(3000)")
+    tasks = [create_command("call", f"{PYTHON} -c 'import a.b.c.limits' > output")]
+    SubmittedJob(cluster, tasks, "trial").run_to_end()
+    job_file = write_job_file(cluster.directory / "again.jsonl", tasks)
+    for path in paths:
+        path.with_suffix(".orig").rename(path)
+    assert [each.reason for each in cluster.observer.preview_reuse(job_file, "trial").reasons] == ["host_programs"]
