@@ -5,7 +5,7 @@ running jobs, which used a program inside `bash -c`, a Python module and a progr
 
 ## Cause
 
-A job pinned what the text of its scripts appeared to name. [That mechanism](../tool-pins.md) had grown to 14 regular expressions and a
+A job pinned what the text of its scripts appeared to name. [That mechanism](../tool-pins.md) had grown to more than a dozen regular expressions and a
 resolver, and each check found new gaps: seven more bugs in this directory have the same cause. It was also slow on odd input, because
 the worker's event loop parsed the script: 4,000 here-documents delayed another job by 27 s.
 
@@ -63,7 +63,19 @@ the pins of other steps.
 
 ## Cost
 
-COST_TABLE
+Milliseconds for one command on one worker, with warm caches, on an idle 32-core AMD EPYC virtual machine. Each figure is the range of the
+medians of three alternating runs.
+
+| Command | 9f95422 | Traced |
+| --- | --- | --- |
+| `true` | 6.0-7.4 | 24-27 |
+| A pipeline of six programs | 9.7-11.2 | 64-72 |
+| Python with four imports | 33-37 | 127-138 |
+| 10,000 calls of `stat` | 29-32 | 1,827-1,859 |
+| `true`, unconfined, which waits for a scan | 8.3-9.0 | 988-1,062 |
+
+Those figures precede one change. Following links name by name made `mkdir -p` of 1,500 levels take 286 s on a loaded machine, so one `openat2`
+now tells whether a path has any link.
 
 - A command cannot use ptrace, so LeakSanitizer fails.
 - One Python thread serves all processes of a command. It also waits if a mount hangs in a lookup, and enforces no timeout meanwhile.

@@ -67,7 +67,7 @@ def collect_outputs(cluster, job):
     ids=["computed name", "module", "glob", "new optional module", "missing optional module"],
 )
 def test_job_keeps_to_its_version_when_other_hosts_join(cluster, command, first_files, later_files, expected):
-    add_hosts(cluster, "ab", first_files, slot_count=1)
+    add_hosts(cluster, "ab", first_files, slot_count=2)
     job = start_job(cluster, command)
     add_hosts(cluster, "cd", later_files, slot_count=8)
     assert collect_outputs(cluster, job) == {expected}
@@ -97,12 +97,12 @@ def test_later_step_uses_a_program_and_a_module_that_the_first_hosts_lack(cluste
     joint = create_command("joint", f"joint; {PYTHON} -c 'import model' > output", inputs=["sample"], cpus=4)
     (job := SubmittedJob(cluster, [sample, joint])).wait_for_commits(1)
     add_hosts(cluster, "de", {"joint": "true", "model.py": "print('joint')"}, slot_count=4)
-    assert collect_outputs(cluster, job) == {"", "joint"}
+    assert collect_outputs(cluster, job) == {"joint"}
 
 
 @pytest.mark.parametrize(("first_can_trace", "later_can_trace"), [(False, False), (False, True), (True, False)])
 def test_hosts_that_forbid_tracing_mix_no_versions(cluster, first_can_trace, later_can_trace):
-    add_hosts(cluster, "ab", {"call": "echo v1"}, first_can_trace, slot_count=1)
+    add_hosts(cluster, "ab", {"call": "echo v1"}, first_can_trace, slot_count=2)
     job = start_job(cluster, "name=call; $name > output")
     add_hosts(cluster, "cd", {"call": "echo v2"}, later_can_trace, slot_count=8)
     assert collect_outputs(cluster, job) == {"v1"}

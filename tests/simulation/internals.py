@@ -102,6 +102,10 @@ class PartitionProbe:
         return self._parts.tools.table.pins
 
     @property
+    def has_ballots(self):
+        return self._parts.tools.table.has_ballots
+
+    @property
     def has_tool_differences(self):
         return any(self._parts.tools.table.describe_differences())
 

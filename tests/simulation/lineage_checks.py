@@ -167,6 +167,7 @@ class LineageChecker:
         self._left_by_drain = set()
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
+        self._held_attempts = []  # Those with both results whose verdicts await pins.
         self._retried_attempts = set()
         self._error_counts = Counter()  # Of the attempts that failed on two hosts on released inputs.
         self._other_error_counts = Counter()
@@ -203,7 +204,7 @@ class LineageChecker:
     def check_changes(self):
         """Check what the last event or step did to the partition."""
         changes, is_takeover, self.is_active = self._probe.read_changes(), not self.is_active, True
-        if not (changes or self._reported):
+        if not (changes or self._reported or self._held_attempts):
             return
         self.job.hub_aliases |= self._probe.hub_aliases
         if self.job.reuse_plans:
@@ -264,7 +265,23 @@ class LineageChecker:
             require(self._has_current_inputs(attempt), "adoption", "{} is adopted without the inputs it read", attempt)
             self._counts["adopted attempts"] += 1
 
+    def _check_held(self):
+        """The scheduler seeks the pins that a verdict awaits. Once it has them, the verdict is checked like any."""
+        compared = (each for each in self._reported if len(self.get_progress(each).digests) == 2)
+        earlier, self._held_attempts = self._held_attempts, []
+        for attempt in dict.fromkeys([*earlier, *compared]):
+            tool_versions = self.get_progress(attempt).tool_versions
+            if self._awaits_pins(attempt):
+                if self.is_live(attempt):
+                    require(self._probe.has_ballots, "verdict missed", "no ballot is open for {}", attempt)
+                    self._held_attempts.append(attempt)
+            elif has_other_version(tool_versions, self.known_pins):
+                require(not self.is_live(attempt), "rollback missed", "{} survives with another version", attempt)
+            elif attempt in earlier:
+                self._reported.append(attempt)
+
     def _check_reported(self):
+        self._check_held()
         for attempt in dict.fromkeys(self._reported):
             progress = self.get_progress(attempt)
             if attempt.unchecked_error_hosts and self.has_released_inputs(attempt):
@@ -358,7 +375,7 @@ class LineageChecker:
 
     def _check_failure(self, task):
         """A task fails only through its own errors or mismatches on verified inputs, or those of a recomputation."""
-        if self._probe.has_tool_differences:  # Only the scenarios of test_tool_pins.py, which check their failures.
+        if task.program.is_command and self._probe.has_tool_differences and self._scheduler.lacks_tools(self.job):
             return
         ancestors = [self.job.tasks[index] for index in task.ancestors]
         min_mismatch_count = MIN_COMMAND_MISMATCH_COUNT if task.program.is_command else MIN_SYNTHETIC_MISMATCH_COUNT

@@ -1,5 +1,6 @@
 """Checks the messages that one scheduler process receives and sends."""
 
+from collections import defaultdict
 from typing import NamedTuple
 
 from forerun.lineage.tags import TASK_MASK
@@ -17,6 +18,7 @@ from forerun.messages.worker import (
 )
 from forerun.outputs import FileSet, compute_output_digest
 from tests.simulation import internals
+from tests.simulation.executor import PROGRAM_TOOL
 from tests.simulation.jobs import list_blobs
 from tests.simulation.lineage_checks import LineageChecker, ObservedAttempt, get_tool_versions, has_other_version
 from tests.simulation.violations import require
@@ -49,6 +51,15 @@ class SchedulerChecker:
 
     def find_job(self, job_id):
         return next(job for job in self._jobs.values() if job.record.id == job_id)
+
+    def lacks_tools(self, job):
+        """Return whether no two responsive hosts have equal tools that agree with the job's pins."""
+        hosts = defaultdict(set)
+        for worker in self._cluster.list_workers():
+            versions = worker.executor.get_tool_versions([*job.pins, PROGRAM_TOOL, "/mount"])
+            if versions.items() >= job.pins.items() and internals.is_worker_responsive(self.core, worker.name):
+                hosts[tuple(versions.values())].add(self.workers[worker.name].host)
+        return all(len(each) < 2 for each in hosts.values())
 
     def may_have_lost_blobs(self, name):
         if name in self._cluster.workers_with_full_disks:  # Its second copies may have been released.

@@ -115,6 +115,18 @@ def test_task_waits_for_two_matching_domains_and_then_fails_naming_the_file(tool
     assert_nobody_is_blamed(cluster, job)
 
 
+def test_version_of_the_connected_domains_is_kept_when_the_majority_joins():
+    cluster = start_hosts([b"v1"] * 2)
+    job = cluster.submit_job(make_chains(20, 1))
+    cluster.run_until(lambda: job.pins)
+    for worker in make_workers(5)[2:]:
+        cluster.add_worker(worker)
+    install_versions(cluster, [b"v1"] * 2 + [b"v2"] * 3)
+    finish_job(cluster, job)
+    assert job.pins == {PROGRAM_TOOL: b"v1"}
+    assert_nobody_is_blamed(cluster, job)
+
+
 def test_workers_that_are_too_small_for_a_task_do_not_outvote_those_that_run_it():
     cluster = start_cluster([*make_workers(5)[2:], *make_workers(2, slots=4)])
     install_versions(cluster, [b"v2", b"v2", b"v2", b"v1", b"v1"])

@@ -61,7 +61,10 @@ class ToolShortages:
             attempts = [
                 each for key in subqueue_keys for each in waiting.get_subqueue(key) if each.awaits_result(key.role)
             ]
-            self._fail_attempts(reactor, attempts, shortage.mounts)
+            if relaxed := set(filter(parts.tools.drop_step_tools, attempts)):  # They may not use their step's tools.
+                for key in subqueue_keys:
+                    waiting.add_executions(waiting.take_subqueue(key), key.role, key.excluded_domain)
+            self._fail_attempts(reactor, [each for each in attempts if each not in relaxed], shortage.mounts)
         return start_times
 
     def _lacks_tools(self, reactor: PartitionReactor, size: Size) -> bool:
@@ -84,10 +87,10 @@ class ToolShortages:
         return compute_max_wait_s(float(work_s), MIN_REDO_S, self._tables.loads.count_idle_slots())
 
     def _fail_attempts(self, reactor: PartitionReactor, attempts: list[Attempt], requirements: Iterable[str]) -> None:
-        """An attempt runs again instead if all workers have lost a tool that it saw, or if it may not need them."""
+        """If nothing differs, the workers have all lost a tool that the attempt saw, and it runs again."""
         details = _describe_shortage(reactor, requirements)
         for attempt in attempts:
-            if attempt.phase != CLOSED and details and not reactor.parts.tools.drop_step_tools(attempt):
+            if attempt.phase != CLOSED and details:
                 reactor.parts.failures.fail_attempt(
                     attempt, f"Fewer than two failure domains have its tools. {details}"
                 )

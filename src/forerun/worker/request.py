@@ -81,7 +81,6 @@ class ExecutionRequest(Struct):
     input_levels: list[int] = []  # As in DispatchEntry. A missing one is 0.
     shell_fds: list[int] = []  # If set, a shell with these fds 0 to 2 replaces the script. It outputs its exit status.
     submitted_at: float = 0  # JobRecord.input_time; 0 for an early execution.
-    names_rsync: bool = False  # Whether the command, or a script that it names, does.
     trace: tuple[Any, ...] | None = None  # As in ProcessResult. None unless the script has run to its end.
 
     @property
@@ -91,8 +90,8 @@ class ExecutionRequest(Struct):
     def set_trace(self, trace: tuple[Any, ...]) -> None:
         self.trace = trace
 
-    def set_tool_facts(self, mount_links: dict[str, MountLinks], names_rsync: bool) -> None:
-        self.mount_links, self.names_rsync = mount_links, names_rsync
+    def set_mount_links(self, mount_links: dict[str, MountLinks]) -> None:
+        self.mount_links = mount_links
 
 
 class ProducedOutput(NamedTuple):

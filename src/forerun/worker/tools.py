@@ -13,6 +13,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from forerun.host_cache import get_cache_root
+from forerun.job.format.paths import normalize_mount
 from forerun.job.format.spec import CommandSpec, JobSettings
 from forerun.messages.worker import ErrorKind
 from forerun.sink.records import CommandRecord
@@ -27,7 +28,7 @@ from forerun.worker.host.versions import read_host_version
 from forerun.worker.listings import find_changed_path
 from forerun.worker.mounts.calls import BlockingCalls
 from forerun.worker.mounts.content import hash_large_file
-from forerun.worker.mounts.layout import is_inside, normalize_mount
+from forerun.worker.mounts.layout import is_inside
 from forerun.worker.mounts.scanner import MountScanner
 from forerun.worker.mounts.snapshot import MountSnapshot
 from forerun.worker.mounts.watcher import Watcher
@@ -81,13 +82,11 @@ class ToolObserver:
         for path, snapshot in snapshots.items():
             _check_mount(path, snapshot, snapshot)
         open_position = self._large_file_watcher.read_events() if scanners else 0
-        names_rsync = isinstance(spec, CommandSpec) and "rsync" in spec.command
-        request.set_tool_facts({path: snapshot.links for path, snapshot in snapshots.items()}, names_rsync)
+        request.set_mount_links({path: snapshot.links for path, snapshot in snapshots.items()})
         is_checked, started_ns = False, time.time_ns()
 
-        async def check_tools(record: CommandRecord | None) -> CommandRecord | None:
-            nonlocal is_checked
-            is_checked, versions, stamps = True, {}, []
+        async def check_mounts() -> tuple[dict[str, bytes], list[bytes]]:
+            versions, stamps = {}, []
             for path, scanner in scanners.items():
                 opened_paths = self._large_file_watcher.list_opened_files(scanner.large_file_watches, open_position)
                 if opened_paths is None:  # Do not hash every large file in vain.
@@ -102,7 +101,17 @@ class ToolObserver:
                 _check_mount(path, snapshot := await scanner.read_snapshot(), snapshots[path])
                 versions[path] = snapshot.fingerprint
                 stamps.append(snapshot.stamp if snapshot.stamp == snapshots[path].stamp else b"changed")
-            host_tools = await self._observe_host(request, record, started_ns) if record else ToolSet()
+            return versions, stamps
+
+        async def check_tools(record: CommandRecord | None) -> CommandRecord | None:
+            nonlocal is_checked
+            is_checked = True
+            try:  # It reads the mounted programs that ran, so the mounts are checked afterwards.
+                host_tools = await self._observe_host(request, record, started_ns) if record else ToolSet()
+            except (ExecutionError, OSError):
+                await check_mounts()
+                raise
+            versions, stamps = await check_mounts()
             tool_set = encode_tool_set(ToolSet(versions | host_tools.versions, host_tools.programs))
             return record and replace(record, mount_stamps=tuple(stamps), tool_set=tool_set)
 

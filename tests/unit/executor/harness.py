@@ -104,9 +104,9 @@ class Worker:
         """Directories of executions may be deleted meanwhile, which os.walk tolerates and Path.rglob does not."""
         return [Path(parent, name) for parent, _, names in os.walk(self.data_dir) if name in names]
 
-    def find_marker(self):
+    def find_marker(self, name="started"):
         """Return the file that a command in WAIT_FOR_TEST polls, or None. Emptying it lets the command continue."""
-        for marker in self.find_files("started"):
+        for marker in self.find_files(name):
             with suppress(OSError):
                 if marker.stat().st_size:
                     return marker
@@ -164,8 +164,8 @@ class Harness:
         """Yield the task of a script that waits between two commands. The task is done after the block."""
         command = f"{first_command}; echo > paused; while [[ -s paused ]]; do sleep 0.01; done; {second_command}"
         task = self.start_task(worker.executor.run_request(create_command(command, **options)))
-        self.wait_until(lambda: "paused" in worker.list_files() or (task.done() and task.result()))
-        marker = next(Path(parent, "paused") for parent, _, names in os.walk(worker.data_dir) if "paused" in names)
+        self.wait_until(lambda: worker.find_marker("paused") or (task.done() and task.result()))
+        marker = worker.find_marker("paused")
         self.wait_until(lambda: marker.stat().st_size)  # The file exists before `echo` has written to it.
         yield task
         marker.write_bytes(b"")  # An overlay would not notice its deletion.

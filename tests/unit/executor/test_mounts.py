@@ -353,7 +353,7 @@ def test_filesystem_mounted_below_a_watched_mount_is_noticed(root):
         import asyncio, ctypes, sys
         from forerun.worker.tools import ToolObserver
         async def compare_fingerprints(path):
-            observer = ToolObserver([])
+            observer = ToolObserver([], None)
             versions = await observer.read_versions([path], 1)
             assert ctypes.CDLL(None).mount(b"none", path.encode() + b"/share", b"tmpfs", 0, None) == 0
             print((await observer.read_versions([path], 1))[path] in (b"", versions[path]))

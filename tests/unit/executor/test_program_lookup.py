@@ -182,10 +182,11 @@ def test_file_of_the_system_that_a_script_uses_is_a_tool(worker, system_root, op
     assert read_tools(worker, command, **options).versions[tool] != version
 
 
-def test_libraries_of_a_mounted_program_that_is_called_by_its_path_are_reported(worker, tmp_path):
+def test_libraries_of_a_mounted_program_are_reported(worker, tmp_path):
     (mount := tmp_path / "opt").mkdir()
-    path = shutil.copy(shutil.which("cat", path=DEFAULT_PATH), mount / "tool")
-    assert "libc.so" in str(read_tools(worker, f"{path} /dev/null", mounts=[str(mount)]).versions)
+    environment = {"TOOL": str(shutil.copy(shutil.which("grep", path=DEFAULT_PATH), mount / "tool"))}
+    tools = read_tools(worker, '"$TOOL" --version', mounts=[str(mount)], environment=environment)
+    assert "libpcre" in str(tools.versions) and tools.programs["tool"].path == environment["TOOL"]
 
 
 def test_program_that_hangs_is_absent_and_blocks_one_thread(harness, worker, system_root, options, monkeypatch):

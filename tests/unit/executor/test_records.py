@@ -81,6 +81,16 @@ def test_query_sees_a_change_outside_the_watched_directories(worker, host_root, 
     assert fingerprint != query_fingerprint(worker) == record_fingerprint(worker)
 
 
+@pytest.mark.parametrize("name", ["module", "plugin"])
+def test_untraced_command_does_not_record_the_fingerprint_that_an_undone_edit_restores(worker, peer, host_root, name):
+    fingerprint, path = record_fingerprint(worker), host_root / "usr/lib/a/b" / name
+    path.write_text("v2")
+    assert "changed while the task ran" in str(worker.get_error("touch out", confined=False))
+    assert worker.run(create_command("touch out", confined=False)).command.tools not in (fingerprint, b"")
+    path.write_text("v1") if name == "module" else path.unlink()
+    assert query_fingerprint(worker) == query_fingerprint(peer) == fingerprint
+
+
 def test_fingerprint_ignores_hard_links_bytecode_and_files_that_are_gone(worker, host_root):
     fingerprint = record_fingerprint(worker)
     os.link(host_root / "usr/bin/tool", host_root / "link")

@@ -62,6 +62,11 @@ def test_shell_and_its_libraries_are_reported_but_no_host_specific_file(worker):
     assert not [tool for tool in versions if tool.endswith(("hostname", "passwd", "ld.so.cache", INSTALLATION))]
 
 
+def test_configuration_file_is_reported(worker):
+    tool = f"{FILE}/etc/profile"
+    assert read_tools(worker, "name=profile; cat /etc/$name").versions[tool] == read_version(worker, tool) != ABSENT
+
+
 def test_version_of_a_library_name_is_its_path_in_the_cache_of_the_loader(worker, tmp_path, monkeypatch):
     library = next(tool for tool in read_tools(worker, "true").versions if "/libc.so" in tool).removeprefix(FILE)
     monkeypatch.setattr(host_versions, "_LOADER_CACHE", cache := str(tmp_path / "cache"))
@@ -135,9 +140,9 @@ def test_link_that_is_switched_and_restored_between_two_uses_replaces_the_result
     request = create_command(f"cat {link}; {wait.format('first')}; cat {link} > out; {wait.format('second')}")
     task = harness.start_task(worker.executor.run_request(request))
     for marker, version in ("first", "2"), ("second", "1"):
-        harness.wait_until(lambda marker=marker: any(each.stat().st_size for each in worker.find_files(marker)))
+        harness.wait_until(lambda marker=marker: worker.find_marker(marker))
         replace_link(link, version)
-        worker.find_files(marker)[0].write_text("")
+        worker.find_marker(marker).write_text("")
     harness.wait_until(task.done)
     assert str(task.exception()) == f"the file {link} changed while the task ran"
 

@@ -115,6 +115,8 @@ def test_modification_times_are_pinned_outside_the_content_digest(tmp_path):
         ({"image": ""}, {}, "not a regular file"),
         ({"confined": False}, {"image": "image.tar"}, "needs the sandbox"),
         ({}, {"mounts": ["opt"]}, "line 2: task 'a': mounts: 'opt' must be an absolute path"),
+        ({"mounts": ["/tmp/"]}, {}, "mounts: '/tmp/' cannot be mounted"),
+        ({}, {"mounts": ["/dev/shm"]}, "mounts: '/dev/shm' cannot be mounted"),
         ({}, {"environment": {"A=": "1"}}, "'A=' is not a valid variable name"),
         ({}, {"command": None, "synthetic": {}, "mounts": []}, "a synthetic task cannot have `mounts`"),
     ],

@@ -29,6 +29,7 @@ from forerun.job.compile.table import TaskTable, build_table
 from forerun.job.format.codec import encode_group_names
 from forerun.job.format.graph import COMMAND_FLAG, EARLY_FLAG, HUB_FLAG, PUBLISH_FLAG
 from forerun.job.format.manifest import MANIFEST_FORMAT, JobManifest
+from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.job.format.reader import read_blocks, read_job, split_blocks
 from forerun.job.format.schema import ParsedHeader
 from forerun.job.format.spec import ExternalFile, JobSettings, decode_settings, encode_settings
@@ -202,6 +203,11 @@ def _compile_table(
 
 def _encode_settings(header: ParsedHeader, tools: Iterable[ToolDeclaration], image: ExternalFile | None) -> bytes:
     task_mounts = {path for _, mounts in tools for path in mounts}
+    for path in sorted(task_mounts.union(header.mounts)) if header.confined else ():
+        if is_reserved_mount(normalize_mount(path)):
+            raise InvalidInputError(
+                f"mounts: {path!r} cannot be mounted, because the sandbox has its own /, /tmp, /dev, /proc and /forerun"
+            )
     settings = JobSettings(
         header.inject.audit_failure_rate,
         header.inject.seed,

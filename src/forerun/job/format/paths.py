@@ -1,11 +1,22 @@
-"""Rules for the relative paths of a job: task ids, outputs and the names of external files."""
+"""Rules for the paths of a job: task ids, outputs, the names of external files, and mounts."""
 
+import os
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 from forerun.job.format.limits import MAX_PATH_BYTES, MAX_SEGMENT_BYTES
 
 INPUTS_DIRECTORY = "inputs"
 STAGING_DIRECTORY_NAME = ".forerun-staging"  # In an output directory.
+
+
+def is_reserved_mount(path: str | Path) -> bool:
+    """Return whether a mount at the normalized path would cover, or lie in, a directory of the sandbox itself."""
+    return str(path) in ("/", "/tmp") or f"{path}/".startswith(("/forerun/", "/proc/", "/dev/"))
+
+
+def normalize_mount(path: str) -> str:
+    return "/" + os.path.normpath(path).lstrip("/")
 
 
 def find_path_violation(path: str) -> str | None:

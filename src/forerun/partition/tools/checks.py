@@ -58,9 +58,10 @@ class ToolChecks:
         return sorted(tool for tool in self.table.disputed_tools.intersection(tools or ()) if not is_mount(tool))
 
     def drop_step_tools(self, attempt: Attempt) -> bool:
-        """Return whether the task has required tools only because of its step. Its later attempts do not."""
+        """Return whether attempt has required tools only because of its step, and now no longer does."""
         if is_assumed := attempt.vertex not in self._void_tools and not all(map(is_mount, attempt.requirements.mounts)):
             self._void_tools[attempt.vertex] = set()
+            self._attempts.update_requirements(attempt)
         return is_assumed
 
     def remove_void_executions(

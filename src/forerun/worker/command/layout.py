@@ -88,7 +88,7 @@ def list_input_files(inputs: Sequence[FileSet], request: ExecutionRequest, lates
             mode = DIRECTORY_MODE if file.is_directory else FILE_MODES[file.executable]
             size = file.size if file.data is None else len(file.data)
             files.append(StagedFile(name, mode, mtime_ns, file.data, b"" if file.is_directory else file.digest, size))
-    return _separate_equal_sizes(files, submission_ns - latest_external_ns, request.names_rsync)
+    return _separate_equal_sizes(files, submission_ns - latest_external_ns)
 
 
 async def wait_until_past(mtime_ns: int) -> None:
@@ -97,11 +97,11 @@ async def wait_until_past(mtime_ns: int) -> None:
         await asyncio.sleep(lead_s)
 
 
-def _separate_equal_sizes(files: list[StagedFile], available_ns: int, needs_seconds: bool) -> list[StagedFile]:
+def _separate_equal_sizes(files: list[StagedFile], available_ns: int) -> list[StagedFile]:
     """Date different files of one size a second apart, or rsync and Python's filecmp would take them for equal.
 
-    Levels keep their order, and times move into the past by less than available_ns. If that is too little, the steps
-    shrink, or with needs_seconds all times move forward.
+    Levels keep their order, and times move into the past by less than available_ns. If that is too little, all times
+    move forward.
     """
     files.sort(key=_get_age_order, reverse=True)
     step_counts = []
@@ -111,10 +111,9 @@ def _separate_equal_sizes(files: list[StagedFile], available_ns: int, needs_seco
         if file.digest and digests_by_size.setdefault(file.size, file.digest) != file.digest:
             step_count, digests_by_size = step_count + 1, {file.size: file.digest}
         step_counts.append(step_count)
-    shift_ns = max((step_count + 1) * _NS_PER_S - available_ns, 0) if needs_seconds else 0
-    step_ns = min(_NS_PER_S, (available_ns + shift_ns) // (step_count + 1))
+    shift_ns = max((step_count + 1) * _NS_PER_S - available_ns, 0)
     return [
-        file._replace(mtime_ns=file.mtime_ns + shift_ns - count * step_ns)
+        file._replace(mtime_ns=file.mtime_ns + shift_ns - count * _NS_PER_S)
         for file, count in zip(files, step_counts, strict=True)
     ]
 

@@ -6,9 +6,11 @@ import stat
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import cached_property
 from itertools import chain
 from pathlib import Path
 
+from forerun.job.format.paths import normalize_mount
 from forerun.messages.worker import ErrorKind
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import (
@@ -27,7 +29,7 @@ from forerun.worker.command.launcher.protocol import Trace, read_identity
 from forerun.worker.host.programs import describe_program
 from forerun.worker.host.versions import list_names, read_host_version, select_module_entries
 from forerun.worker.mounts.calls import report_progress
-from forerun.worker.mounts.layout import build_view, is_inside, normalize_mount
+from forerun.worker.mounts.layout import build_view, is_inside
 from forerun.worker.request import ExecutionError
 
 _LOADER_CACHE = "/etc/ld.so.cache"
@@ -48,8 +50,7 @@ class TraceReader:
         self._trace = trace
         self._roots = tuple(roots)
         self._mounts = mounts
-        self._mount_roots = (*map(normalize_mount, mounts), *map(os.path.realpath, mounts))
-        self._replaced_paths = (*_REPLACED_PATHS, *map(os.path.realpath, private_paths))
+        self._private_paths = private_paths
         self._started_ns = started_ns
 
     def read_tools(self) -> tuple[dict[str, bytes], dict[str, Program]]:
@@ -68,7 +69,8 @@ class TraceReader:
             directory, name = os.path.split(path)
             if _LIBRARY_NAME.fullmatch(name) and _LOADER_CACHE in self._trace.identities:
                 tools.add(name_host_tool(LIBRARY_NAME, name))
-            module_names.update(_list_module_names(f"{os.path.realpath(directory)}/{name}", search_directories))
+            if search_directories:
+                module_names.update(_list_module_names(f"{os.path.realpath(directory)}/{name}", search_directories))
         tools.update(
             name_host_tool(MODULE_NAME, f"{path}/{each}") for path in search_directories for each in module_names
         )
@@ -85,6 +87,15 @@ class TraceReader:
         if changed_path := min(changed_paths, default=""):
             raise build_change_error(name_host_tool(FILE, changed_path))
         return versions, programs
+
+    @cached_property
+    def _mount_roots(self) -> tuple[str, ...]:
+        return *map(normalize_mount, self._mounts), *map(os.path.realpath, self._mounts)
+
+    @cached_property
+    def _replaced_paths(self) -> tuple[str, ...]:
+        """The sandbox has its own version of these, or none."""
+        return *_REPLACED_PATHS, *map(os.path.realpath, self._private_paths)
 
     def _select_paths(self, paths: Iterable[str]) -> dict[str, str]:
         """Return the real paths of those that stand for the host's installation."""

@@ -3,10 +3,10 @@
 import os
 import stat
 from collections.abc import Iterable
-from pathlib import Path
 from typing import NamedTuple
 
 from forerun.images.paths import MAX_LINK_COUNT, read_link, resolve_links
+from forerun.job.format.paths import is_reserved_mount, normalize_mount
 from forerun.messages.worker import ErrorKind
 from forerun.worker.request import ExecutionError, ExecutionRequest
 
@@ -18,7 +18,6 @@ SYSTEM_DIRECTORIES = (
     *("/var/lib/dpkg", "/var/lib/rpm", "/var/lib/texmf", "/var/lib/ghostscript", "/var/cache/fontconfig"),
     TOPOLOGY_DIRECTORY,
 )
-_RESERVED_PATHS = ("/forerun", "/proc", "/dev")
 
 
 class HostMount(NamedTuple):
@@ -90,17 +89,8 @@ def plan_mounts(request: ExecutionRequest, image_root: str | None) -> list[HostM
     return list(view.mounts)
 
 
-def normalize_mount(path: str) -> str:
-    return "/" + os.path.normpath(path).lstrip("/")
-
-
 def is_inside(path: str, *directories: str) -> bool:
     return f"{path}/".startswith(tuple(f"{directory}/" for directory in directories))
-
-
-def is_reserved_mount(path: str | Path) -> bool:
-    """Return whether a mount at path would cover, or lie in, a directory that the sandbox provides itself."""
-    return str(path) in ("/", "/tmp") or is_inside(str(path), *_RESERVED_PATHS)
 
 
 def get_denied_access(status: os.stat_result) -> int:

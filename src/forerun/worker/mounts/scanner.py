@@ -11,10 +11,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from forerun.job.format.paths import is_reserved_mount
 from forerun.messages.fingerprints import EMPTY_FINGERPRINT
 from forerun.tools.names import VERSION_BYTES
 from forerun.worker.mounts.calls import BlockingCalls
-from forerun.worker.mounts.layout import is_reserved_mount
 from forerun.worker.mounts.snapshot import MountSnapshot, build_snapshot
 from forerun.worker.mounts.tree import is_ignored_name, walk_mount
 from forerun.worker.mounts.watcher import CHANGES, OPENS, Watcher, WatchSet

@@ -1,6 +1,7 @@
 """The Linux system calls that Python 3.11 does not wrap. Each raises OSError."""
 
 import ctypes
+import errno
 import fcntl
 import os
 import socket
@@ -46,6 +47,8 @@ R10, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, _CS = 7, 10, 12, 13, 14, 15, 16, 17  # I
 _REGISTER_COUNT = 27
 _NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
+_SYS_OPENAT2 = 437
+_OPEN_WITHOUT_LINKS = struct.pack("3Q", os.O_PATH | os.O_CLOEXEC, 0, 4)  # A struct open_how with RESOLVE_NO_SYMLINKS.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -147,6 +150,17 @@ def install_trace_filter(seccomp_number: int, program: bytes) -> None:
 
 def _pack_filter_header(program: "array[int]") -> bytes:
     return struct.pack("HP", len(program) // 8, program.buffer_info()[0])
+
+
+def has_link(path: str) -> bool:
+    """Return whether the lookup of path meets a symbolic link."""
+    fd = _libc.syscall(
+        _SYS_OPENAT2, _AT_FDCWD, os.fsencode(path), _OPEN_WITHOUT_LINKS, ctypes.c_long(len(_OPEN_WITHOUT_LINKS))
+    )
+    if fd < 0:
+        return ctypes.get_errno() not in (errno.ENOENT, errno.ENOTDIR, errno.EACCES, errno.ENAMETOOLONG)
+    os.close(fd)
+    return False
 
 
 def call_ptrace(request: int, pid: int, address: int, data: int) -> None:

@@ -4,6 +4,7 @@ import os
 import stat
 from contextlib import suppress
 
+from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.protocol import Trace, read_identity
 
 MAX_TRACED_PATH_COUNT = 20_000
@@ -80,6 +81,10 @@ class PathRecorder:
 
     def _resolve_path(self, path: str) -> str:
         """Follow links until the path enters a root. From there on, each host resolves it in its own way."""
+        if path.startswith(self._prefixes):
+            return _normalize_path(path)
+        if not linux.has_link(path):
+            return "/" + os.path.normpath(path).lstrip("/")
         resolved, names, link_count = "", path.split("/")[::-1], 0
         while names and resolved not in self._final_directories:
             if (name := names.pop()) == "..":
