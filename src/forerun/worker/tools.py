@@ -20,7 +20,7 @@ from forerun.sink.records import CommandRecord
 from forerun.tools import names
 from forerun.tools.names import ABSENT, VERSION_BYTES, describe_tool
 from forerun.tools.sets import Program, ToolSet, encode_tool_set
-from forerun.worker.command.launcher.protocol import Trace
+from forerun.worker.command.launcher.path_recorder import Trace
 from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.scan import HostPrograms
 from forerun.worker.host.used_files import TraceReader, build_change_error, read_program_directories

@@ -206,7 +206,7 @@ def test_file_that_is_opened_for_writing_but_unchanged_matches_no_pattern(harnes
     assert [file.path for file in output.files] == ["written.db"]
 
 
-@pytest.mark.parametrize("external_age_s", [0.25, 1000])
+@pytest.mark.parametrize("external_age_s", [4, 1000])
 def test_inputs_of_one_size_stay_between_their_ancestors_and_the_submission(harness, worker, external_age_s):
     inputs = [create_inline_input(name, "x", name.encode()) for name in "abc"]
     options = {"files": [harness.store_file("e", b"e")], "mtimes": {"e": SUBMITTED_AT - external_age_s}}

@@ -80,8 +80,9 @@ def compare_tools(
         mounts = frozenset(job.get_settings(task).mounts) if job.settings.task_mounts else job_mounts
         if not has_same_mounts(mounts, record.mount_stamps, batch):
             return Reason.MOUNTS
-        has_same_programs = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
-        if not ((has_same_programs and has_same_files(record.tool_set)) or job.get_settings(task).image):
+        has_same_host = record.tools and record.tools in tools.host_fingerprints and not has_new_programs
+        has_same_programs = has_same_host and has_same_files(record.tool_set)
+        if not (has_same_programs or job.get_settings(task).image):
             return Reason.HOST_PROGRAMS
         return Reason.NONE if add_pins(record.tool_set, job.get_step_name(task)) else Reason.PINS
 

@@ -25,7 +25,7 @@ from forerun.tools.names import (
 )
 from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
-from forerun.worker.command.launcher.protocol import Trace, read_identity
+from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.host.programs import describe_program
 from forerun.worker.host.versions import list_names, read_host_version, select_module_entries
 from forerun.worker.mounts.calls import report_progress

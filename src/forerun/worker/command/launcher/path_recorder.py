@@ -3,9 +3,9 @@
 import os
 import stat
 from contextlib import suppress
+from typing import NamedTuple
 
 from forerun.worker.command.launcher import linux
-from forerun.worker.command.launcher.protocol import Trace, read_identity
 
 MAX_TRACED_PATH_COUNT = 20_000
 
@@ -14,6 +14,18 @@ _UNMOUNTABLE_PREFIXES = tuple(f"{path}/" for path in (*_KERNEL_DIRECTORIES, "/fo
 _MAX_LINK_COUNT = 40  # These three as in Linux.
 _MAX_INTERPRETER_DEPTH = 5
 _MAX_SHEBANG_BYTES = 256
+
+
+class Trace(NamedTuple):
+    """What a command has used below Launch.traced_roots. Its paths are absolute, and as the command named them."""
+
+    identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
+    listings: dict[str, set[str]]  # By the real path of each directory that was listed, without __pycache__.
+    import_directories: set[str]  # Those of listings that Python's importer has listed.
+    changed_paths: set[str]  # Those that a later use found in another state.
+    programs: set[str]  # The executed files, also outside the roots.
+    missing_paths: set[str]  # Those that were never found, also outside the roots.
+    is_complete: bool  # False if the command may have used more.
 
 
 class PathRecorder:
@@ -50,13 +62,14 @@ class PathRecorder:
 
     def record_program(self, path: str) -> None:
         """Also record the `#!` interpreters, which the kernel opens without a system call."""
+        trace = self._trace
         for _ in range(_MAX_INTERPRETER_DEPTH):
             self.record_path(path, follows_link=True)
             if read_identity(path)[:1] != (stat.S_IFREG,) or not os.access(path, os.X_OK):
                 return
             path = _normalize_path(path)
-            if not path.startswith(_UNMOUNTABLE_PREFIXES) and len(self._trace.programs) < MAX_TRACED_PATH_COUNT:
-                self._trace.programs.add(path)
+            if not path.startswith(_UNMOUNTABLE_PREFIXES) and len(trace.programs) < MAX_TRACED_PATH_COUNT:
+                trace.programs.add(path)
             if not (path := _read_interpreter(path)).startswith("/"):
                 return
 
@@ -64,13 +77,14 @@ class PathRecorder:
         """path is a directory without links. is_import tells whether Python's importer lists it."""
         if not (f"{path}/".startswith(self._prefixes) and self._has_room(path)):
             return
+        trace = self._trace
         with suppress(NotADirectoryError, FileNotFoundError):
             if self._listing_times.get(path) != (mtime_ns := os.stat(path).st_mtime_ns):
                 self._listing_times[path], names = mtime_ns, set(os.listdir(path)) - {"__pycache__"}
-                if self._trace.listings.setdefault(path, names) != names:
-                    self._trace.changed_paths.add(path)
+                if trace.listings.setdefault(path, names) != names:
+                    trace.changed_paths.add(path)
             if is_import:
-                self._trace.import_directories.add(path)
+                trace.import_directories.add(path)
 
     def _has_room(self, path: str) -> bool:
         trace = self._trace
@@ -99,6 +113,17 @@ class PathRecorder:
                     resolved, link_count = "" if target[0] == "/" else parent, link_count + 1
                     names += target.split("/")[::-1]
         return _normalize_path("/".join([resolved, *names[::-1]]))
+
+
+def read_identity(path: str) -> tuple[int, ...]:
+    """Return the type of what path leads to and, for a file, stat data that every change alters. Empty if missing."""
+    try:
+        status = os.stat(path)
+    except OSError:
+        return ()
+    if not stat.S_ISREG(status.st_mode):
+        return (stat.S_IFMT(status.st_mode),)
+    return stat.S_IFREG, status.st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns
 
 
 def _normalize_path(path: str) -> str:

@@ -13,8 +13,6 @@ also causes, interrupts any step, kills the command's processes and ends the sup
 """
 
 import marshal
-import os
-import stat
 from typing import Any, Literal, NamedTuple
 
 READY_MESSAGE = b"ready"
@@ -80,18 +78,6 @@ class Launch(NamedTuple):
     traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, nothing is traced.
 
 
-class Trace(NamedTuple):
-    """What a command has used below Launch.traced_roots. Its paths are absolute, and as the command named them."""
-
-    identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
-    listings: dict[str, set[str]]  # By the real path of each directory that was listed, without __pycache__.
-    import_directories: set[str]  # Those of listings that Python's importer has listed.
-    changed_paths: set[str]  # Those that a later use found in another state.
-    programs: set[str]  # The executed files, also outside the roots.
-    missing_paths: set[str]  # Those that were never found, also outside the roots.
-    is_complete: bool  # False if the command may have used more.
-
-
 class ProcessResult(NamedTuple):
     outcome: Outcome
     detail: str = ""  # The remaining processes, or the cause of the outcome.
@@ -102,7 +88,7 @@ class ProcessResult(NamedTuple):
     cpu_s: float = 0.0
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
-    trace: tuple[Any, ...] = ()  # The fields of a Trace, if the command was traced.
+    trace: tuple[Any, ...] = ()  # The fields of a path_recorder.Trace, if the command was traced.
 
     @property
     def stdout_text(self) -> str:
@@ -111,17 +97,6 @@ class ProcessResult(NamedTuple):
     @property
     def stderr_text(self) -> str:
         return self.stderr_tail.decode(errors="replace")
-
-
-def read_identity(path: str) -> tuple[int, ...]:
-    """Return the type of what path leads to and, for a file, stat data that every change alters. Empty if missing."""
-    try:
-        status = os.stat(path)
-    except OSError:
-        return ()
-    if not stat.S_ISREG(status.st_mode):
-        return (stat.S_IFMT(status.st_mode),)
-    return stat.S_IFREG, status.st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns
 
 
 def encode_message(message: tuple[Any, ...]) -> bytes:

@@ -8,8 +8,7 @@ from contextlib import suppress
 
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.interruptions import InterruptedCalls
-from forerun.worker.command.launcher.path_recorder import PathRecorder
-from forerun.worker.command.launcher.protocol import Trace
+from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
 
 _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
