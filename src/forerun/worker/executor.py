@@ -130,7 +130,7 @@ class Executor:
         """Entering task runs it, and leaving it deletes its remaining files."""
         async with (
             self._convert_errors(),
-            self._fetcher.hold_inputs(plan, waits_for_space=True) as copies,
+            self._fetcher.hold_inputs(plan, request.slot) as copies,
             self._tools.guard_tools(request) as check_tools,
             task as produced,
         ):

@@ -1,5 +1,7 @@
 """The contract between a worker's slots and the executor of tasks that read or write files."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -40,6 +42,18 @@ class ExecutionError(Exception):
 
 class Slot:
     """An execution's claim on the worker's cpus and memory. This base class grants it at once."""
+
+    def set_blocked(self, is_blocked: bool) -> None:
+        """Called by report_blocked."""
+
+    @contextmanager
+    def report_blocked(self) -> Iterator[None]:
+        """Enclose a wait for the disk space of other executions, which may have to be preempted."""
+        self.set_blocked(True)
+        try:
+            yield
+        finally:
+            self.set_blocked(False)
 
     async def acquire(self) -> None:
         """Call this once everything is prepared. Returns when the task may run; at once on a later call."""

@@ -66,6 +66,9 @@ class _QueuedSlot(Slot):
         self._execution = execution
         self._run_step = run_step
 
+    def set_blocked(self, is_blocked: bool) -> None:
+        self._slots.set_blocked(self._execution, is_blocked)
+
     async def acquire(self) -> None:
         self._slots.end_preparation(self._execution)
         self._run_step()

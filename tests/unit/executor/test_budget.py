@@ -106,3 +106,20 @@ def test_inputs_are_prefetched_only_while_the_budget_has_room(harness):
         harness.call(request.slot.granted.set)
         harness.wait_until(task.done)
         assert task.result().output.files[0].path == "out"
+
+
+def test_slot_is_told_of_a_wait_for_the_space_of_another_execution(harness):
+    worker = harness.start_worker(disk_mb=5)
+    first, second = (create_command("touch out", files=[file]) for file in store_files(harness, 2, 2 * MIB))
+    first.slot, second.slot, changes = BlockedSlot(), BlockedSlot(), []
+    second.slot.set_blocked = changes.append
+    tasks = [harness.start_task(worker.executor.run_request(first))]
+    harness.wait_until(lambda: first.slot.is_awaited)
+    tasks.append(harness.start_task(worker.executor.run_request(second)))
+    harness.wait_until(lambda: changes)
+    assert changes == [True]
+    harness.call(first.slot.granted.set)
+    harness.wait_until(lambda: second.slot.is_awaited)
+    assert changes == [True, False]
+    harness.call(second.slot.granted.set)
+    harness.wait_until(lambda: all(task.done() for task in tasks))

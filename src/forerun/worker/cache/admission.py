@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from forerun.job.format.spec import ExternalFile
 from forerun.outputs import OutputFile
 from forerun.worker.cache.blobs import BlobCache
+from forerun.worker.request import Slot
 
 _SPACE_FACTOR = 2  # An execution is assumed to write as much as it fetches.
 
@@ -22,7 +23,7 @@ class SpaceAdmission:
 
     @asynccontextmanager
     async def admit_execution(
-        self, files: Mapping[bytes, OutputFile | ExternalFile], copied_bytes: int
+        self, files: Mapping[bytes, OutputFile | ExternalFile], copied_bytes: int, slot: Slot
     ) -> AsyncIterator[Callable[[], None]]:
         """Yields a function to call once the execution holds all of files. Its copies count until it ends."""
         key = object()
@@ -39,11 +40,12 @@ class SpaceAdmission:
         ):
             yield lambda: None
             return
-        async with self._lock:
-            while not self._can_admit(copied_bytes + (byte_count := count_required_bytes())):
-                self._changed.clear()
-                await self._changed.wait()
-            set_unfetched_bytes(byte_count)
+        with slot.report_blocked():
+            async with self._lock:
+                while not self._can_admit(copied_bytes + (byte_count := count_required_bytes())):
+                    self._changed.clear()
+                    await self._changed.wait()
+                set_unfetched_bytes(byte_count)
         try:
             yield set_unfetched_bytes
         finally:

@@ -26,7 +26,7 @@ from forerun.worker.cache.admission import SpaceAdmission
 from forerun.worker.cache.blob_files import BlobCopy
 from forerun.worker.cache.blobs import MAX_FILES_ON_LOOP, BlobCache
 from forerun.worker.cache.disk import MOUNT_REMEDY
-from forerun.worker.request import ExecutionError
+from forerun.worker.request import ExecutionError, Slot
 from forerun.worker.transfer.downloads import MIN_SWARM_BYTES, DownloadTable
 from forerun.worker.transfer.in_place import copy_in_place_files
 
@@ -108,13 +108,14 @@ class InputFetcher:
         )
 
     @asynccontextmanager
-    async def hold_inputs(self, plan: InputPlan, waits_for_space: bool = False) -> AsyncIterator[dict[bytes, BlobCopy]]:
+    async def hold_inputs(self, plan: InputPlan, slot: Slot | None = None) -> AsyncIterator[dict[bytes, BlobCopy]]:
         """Make every blob of plan available and yield the copies, or raise ExecutionError.
 
+        With the slot of an execution, this first waits for disk space.
         After an error in the block the blobs are hashed again. If one is damaged, a WORKER_FAULT replaces the error.
         """
         cache = self._cache
-        admission = self._admission.admit_execution(plan.files if waits_for_space else {}, plan.copied_bytes)
+        admission = self._admission.admit_execution(plan.files if slot else {}, plan.copied_bytes, slot or Slot())
         async with admission as end_fetch, cache.hold_blobs(plan.files):
             cache.suspect_blobs(await cache.find_changed_blobs(cache.directory.get_copies(plan.files)))
             await cache.hash_suspect_blobs(plan.files)
