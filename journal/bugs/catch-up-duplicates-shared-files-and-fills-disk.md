@@ -8,3 +8,7 @@ A model-run check of the stores and the operator's tools found this. A replaceme
 now wait for another's transfer of the same blob. The cost was not measured.
 
 **Test.** In `tests/cluster/test_store_replacement.py`.
+
+**Blobs below 1 MiB** were still copied for each job, as a second model-run check found with reused logs: 23 MB instead of 6 MB. A repair pulls
+them into a pack, which cannot be linked. When it adopts one of over 16 KiB for a further job, it now makes a file of it, so there are at most
+two copies (`test_replacement_stores_a_small_shared_blob_at_most_twice`).

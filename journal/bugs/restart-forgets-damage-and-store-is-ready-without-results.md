@@ -13,3 +13,6 @@ reports `catching up` until a later repair pass has ended, which adds up to the 
 store that finds damage still reports `ready`, with `repairing damage`. The cost was not measured.
 
 **Test.** In `tests/unit/store/test_blob_storage.py` and `tests/cluster/test_store_replacement.py`.
+
+A reading of the code suggested that a store which had been full is `ready` too early as well. Four runs with a full disk and 32 to 40 MB of missed
+results did not show it, so nothing was changed.

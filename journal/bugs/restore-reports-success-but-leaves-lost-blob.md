@@ -17,3 +17,6 @@ stores' copies, and reports damage in the backup. The cost was not measured.
   only in a bucket that the job keeps. The store outside the upload's majority took 600 s to notice; see `late-mount-then-replacement-loses-results.md`.
 
 Their tests are in `tests/cluster/test_store_restore.py`.
+
+The first fix also uploaded the segments that only the backup has, so a restore of an intact job claimed a repair and failed on full stores.
+It now offers only what the cluster's job refers to.

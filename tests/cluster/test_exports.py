@@ -243,3 +243,9 @@ def test_staging_directory_of_a_killed_export_passes_nothing_on(export_and_verif
     output.chmod(0o2775)
     export_and_verify()
     assert {path.stat().st_gid for path in output.rglob("*")} == {group}
+
+
+def test_closed_pipe_does_not_exit_like_a_failed_job(shared_cluster, job_id):
+    with start_forerun("results", job_id, "--follow", "--cluster", shared_cluster.directory) as process:
+        process.stdout.close()
+        assert process.wait(TIMEOUT_S) == 2

@@ -97,3 +97,25 @@ def test_interrupted_creation_of_a_local_cluster_can_be_repeated(tmp_path, monke
         patch.setattr("forerun.cluster.provision.issue_certificates", raise_interruption)
         LocalCluster(tmp_path / "cluster").create()
     assert LocalCluster(tmp_path / "cluster").create().stores == 3
+
+
+@run_async
+async def test_store_exits_when_its_directory_is_deleted(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        with cluster.keep_paused("store-0"):
+            cluster.get_etcd_process("store-0").kill()
+            shutil.rmtree(cluster.get_data_dir("store-0"))
+        await wait_until(cluster.processes["store-0"].poll)
+        assert cluster.processes.pop("store-0").poll() == 1
+
+
+@run_async
+async def test_replacement_stores_a_small_shared_blob_at_most_twice(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        async with serve_worker_blobs(cluster, [os.urandom(100_000)]) as (sources, digests):
+            for index in range(6):
+                writer = await cluster.claim_partition(await cluster.submit_job(f"job-{index}"))
+                await writer.append_batch(dict.fromkeys(digests, sources), settled=True)
+        await replace_store(cluster, "store-0")
+        copies = iterate_copies(cluster.get_data_dir("store-0"))
+        assert len({path.stat().st_ino for digest, path, _ in copies if digest in digests}) == 2

@@ -13,7 +13,7 @@ from forerun.errors import FencedError, InvalidInputError
 from forerun.sink.backup import back_up_sink
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.restore import restore_sink
-from tests.harness.blob_files import corrupt_blobs, find_blob_path
+from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
 from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
 
@@ -277,3 +277,14 @@ async def test_confirmed_loss_does_not_keep_a_majority_waiting_for_an_absent_sto
         await asyncio.sleep(2)
         await cluster.submit_job("next")
         await cluster.wait_for_status("store-0", lambda status: "no store holds" in status.detail)
+
+
+@run_async
+async def test_restore_writes_nothing_to_an_intact_job(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        await (await cluster.claim_partition(await cluster.submit_job("job"))).append_batch(settled=True)
+        for _ in range(2):
+            await back_up_sink(cluster.client, tmp_path / "backup")
+        make_reads_fail(tmp_path / "backup/indexes/2")
+        summary = await restore_sink(cluster.client, tmp_path / "backup", job_ids=["job"])
+        assert (summary.unchanged_count, summary.skipped_numbers) == (1, [2])

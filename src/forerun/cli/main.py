@@ -82,6 +82,8 @@ def main() -> None:
         create_app(invoked_name)(prog_name="forerun")
     except KeyboardInterrupt:  # typer handles it only after the command's module is imported.
         sys.exit(130)
+    except SystemExit as error:  # typer exits with 1 after `| head`, which would mean that the job failed.
+        sys.exit(InvalidInputError.exit_status if isinstance(error.__context__, BrokenPipeError) else error.code)
     except (ForerunError, OSError) as error:  # Network errors arrive as ForerunError, so an OSError is about a path.
         print(f"error: {escape_lines(str(error))}", file=sys.stderr)
         sys.exit(error.exit_status if isinstance(error, ForerunError) else InvalidInputError.exit_status)

@@ -17,7 +17,10 @@ _CHECK_INTERVAL_S = 0.25
 
 @contextmanager
 def lock_data_directory(data_dir: Path) -> Iterator[None]:
-    """Lock data_dir and each directory that replaces it. The process exits if another node has locked one first."""
+    """Lock data_dir and each directory that replaces it.
+
+    The process exits if data_dir is deleted, or if another node has locked its replacement first.
+    """
     path, conflict_message = data_dir / "node.lock", f"data directory {data_dir} is in use by another node"
     is_released = threading.Event()
 
@@ -27,6 +30,8 @@ def lock_data_directory(data_dir: Path) -> Iterator[None]:
             while not is_released.wait(_CHECK_INTERVAL_S):
                 try:
                     if not (is_file_at(file, path) or is_file_at(first_file, path)):
+                        if not os.fstat(descriptor).st_nlink:  # Unlike after a disk is mounted over it.
+                            raise InvalidInputError(f"data directory {data_dir} was deleted")
                         file = first_file
                         stack.close()
                         file = stack.enter_context(hold_lock_file(path, conflict_message, keeps_file=True))
@@ -37,6 +42,7 @@ def lock_data_directory(data_dir: Path) -> Iterator[None]:
                     os._exit(1)  # An orderly shutdown would write to the other node's files.
 
     with hold_lock_file(path, conflict_message, keeps_file=True) as first_file:
+        descriptor = os.open(data_dir, os.O_RDONLY | os.O_DIRECTORY)
         thread = threading.Thread(target=renew_lock, name="data-lock", daemon=True)
         thread.start()
         try:
@@ -44,3 +50,4 @@ def lock_data_directory(data_dir: Path) -> Iterator[None]:
         finally:
             is_released.set()
             thread.join(_CHECK_INTERVAL_S)
+            os.close(descriptor)

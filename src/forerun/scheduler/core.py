@@ -291,14 +291,19 @@ class Scheduler:
         for assignment in self.partitions.assignments.jobs:
             if assignment.job.key == job_key and assignment.owners[index].scheduler == scheduler:
                 is_settled = not self._pending_claims and len(self._active) == len(self.partitions.claims)
-                has_workers = self._ownership.has_enough_workers(self.tables.registry.responsive_count)
+                has_workers = self._ownership.has_enough_workers(self._count_pairable_workers())
                 if is_settled and has_workers and self._handover.accept_offer(self.effects.get_time()):
                     self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
 
     # The sink
 
     def build_heartbeat(self) -> Heartbeat:
-        return self._ownership.build_heartbeat(self.tables.registry.responsive_count)
+        return self._ownership.build_heartbeat(self._count_pairable_workers())
+
+    def _count_pairable_workers(self) -> int:
+        """The workers of one failure domain can complete no more attempts than a single worker can."""
+        domains = self.tables.registry.map_responsive_domains()
+        return len(domains) if len(set(domains.values())) > 1 else min(len(domains), 1)
 
     def apply_heartbeats(self, heartbeats: dict[str, Heartbeat]) -> None:
         self._heartbeat_at = self.effects.get_time()

@@ -61,7 +61,10 @@ class BackupDirectory:
 
     def read_index(self, number: int) -> Index:
         path = self.root / "indexes" / str(number)
-        data = path.read_bytes()
+        try:
+            data = path.read_bytes()
+        except OSError as error:
+            raise DamagedBackupError(f"cannot read {path}: {error.strerror}") from error
         if sha256(data[_CHECKSUM_BYTES:]).digest() != data[:_CHECKSUM_BYTES]:
             raise DamagedBackupError(f"{path} does not match its checksum")
         return _INDEX_FORMAT.decode(data[_CHECKSUM_BYTES:])

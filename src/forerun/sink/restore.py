@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job
+from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
 from forerun.sink.client import SinkClient
 from forerun.sink.protocol import JobVersion, LogEntry
 from forerun.sink.records import JobRecord
@@ -114,7 +114,11 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
                 is_written |= await sink.blobs.restore_lost_blobs(existing, blobs)
                 continue
             if _is_extension((existing, existing_logs), (job, logs)):
-                return is_written or await sink.blobs.restore_lost_blobs(existing, blobs)
+                # Its log is readable, and if it has succeeded since, it no longer refers to its retained blobs.
+                entries = [entry for log in logs for entry in log]
+                digests = await asyncio.to_thread(directory.list_indirect_digests, existing, entries)
+                referenced = {each: blobs[each] for each in digests | list_direct_digests(existing, entries)}
+                return await sink.blobs.restore_lost_blobs(existing, referenced) or is_written
             if not _is_extension((job, logs), (existing, existing_logs)):
                 raise InvalidInputError(
                     f"it has continued differently in this cluster, where its state is {existing.state!r}; "

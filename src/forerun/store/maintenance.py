@@ -245,7 +245,7 @@ class Maintenance:
         missing = await self._storage.find_missing_digests(bucket, digests)
         if not missing:
             return set()
-        lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()))
+        lost = await self._replica.pull_blobs(bucket, dict.fromkeys(missing, ()), is_repair=True)
         if lost and await self._rescan_if_due(job, bucket):
             lost = list(await self._storage.verify_blobs(bucket, lost))
         if lost:

@@ -128,8 +128,11 @@ class Replica:
         async with self.open_bucket(bucket):
             return await self._storage.adopt_blobs(bucket, digests)
 
-    async def pull_blobs(self, bucket: str, sources: Sources) -> list[bytes]:
-        """Add blobs to bucket from this disk, workers or other stores. Return the digests that none supplied."""
+    async def pull_blobs(self, bucket: str, sources: Sources, is_repair: bool = False) -> list[bytes]:
+        """Add blobs to bucket from this disk, workers or other stores. Return the digests that none supplied.
+
+        A repair does not know which blobs were written as shareable, so it makes a file of each that it adopts.
+        """
         if not sources:
             return []
         missing: list[bytes] = []
@@ -139,7 +142,7 @@ class Replica:
             while digests:
                 shared = {digest: self._pulls[digest] for digest in digests if digest in self._pulls}
                 own_sources = {digest: sources[digest] for digest in digests if digest not in shared}
-                missing.extend(await self._pull_exclusively(bucket, own_sources))
+                missing.extend(await self._pull_exclusively(bucket, own_sources, is_repair))
                 for pull in set(shared.values()):
                     await pull.wait()
                 digests = list(shared)
@@ -212,12 +215,12 @@ class Replica:
     def _list_peer_addresses(self) -> list[str]:
         return [link.address for link in self._pool.rank_links() if link.name != self.name]
 
-    async def _pull_exclusively(self, bucket: str, sources: Sources) -> list[bytes]:
+    async def _pull_exclusively(self, bucket: str, sources: Sources, is_repair: bool) -> list[bytes]:
         pulls = dict.fromkeys(sources, ended := asyncio.Event())
         self._pulls.update(pulls)
         try:
             async with self.open_bucket(bucket) as target:
-                missing = await self._storage.adopt_blobs(bucket, sources)
+                missing = await self._storage.adopt_blobs(bucket, sources, MIN_SHARED_FILE_BYTES if is_repair else None)
                 if missing and self._storage.space.is_full:
                     await self._storage.space.check_reserve()  # A full store transfers nothing.
                 missing = await self._pull_through_fetchers(bucket, {key: sources[key] for key in missing})

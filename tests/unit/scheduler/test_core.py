@@ -157,3 +157,9 @@ def test_scheduler_without_the_stores_reports_no_ended_job_because_it_may_have_b
     harness.effects.get_time.return_value += 60
     harness.send_message("w0", RetainedJobs([JOB.key - 1]))
     assert EndedJobs([JOB.key - 1]) not in harness.sent["w0"]
+
+
+@pytest.mark.parametrize(("domains", "expected"), [("aaa", 1), ("aab", 3)])
+def test_heartbeat_counts_the_workers_of_a_single_domain_as_one(domains, expected):
+    hellos = [Hello(f"w{index}", domain, 1, 1000, f"w{index}") for index, domain in enumerate(domains)]
+    assert SchedulerHarness(hellos).core.build_heartbeat().worker_count == expected

@@ -89,12 +89,12 @@ class BlobIndex:
                 self.close()
 
     def find_locations(self, digests: Collection[bytes], buckets: Sequence[str] = ()) -> dict[bytes, Location]:
-        """Return one location of each digest that has any, or any in buckets if those are given."""
+        """Return one location of each digest that has any, or any in buckets if those are given. Files come first."""
         condition = _build_bucket_condition(buckets)
         locations = {}
         for batch in split_batches(digests, _ROWS_PER_STATEMENT):
             query = (
-                "SELECT digest, name, pack, start, size FROM blobs CROSS JOIN groups ON id = group_id "
+                "SELECT digest, name, min(pack), start, size FROM blobs CROSS JOIN groups ON id = group_id "
                 f"WHERE digest IN ({_repeat_text('?', batch)}) {condition} GROUP BY digest"
             )
             locations.update({each.digest: each for each in self._select_rows(list[Location], query, *batch, *buckets)})

@@ -121,14 +121,23 @@ class BlobStorage:
         present = await self._run_reads(lambda: self._index.find_digests(digests, _list_searched_buckets(bucket)))
         return [digest for digest in digests if digest not in present]
 
-    async def adopt_blobs(self, bucket: str, digests: Collection[bytes]) -> list[bytes]:
-        """Add to bucket the blobs of which another bucket has an intact copy. Return the digests that it lacks."""
+    async def adopt_blobs(
+        self, bucket: str, digests: Collection[bytes], max_packed_bytes: int | None = None
+    ) -> list[bytes]:
+        """Add to bucket the blobs of which another bucket has an intact copy. Return the digests that it lacks.
+
+        A copy from a pack that exceeds max_packed_bytes becomes a file, which further buckets link.
+        """
         missing = await self.find_missing_digests(bucket, digests)
         candidates = set(missing)
         with suppress(SlowReadError):  # Another node can supply the blob.
             while candidates and (copies := await self._run_reads(lambda: self._read_copies(candidates), SLOW_READ_S)):
                 candidates.difference_update(copies)
-                await self.write_blobs(bucket, {key: copy for key, copy in copies.items() if isinstance(copy, bytes)})
+                blobs = {key: copy for key, copy in copies.items() if isinstance(copy, bytes)}
+                if blobs and max_packed_bytes is not None:
+                    await self._write_batch(bucket, blobs, max_packed_bytes)
+                else:
+                    await self.write_blobs(bucket, blobs)
                 if paths := {key: copy for key, copy in copies.items() if isinstance(copy, Path)}:
                     await self._run_write(bucket, partial(self._writer.link_files, bucket, paths))
         return missing if len(candidates) == len(missing) else await self.find_missing_digests(bucket, missing)
