@@ -21,3 +21,7 @@ like one with text.
 
 **Test.** `test_header_is_refused_whatever_else_the_task_ids_differ_in` and `test_flat_list_with_an_item_for_each_task_is_refused` in
 `tests/unit/job/test_optional_words.py`.
+
+**Three more forms** came from a second model-run check: `["--names=a,b,c"]`, which passed for a wrapped value; a joined string beside tasks that
+are grouped by family; and names in `environment`. Only a nested list now counts as wrapped, groups and ids are both compared, and the
+task's variables are read (`test_joined_names_are_refused_unless_wrapped_twice`).

@@ -17,3 +17,5 @@ and the export needs no access that the final rename does not. The comparison of
 
 The same check stopped an export, changed the output directory's group, and repeated it. The files got the old group from the leftover
 `.forerun-staging`, which is now deleted first (`test_staging_directory_of_a_killed_export_passes_nothing_on`).
+
+That fix recorded each staging directory with a symbolic link, so a third check could not repeat an export on exFAT. They are now listed in a file.

@@ -20,3 +20,5 @@ does not write are now deleted (`test_repeated_crate_export_deletes_a_script_tha
 **Two more forms** came from that check. `json.dumps` writes `ø` as `\u00f8`, which had been read as a separator; numeric escapes of JSON, URLs and bash
 are now also decoded, in both Unicode normal forms. And masking the paired sample `F1` turned a third sample `F1-2` into `<other>-2`, so third
 names are now searched before the mask. A name in base64 or built at run time remains invisible to any search of the text.
+
+The deletion of old scripts at first also matched a user's `2027-01-09-plot.sh`. It now takes only names that are a number.

@@ -15,3 +15,6 @@ that its column has, or if any shares a word with its column. An empty row or a 
 **Cost.** Above a table of two text columns, such a title is ambiguous and needs a `#`.
 
 **Test.** `test_typing_mistake_is_refused` in `tests/unit/job/test_sample_sheet.py`.
+
+**The fix lost a case that the old guard had.** Normals with the purity `NA` sorted above tumours with numbers, and so differed in kind. A second
+model-run check found it. A row is now also refused if it fills the columns of a table of three or more, or has a numbered id of the same shape.

@@ -249,3 +249,10 @@ def test_closed_pipe_does_not_exit_like_a_failed_job(shared_cluster, job_id):
     with start_forerun("results", job_id, "--follow", "--cluster", shared_cluster.directory) as process:
         process.stdout.close()
         assert process.wait(TIMEOUT_S) == 2
+
+
+def test_export_into_existing_directories_needs_no_symbolic_links(export_and_verify, output, monkeypatch):
+    (output / "s1/align").mkdir(parents=True)
+    monkeypatch.setattr(Path, "symlink_to", None)
+    monkeypatch.delattr(os, "symlink")
+    export_and_verify()

@@ -360,6 +360,7 @@ def test_sample_is_blocked_without_a_scheduler(start_cluster, tmp_path):
 
 def test_repeated_crate_export_deletes_a_script_that_it_no_longer_has(client, job_id):
     client.export_group(job_id, "bob", ro_crate="crate")
+    Path("crate/scripts/2027-01-09-plot.sh").touch()
     expected = sorted(Path("crate/scripts").iterdir())
     Path("crate/scripts/099.sh").write_text("echo carol")
     client.export_group(job_id, "bob", ro_crate="crate")

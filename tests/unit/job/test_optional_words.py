@@ -122,3 +122,14 @@ def test_flat_list_with_an_item_for_each_task_is_refused(tmp_path, create_item):
     items = [each for task in add_lanes(job) for each in (task, create_item(tmp_path))]
     with pytest.raises(InvalidInputError, match="which text of this list belongs to which task"):
         job.add_command("join", "tool {items}", items=items, max_failed_inputs=1)
+
+
+@pytest.mark.parametrize("has_families", [True, False])
+def test_joined_names_are_refused_unless_wrapped_twice(has_families):
+    job, names = Job(), ",".join(SAMPLES)
+    groups = ["F1", "F1", "F2", "F2"] if has_families else SAMPLES
+    counts = [job.add_command(f"{each}/n", "true", outputs="n", group=groups[i]) for i, each in enumerate(SAMPLES)]
+    for values in ({"x": names}, {"x": [f"--names={names}"]}, {"x": "", "environment": {"NAMES": names}}):
+        with pytest.raises(InvalidInputError, match="one sample's data to another"):
+            job.add_command("join", "tool {x} {counts}", counts=counts, max_failed_inputs=1, **values)
+    job.add_command("join", "tool {x} {counts}", counts=counts, max_failed_inputs=1, x=[[names]])

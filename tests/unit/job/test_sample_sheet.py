@@ -289,6 +289,8 @@ def test_lanes_may_differ_in_their_sequencing(read_sheet, column):
         ("N1,reads/N1\nsample,directory\nT1,reads/T1\n", "line 1: the row resembles a sample"),
         ("N1,F,reads/N1,\n\nsample,sex,directory,normal\nT1,F,reads/T1,N1\n", "line 1: the row resembles a sample"),
         ("ann,cardio\n# a note\nsample,panel\ntom,cancer\n", "line 1: the row resembles a sample"),
+        ("ann,NA,x\nsample,purity,tissue\ntom,0.4,y\n", "line 1: the row resembles a sample"),
+        ("N1,NA\nsample,purity\nT1,0.4\n", "line 1: the row resembles a sample"),
         ("N1\nsample\nT1\n", "line 1: the row resembles a sample"),
         ("sample,x\n1.23457e+11,1\n", "line 2: .* rounded"),
         ("sample,x\n1-Mar,1\n", "line 2: .* a date"),

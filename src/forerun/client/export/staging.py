@@ -12,13 +12,14 @@ from forerun.job.format.paths import STAGING_DIRECTORY_NAME
 from forerun.locks import hold_lock_file
 
 _LOCK_FILE_NAME = "lock"
+_RECORD_FILE_NAME = "directories"
 
 
 class StagingArea:
     """Provides, for each destination, a temporary directory in the nearest directory that existed before.
 
     A file is thus created with the filesystem, group and ACL that it would get in its destination, and only those who
-    may read it there can reach it. A link in the main staging directory lets the next export remove it.
+    may read it there can reach it. A record in the main staging directory lets the next export remove it.
     """
 
     def __init__(self, output_directory: Path) -> None:
@@ -48,9 +49,11 @@ class StagingArea:
     def _create_directory(self, destination: Path) -> Path:
         directory = destination / STAGING_DIRECTORY_NAME / self._name
         if destination != self._output_directory:
-            link = self._output_directory / STAGING_DIRECTORY_NAME / f"{self._name}-{len(self._directories)}"
-            directory = directory.with_name(link.name)  # Two destinations may be links to one directory.
-            link.symlink_to(".." / directory.relative_to(self._output_directory))
+            # Two destinations may be links to one directory. The record is no link, because exFAT and SMB have none.
+            directory = directory.with_name(f"{self._name}-{len(self._directories)}")
+            root = self._output_directory / STAGING_DIRECTORY_NAME
+            with open(root / _RECORD_FILE_NAME, "ab") as record:
+                record.write(os.fsencode(directory.relative_to(self._output_directory)) + b"\0")
         directory.mkdir(parents=True)
         return directory
 
@@ -82,11 +85,13 @@ def _lock_staging_root(output_directory: Path) -> Iterator[None]:
 
 
 def _remove_temporary_files(root: Path) -> None:
-    for path in root.iterdir():
+    record = root / _RECORD_FILE_NAME
+    recorded = record.read_bytes().split(b"\0")[:-1] if record.exists() else []
+    for path in [*(root.parent / os.fsdecode(each) for each in recorded), *root.iterdir()]:
         if path.is_dir() and (directory := path.resolve()).parent.name == STAGING_DIRECTORY_NAME:
             shutil.rmtree(directory, ignore_errors=True)
             with suppress(OSError):
                 directory.parent.rmdir()
-        if path.name != _LOCK_FILE_NAME:
+        if path.parent == root and path.name != _LOCK_FILE_NAME:
             with suppress(OSError):
                 path.unlink()

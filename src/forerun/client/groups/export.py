@@ -57,7 +57,7 @@ async def write_crate(sink: SinkClient, job: JobRecord, content: GroupLedger, di
     await write_group(sink, job, content, None, directory / crate.RESULTS_DIRECTORY)
     documents = crate.create_documents(job, content)
     for path in directory.glob(f"{crate.SCRIPTS_DIRECTORY}/[0-9][0-9][0-9]*.sh"):  # Its command may be redacted now.
-        if str(path.relative_to(directory)) not in documents:
+        if path.stem.isdecimal() and str(path.relative_to(directory)) not in documents:
             path.unlink()
     for name, data in documents.items():
         (directory / name).parent.mkdir(exist_ok=True)

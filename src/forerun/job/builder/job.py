@@ -93,8 +93,9 @@ class TaskGroup:
                 values["cpus"] = cpus
             script = None if max_failed_inputs else render_plain_command(template, values, input_ids)
             if script is None:
+                variables = (tools or {}).get("environment") or {}
                 renderer = Script(self._state.rendering, input_ids, sources)
-                script = renderer.render_command(template, values, bool(max_failed_inputs))
+                script = renderer.render_command(template, values, bool(max_failed_inputs), variables)
             output_entries, paths, patterns = _convert_outputs(outputs)
         except ValueError as error:
             raise InvalidInputError(f"task {task_id!r}: {error}") from None

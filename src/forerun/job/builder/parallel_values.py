@@ -14,7 +14,7 @@ def check_parallel_values(
 ) -> None:
     """Refuse a value that could have an entry for each task of a list, but would not lose it with that task.
 
-    The first three are by keyword; conditions and item_counts have only the lists. A list of one item is never refused.
+    The first three are by keyword; conditions and item_counts have only the lists. words lacks the wrapped lists.
     unnamed_inputs are the ids in the keyword `inputs`, which the script can only list at run time.
     """
     task_ids = {name: list(dict.fromkeys(filter(None, each))) for name, each in conditions.items()}
@@ -22,17 +22,19 @@ def check_parallel_values(
         entry_count = max(len(ids), item_counts.get(name, 0))  # A list may also have files, such as a control.
         for other in words if ids and entry_count > 1 else ():
             other_ids, item_count = task_ids.get(other, []), item_counts.get(other, 0)
-            if item_count == 1 or set(ids).issubset(other_ids) or (other_ids and name == "inputs"):
+            if set(ids).issubset(other_ids) or (other_ids and name == "inputs"):
                 continue
             if other_ids:
+                if item_count == 1:
+                    continue
                 is_parallel = item_count in (len(ids), entry_count)
             else:  # It may have further entries, such as the first columns of a header.
-                is_parallel = item_count > 0 and len(words[other]) >= _count_samples(ids, groups)
+                is_parallel = item_count > 1 and len(words[other]) >= _count_samples(ids, groups)
             if is_parallel or _names_most_samples(words[other], ids, groups):
                 raise ValueError(
                     f"{other}: with max_failed_inputs, {name!r} loses an omitted task while {other!r} keeps its entry, "
                     f"which would give one sample's data to another; pass one list of pairs, as in "
-                    f"[(name, task), ...], or {other}=[{other}] if the two are unrelated"
+                    f"[(name, task), ...], or {other}=[[{other}]] if the two are unrelated"
                 )
 
 
@@ -47,18 +49,16 @@ def _count_samples(task_ids: list[str], groups: Mapping[str, str | None]) -> int
 
 
 def _names_most_samples(words: list[str], task_ids: list[str], groups: Mapping[str, str | None]) -> bool:
-    """Return whether words name most samples: by their groups, or else by the rarest tokens of their ids."""
+    """Return whether words name most samples: by their groups, or by the rarest tokens of their ids."""
     tokens = _split_tokens(" ".join(words))
-    if names := _list_groups(task_ids, groups):
-        is_named = [_split_tokens(name) <= tokens for name in names]
-    else:
-        id_tokens = [_split_tokens(task_id) for task_id in task_ids]
-        counts = Counter(token for each in id_tokens for token in each)
-        is_named = [
-            any(counts[token] == min(map(counts.__getitem__, each)) < len(task_ids) for token in each & tokens)
-            for each in id_tokens
-        ]
-    return sum(is_named) > max(1, len(is_named) / 2)
+    id_tokens = [_split_tokens(task_id) for task_id in task_ids]
+    counts = Counter(token for each in id_tokens for token in each)
+    named_groups = [_split_tokens(name) <= tokens for name in _list_groups(task_ids, groups)]
+    named_tasks = [
+        any(counts[token] == min(map(counts.__getitem__, each)) < len(task_ids) for token in each & tokens)
+        for each in id_tokens
+    ]
+    return any(sum(is_named) > max(1, len(is_named) / 2) for is_named in (named_groups, named_tasks))
 
 
 def _split_tokens(text: str) -> set[str]:

@@ -67,7 +67,9 @@ class Script(Struct, gc=False):
     files: dict[str, FileSource]
     file_words: list[tuple[str, int, FileSource]] = []  # Keyword, index among its words, and file.
 
-    def render_command(self, template: Template, values: dict[str, Value], may_omit_inputs: bool) -> str:
+    def render_command(
+        self, template: Template, values: dict[str, Value], may_omit_inputs: bool, environment: Mapping[str, str]
+    ) -> str:
         if values.keys() != template.names:
             name = min(template.names ^ values.keys())
             if name in values:
@@ -76,17 +78,21 @@ class Script(Struct, gc=False):
         words: dict[str, list[str]] = {}
         conditions: dict[str, list[str | None]] = {}
         item_counts: dict[str, int] = {}
-        unnamed_inputs = list(self.inputs)
+        unnamed_inputs, wrapped_names = list(self.inputs), set()
         for name, value in values.items():
             items = words[name] = []
             if may_omit_inputs and _is_list(value):
                 sequence = value if isinstance(value, tuple) else list_items(name, value)
                 item_counts[name] = len(sequence)
+                if len(sequence) == 1 and _is_list(sequence[0]):
+                    wrapped_names.add(name)
                 conditions[name] = self._append_optional_words(items, name, sequence, is_nested=False)
             else:
                 self._append_words(items, name, value if type(value) is list else (value,))
         if may_omit_inputs:
-            check_parallel_values(words, conditions, item_counts, unnamed_inputs, self.state.groups)
+            checked_words = {name: each for name, each in words.items() if name not in wrapped_names}
+            checked_words |= {f"environment[{name!r}]": [text] for name, text in environment.items()}
+            check_parallel_values(checked_words, conditions, item_counts, unnamed_inputs, self.state.groups)
         if self.file_words:
             self._add_files(words)
         preamble: dict[str, None] = {}

@@ -45,10 +45,15 @@ class ColumnProfiles:
         has_same_kinds = all(
             _classify_cell(cell) in self._kinds[index] for index, cell in others if self._kinds[index].keys() != {""}
         )
-        return has_same_kinds or any(
-            token in self._token_counts[index] and not token.isdigit()
-            for index, cell in others
-            for token in _collect_tokens(cell)
+        fills_columns = len(cells) > 2 and all(cell or "" in self._kinds[index] for index, cell in others)
+        return (
+            has_same_kinds
+            or fills_columns
+            or any(
+                token in self._token_counts[index] and not token.isdigit()
+                for index, cell in others
+                for token in _collect_tokens(cell)
+            )
         )
 
     def _compute_gain(self, cells: list[str], index: int, offset: int) -> int:

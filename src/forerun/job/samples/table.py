@@ -249,8 +249,10 @@ def _check_rows_above_header(rows: list[Row], header: Row, sample_index: int, da
     complete_rows = [row for row in data_rows if any(row.cells[:-1])] or data_rows
     id_shapes = {describe_shape("".join(row.cells[sample_index : sample_index + 1])) for row in complete_rows}
     for row in rows:
-        is_lone_title = not any(row.cells[:-1]) and describe_shape(row.cells[-1]) not in id_shapes
-        if not is_lone_title and profiles.resembles_rows(row.cells, sample_index):
+        shape = describe_shape("".join(row.cells[sample_index : sample_index + 1]))
+        is_lone_title = not any(row.cells[:-1]) and shape not in id_shapes
+        has_numbered_id = any(row.cells[:-1]) and "9" in shape and shape in id_shapes
+        if has_numbered_id or (not is_lone_title and profiles.resembles_rows(row.cells, sample_index)):
             reason = f"the row resembles a sample, but precedes the header on line {header.line_number}"
             raise LineError(row.line_number, f"{reason}; move the header to the top, or start the row with '#'")
 
