@@ -38,7 +38,7 @@ and the past.
 | Step back past the external file | A stale external index looks current. |
 | Step forward | Inputs lie in the future. |
 | Step forward, and start the command once the times have passed | A cohort of 5,000 equal-sized inputs would wait for 83 minutes. |
-| The same, only if the script names `rsync`, waiting for at most 60 s (chosen) | Other tools that compare whole seconds still see a tie, as after a quick plain run. |
+| The same, only if the script names `rsync`, waiting for at most 60 s (chosen, and later [made unconditional](bugs/sandbox-differs-from-plain-bash.md)) | Other tools that compare whole seconds still see a tie, as after a quick plain run. |
 
 The submission's time was the store's, so a store whose clock was ahead dated inputs in the future. It is now the earlier of that and the
 client's. The wait covers a smaller lead of both, and an external file that is dated slightly after the submission.

@@ -1,6 +1,7 @@
 """What a confined command can and cannot reach."""
 
 import os
+import platform
 import socket
 import subprocess
 import sys
@@ -10,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from forerun.messages.worker import ErrorKind
-from forerun.worker.command import sandbox
+from forerun.worker.command import process, sandbox
 from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
 
 
@@ -238,3 +239,31 @@ def test_key_file_in_a_mount_is_masked_in_a_rebuilt_directory(harness, tmp_path)
     harness.config = replace(harness.config, path=directory / "worker.json")
     command = f"cd {quote(str(directory))}; stat -fc %T .; cat * || :"
     assert harness.start_worker().read_stdout(command, mounts=[str(directory)]) == "tmpfs\npublic\n"
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="the machine code is that of x86")
+@pytest.mark.parametrize("has_notifications", [True, False])
+def test_keyrings_are_refused_in_both_abis(harness, monkeypatch, has_notifications):
+    if not has_notifications:
+        code = "from forerun.worker.command.launcher import server; server.can_intercept = bool\nserve_worker(sys"
+        monkeypatch.setattr(process, "_LAUNCHER_CODE", process._LAUNCHER_CODE.replace("serve_worker(sys", code))
+    # keyctl(KEYCTL_GET_KEYRING_ID, KEY_SPEC_USER_KEYRING, 1) through `syscall`, and through `int 0x80`.
+    native, compatible = "b8fa00000031ffbefcffffffba010000000f05c3", "53b82001000031dbb9fcffffffba01000000cd805bc3"
+    command = """python3 -c "
+import ctypes, mmap
+(code := mmap.mmap(-1, 4096, prot=7)).write(bytes.fromhex('$CODE'))
+print(ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))())
+" || echo -38  # The kernel may lack the 32-bit ABI."""
+    worker = harness.start_worker()
+    assert [worker.read_stdout(command, environment={"CODE": each}) for each in (native, compatible)] == ["-38\n"] * 2
+
+
+def test_signal_does_not_interrupt_an_intercepted_call(worker):
+    command = """python3 -c "
+import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+print({len(os.sched_getaffinity(0)) for _ in range(10000)})
+signal.setitimer(signal.ITIMER_REAL, 0)"
+    """
+    assert worker.read_stdout(command) == "{1}\n"

@@ -198,3 +198,17 @@ def test_every_method_shows_the_same_temporary_directories(harness, method):
     image, worker = store_image(harness, files), harness.start_worker(disk_mb=None)
     command = "echo * /dev/x* /proc/x*; echo 4 >> /tmp/d/b; echo 5 >> /var/tmp/c; cat /tmp/a ~/d/b /var/tmp/c"
     assert [worker.read_stdout(command, image=image) for _ in range(2)] == ["out /dev/x* /proc/x*\n124\n35\n"] * 2
+
+
+def test_every_method_lets_a_command_change_its_image_privately(harness, method):
+    image = store_image(harness, {"opt/tool/settings": b"1", "opt/a,b:c/x": b"", "file": b"2"})
+    command = "echo 3 >> /opt/tool/settings; echo 4 >> /file; echo 5 >> /usr/new; cat /opt/tool/* /file /usr/new"
+    worker = harness.start_worker(disk_mb=None)
+    assert [worker.read_stdout(command, image=image) for _ in range(2)] == ["13\n24\n5\n"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under `copy`, the image's directories are other mounts")
+def test_file_of_an_image_can_be_linked_under_the_method_copy(harness, monkeypatch):
+    monkeypatch.setenv("FORERUN_STAGING", "copy")
+    image = harness.store_file("image", create_image([create_base_layer("ln"), create_tar({"opt/a": b""})]))
+    assert harness.start_worker().read_stdout("ln /opt/a a && echo linked || :", image=image) == "linked\n"

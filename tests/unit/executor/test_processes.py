@@ -97,7 +97,7 @@ def test_idle_background_processes_fail_the_task_and_are_named(worker, confined,
     error = worker.get_error(f"{create_process_tree(sleep_command)}; touch out", confined=confined)
     assert error.kind == ErrorKind.TASK_FAILED
     assert "idle for 1 s" in str(error)
-    assert str(error).splitlines()[0].count("'sleep'") == 3
+    assert str(error).splitlines()[0].count("'sleep'") == 1  # The two that nothing waits for were ended.
     assert count_processes(sleep_command) == 0
 
 
@@ -232,12 +232,8 @@ def test_sigkill_that_the_worker_did_not_send_counts_as_out_of_memory(worker, co
 
 @pytest.mark.parametrize(("free_gib", "expected_kind"), [(9, ErrorKind.WORKER_FAULT), (11, ErrorKind.OUT_OF_SPACE)])
 def test_full_disk_is_a_worker_fault_unless_the_command_filled_it(worker, monkeypatch, free_gib, expected_kind):
-    def get_disk_usage(_):
-        return SimpleNamespace(total=100 << 30, free=0 if "partial" in worker.list_files() else free_gib << 30)
-
-    monkeypatch.setattr("shutil.disk_usage", get_disk_usage)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=100 << 30, free=free_gib << 30))
     assert worker.get_error("seq 10 > /dev/full").kind == expected_kind
-    assert worker.get_error("touch partial; false").kind == expected_kind
 
 
 def test_executions_leak_no_file_descriptor(harness, worker, confined):
@@ -310,3 +306,17 @@ def test_each_kind_of_shared_memory_counts_once(worker, name):
     error = worker.get_error(command, environment={"DURATION_S": "20"}, memory_mb=120)
     assert error.kind == ErrorKind.OUT_OF_MEMORY
     worker.run_command(command, outputs=[], environment={"DURATION_S": "1"}, memory_mb=190)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "while true; do sleep 600; done & trap 'kill $!' EXIT; echo done",
+        "exec > >(cat); (sleep 600; kill $$) & watchdog=$!; echo done; sleep 0.5; kill $watchdog",
+        "(sleep 4; echo done) &",
+    ],
+    ids=["monitor", "watchdog-with-a-pipe", "delayed-write"],
+)
+def test_processes_that_end_by_themselves_do_not_fail_the_task(worker, confined, monkeypatch, command):
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 2)
+    assert worker.read_stdout(f"{command}\nsleep 0.5", confined=confined) == "done\n"

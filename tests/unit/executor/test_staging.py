@@ -10,6 +10,8 @@ import pytest
 
 from forerun.job.format.spec import ExternalFile, OutputRule
 from forerun.messages.worker import ErrorKind
+from tests.harness.programs import require_programs
+from tests.images import create_base_layer, create_image
 from tests.unit.executor.harness import SUBMITTED_AT, create_command, create_inline_input
 
 LARGE_DATA = b"ACGT\n" * 900_000  # Above MIN_LAYER_BYTES.
@@ -222,11 +224,13 @@ def test_inputs_of_one_size_stay_between_their_ancestors_and_the_submission(harn
 def test_rsync_tells_inputs_apart_although_an_external_file_is_as_new_as_the_submission(harness, worker, is_script):
     inputs = [create_inline_input(name, "x", name.encode()) for name in "ab"]
     script = """
-        for file in e inputs/*/x; do rsync -t $file copy; cat copy; done
+        for file in e inputs/*/x; do $COPY -t $file copy; cat copy; done
         touch now; ls -rt now e inputs/*/x"""
     files = [harness.store_file("e", b"e"), harness.store_file("run.sh", script.encode())]
     command, now = "bash run.sh" if is_script else script, time.time()
-    request = create_command(f"exec > out; {command}", inputs=inputs, files=files, mtimes={"e": now - 0.01})
+    request = create_command(
+        f"exec > out; {command}", inputs=inputs, files=files, mtimes={"e": now - 0.01}, environment={"COPY": "rsync"}
+    )
     request.submitted_at = now
     assert worker.run(request).output.files[0].data.split() == b"eabe inputs/a/x inputs/b/x now".split()
 
@@ -246,3 +250,44 @@ def test_input_lies_between_the_external_files_and_the_start_although_a_clock_is
 @pytest.mark.parametrize("command", ["touch /usr/index", "ln /usr/bin/env link"])
 def test_failure_through_a_difference_of_the_sandbox_is_inconclusive(worker, command):
     assert worker.get_error(f"{command} || exit 65").is_inconclusive
+
+
+@pytest.mark.parametrize("has_image", [False, True])
+def test_directory_with_large_files_can_be_renamed(harness, method, has_image):
+    require_programs("perl")
+    worker = harness.start_worker(disk_mb=None)
+    source = worker.run_command("mkdir -p db/sub; seq 900000 | tee db/a > db/sub/b", outputs=["db"], task_id="data")
+    image = (
+        harness.store_file("image", create_image([create_base_layer("perl", "stat", "chmod")])) if has_image else None
+    )
+    command = """
+        chmod a-w inputs/data/db/sub; before=$(cd inputs/data/db; stat -c '%n %s %a %y' a sub/b; stat -c '%a %y' . sub)
+        perl -e 'rename "inputs/data/db", "db" or die $!; rename "inputs/", "/tmp/inputs" or die $!'
+        [[ $(cd db; stat -c '%n %s %a %y' a sub/b; stat -c '%a %y' . sub) == "$before" ]]
+        perl -e 'rename "db", "/dev/shm/db" and die'; ls -A . /tmp/inputs/data
+    """
+    for _ in range(2):
+        assert worker.read_stdout(command, inputs=[source], image=image).split() == [
+            ".:",
+            "db",
+            "out",
+            "/tmp/inputs/data:",
+        ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapping keeps the lower layer's file after a copy-up")
+def test_earlier_mapping_of_a_large_input_shows_a_write(harness, monkeypatch):
+    require_programs("python3")
+    monkeypatch.setenv("FORERUN_STAGING", "overlay")
+    code = "import mmap; m = mmap.mmap(0, 0, prot=1); open('a', 'r+b', 0).write(b'x'); print(m[:1])"
+    files = [harness.store_file("a", bytes(5_000_000))]
+    assert harness.start_worker().read_stdout(f'python3 -c "{code}" < a', files=files) == "b'x'\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="distinct seconds do not fit after the external file")
+def test_many_inputs_of_one_size_are_not_dated_in_the_future(harness, worker):
+    inputs = [create_inline_input(str(index), "x", b"%03d" % index) for index in range(1000)]
+    options = {"inputs": inputs, "files": [harness.store_file("e", b"e")], "mtimes": {"e": time.time()}}
+    request = create_command("find inputs -type f -newer /forerun/command.sh | wc -l > out", **options)
+    request.submitted_at = time.time()
+    assert worker.run(request).output.files[0].data == b"0\n"

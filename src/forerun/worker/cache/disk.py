@@ -1,6 +1,7 @@
 """The free space and the budget of a worker's disk, and whether the task or the worker is at fault when it runs out."""
 
 import asyncio
+import os
 import re
 import shutil
 import time
@@ -13,6 +14,7 @@ from forerun.worker.request import ExecutionError
 # A disk has enough space if it has either of these free.
 MIN_FREE_FRACTION = 0.1
 MIN_FREE_BYTES = 10 << 30
+MIN_FREE_INODES = 100_000  # Or MIN_FREE_FRACTION of them.
 # Shares of the space that would be free without the cache. The rest is for commands' own files and other programs.
 CACHE_FRACTION = 0.75
 RELEASED_FRACTION = 0.5  # Released blobs are kept until all users of the disk have filled this share.
@@ -55,6 +57,13 @@ class Disk:
         except OSError:
             return 0
 
+    def get_required_space(self) -> tuple[float, float]:
+        """Return the bytes and the inodes that a disk with enough space has free."""
+        total_bytes, inode_count = shutil.disk_usage(self._directory).total, os.statvfs(self._directory).f_files
+        return min(MIN_FREE_FRACTION * total_bytes, MIN_FREE_BYTES), min(
+            MIN_FREE_FRACTION * inode_count, MIN_FREE_INODES
+        )
+
     async def wait_for_space(self, size: int) -> None:
         """A finished command's files, and the blobs that it read, keep their space until its sandbox is gone."""
         deadline = time.monotonic() + _SPACE_TIMEOUT_S
@@ -76,9 +85,14 @@ class Disk:
         """Classify a full disk, and add its sizes to the first line of message."""
         usage = shutil.disk_usage(self._directory)
         free_bytes = usage.free + written_bytes
-        has_space = free_bytes >= min(MIN_FREE_FRACTION * usage.total, MIN_FREE_BYTES)
+        required_bytes, required_inodes = self.get_required_space()
+        has_space = free_bytes >= required_bytes
+        status = os.statvfs(self._directory)
+        has_inodes = status.f_favail >= required_inodes
+        inodes = "" if has_inodes else f", and {status.f_favail:,} of {status.f_files:,} inodes"
         reason, separator, details = message.partition("\n")
         return DiskSpaceError(
-            ErrorKind.OUT_OF_SPACE if has_space and can_blame_task else ErrorKind.WORKER_FAULT,
-            f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free{separator}{details}",
+            ErrorKind.OUT_OF_SPACE if has_space and has_inodes and can_blame_task else ErrorKind.WORKER_FAULT,
+            f"{reason}; without this task, {free_bytes:,} of {usage.total:,} bytes are free"
+            f"{inodes}{separator}{details}",
         )

@@ -7,6 +7,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+from forerun.worker.command.launcher.process_tree import BLOCK_BYTES
 from forerun.worker.command.launcher.trees import remove_directory
 
 _FS_IOC_GETFLAGS, _FS_IOC_SETFLAGS, _FS_TOPDIR_FL = 0x8008_6601, 0x4008_6602, 0x2_0000
@@ -32,6 +33,19 @@ def _spread_subdirectories(path: Path) -> None:
         fcntl.ioctl(fd, _FS_IOC_SETFLAGS, _FLAGS.pack(flags | _FS_TOPDIR_FL))
     finally:
         os.close(fd)
+
+
+def measure_tree(path: Path) -> tuple[int, int]:
+    """Return the allocated bytes and the number of the entries below path. Unreadable directories are skipped."""
+    byte_count = entry_count = 0
+    pending = [str(path)]
+    while pending:
+        with suppress(OSError), os.scandir(pending.pop()) as entries:
+            for entry in entries:
+                byte_count += entry.stat(follow_symlinks=False).st_blocks * BLOCK_BYTES
+                entry_count += 1
+                pending += [entry.path] if entry.is_dir(follow_symlinks=False) else []
+    return byte_count, entry_count
 
 
 def remove_tree(path: Path) -> None:

@@ -3,9 +3,7 @@
 import errno
 import os
 import re
-import shutil
 import signal
-from pathlib import Path
 
 from forerun.messages.worker import ErrorKind
 from forerun.worker.command.launcher.protocol import Launch, ProcessResult
@@ -14,7 +12,6 @@ from forerun.worker.request import ExecutionError
 
 MAX_QUOTED_COMMAND_LENGTH = 4096
 
-_FULL_DISK_BYTES = 1 << 20
 FULL_DISK_MESSAGES = (os.strerror(errno.ENOSPC), os.strerror(errno.EDQUOT))
 _MACHINE_FAULT_MESSAGES = (
     *map(os.strerror, (errno.EIO, errno.ESTALE, errno.ENOTCONN, errno.EUCLEAN)),
@@ -36,8 +33,8 @@ _SANDBOX_HINTS = {
 }
 
 
-def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: Path) -> ExecutionError:
-    """Return the error of a result that is no success. Blocks."""
+def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
+    """Return the error of a result that is no success."""
     match result.outcome:
         case "no-sandbox":
             return build_unavailable_error(result.detail)
@@ -45,6 +42,8 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
             is_full = any(message in result.detail for message in FULL_DISK_MESSAGES)
             kind = ErrorKind.OUT_OF_SPACE if is_full else ErrorKind.WORKER_FAULT
             return ExecutionError(kind, f"I/O error on the worker: {result.detail}")
+        case "disk-full":
+            return ExecutionError(ErrorKind.OUT_OF_SPACE, "No space left on the worker's disk while the command ran")
         case "invalid-outputs":
             return ExecutionError(ErrorKind.TASK_FAILED, result.detail)
         case "not-started":
@@ -65,10 +64,10 @@ def classify_failure(result: ProcessResult, launch: Launch, scratch_directory: P
                 f"or more: {result.detail}. The outputs may be incomplete. `wait` for these processes or `kill` them.",
             )
         case "exited":
-            return _classify_exit_status(result, launch, scratch_directory)
+            return _classify_exit_status(result, launch)
 
 
-def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directory: Path) -> ExecutionError:
+def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
     if fatal_signal is signal.SIGKILL:
         return ExecutionError(
@@ -82,10 +81,7 @@ def _classify_exit_status(result: ProcessResult, launch: Launch, scratch_directo
     if launch.memory_mb and any(message in result.stderr_text + result.stdout_text for message in _FULL_HEAP_MESSAGES):
         reason = f"out of memory: a JVM filled its heap under memory_mb={launch.memory_mb}"
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
-    # Many tools delete their partial files after a failed write, so the free space alone does not tell.
-    if shutil.disk_usage(scratch_directory).free < _FULL_DISK_BYTES or any(
-        message in result.stderr_text for message in FULL_DISK_MESSAGES
-    ):
+    if any(message in result.stderr_text for message in FULL_DISK_MESSAGES):  # A quota leaves the disk with space.
         return ExecutionError(ErrorKind.OUT_OF_SPACE, "the worker's disk is full")
     reason = "the command failed"
     if fatal_signal is signal.SIGPIPE:

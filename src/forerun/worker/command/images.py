@@ -14,6 +14,7 @@ from forerun.messages.worker import ErrorKind
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.command.failure import FULL_DISK_MESSAGES
 from forerun.worker.command.launcher.protocol import GENERATED_CONFIGURATION, Entry, Mount
+from forerun.worker.command.launcher.trees import MIN_LAYER_BYTES
 from forerun.worker.command.layout import list_directory_entries
 from forerun.worker.command.shared_trees import SharedTree, SharedTrees
 from forerun.worker.command.staging import TASK_DIRECTORY
@@ -44,14 +45,14 @@ async def hold_image(cache: BlobCache, trees: SharedTrees, archive: ExternalFile
 def plan_image_root(image: Image, mounts: list[Mount], is_layer: bool) -> tuple[list[Entry], list[Mount]]:
     """Return the entries of the staged root, and all mounts. Blocks.
 
-    Unless the image is a layer of an overlay, its directories are mounted read-only, and the writable ones are copied.
+    Unless the image is a layer of an overlay, its home and temporary directories are copied, and the others mounted.
     """
     temporary_paths = ["/tmp", resolve_path(image.root, "/var/tmp")]
     own_paths = ["/proc", "/dev", *temporary_paths]
     if is_layer:
         return list_directory_entries(own_paths), mounts
     covered_paths = {*own_paths, f"/{TASK_DIRECTORY}", *(destination for _, _, destination in mounts)}
-    # A read-only mount admits no new mount point, so each ancestor of one is rebuilt from its entries.
+    # A mount may be read-only and admit no new mount point, so each ancestor of one is rebuilt from its entries.
     ancestors = {ancestor for path in (*covered_paths, image.home) for ancestor in iterate_ancestors(path)}
     entries = {entry[0]: entry for entry in list_directory_entries(own_paths)}
     image_mounts: list[Mount] = []
@@ -63,7 +64,11 @@ def plan_image_root(image: Image, mounts: list[Mount], is_layer: bool) -> tuple[
             source, mode = image.root + path, status.st_mode
             if stat.S_ISLNK(mode):
                 entries[path[1:]] = path[1:], mode, os.readlink(source), status.st_mtime_ns
-            elif path not in ancestors and not f"{path}/".startswith(copied_prefixes):
+            elif stat.S_ISDIR(mode) and path not in ancestors and not f"{path}/".startswith(copied_prefixes):
+                image_mounts.append(("copy-on-write", source, path))
+            elif (
+                stat.S_ISREG(mode) and status.st_size >= MIN_LAYER_BYTES and not f"{path}/".startswith(copied_prefixes)
+            ):
                 image_mounts.append(("read-only", source, path))
             elif stat.S_ISDIR(mode):
                 entries[path[1:]] = path[1:], mode | stat.S_IRWXU, b"", status.st_mtime_ns

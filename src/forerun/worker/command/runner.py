@@ -20,7 +20,8 @@ from forerun.sink.records import CommandRecord
 from forerun.worker.cache.blobs import BlobCache
 from forerun.worker.cache.disk import DiskSpaceError
 from forerun.worker.command.corruption import corrupt_files
-from forerun.worker.command.directory import remove_tree
+from forerun.worker.command.directory import measure_tree, remove_tree
+from forerun.worker.command.disk_shares import DiskClaim, DiskShares
 from forerun.worker.command.entrypoint import WRAPPER_ENTRY, check_script_success, list_entrypoint_arguments
 from forerun.worker.command.environment import build_environment, build_jvm_options, check_no_jvm_announcement
 from forerun.worker.command.failure import classify_failure, format_failure
@@ -63,6 +64,7 @@ class CommandRunner:
         self._root = root
         self._trees = SharedTrees(cache.directory, root)
         self._stager = Stager(cache, self._trees, hold_files)
+        self._disk_shares = DiskShares(cache)
         self._host_programs = host_programs
         self._host_scan: asyncio.Future[bytes] | None = None
         self._sandbox = Sandbox(private_paths)
@@ -93,15 +95,20 @@ class CommandRunner:
     ) -> AsyncIterator[ProducedOutput]:
         """The caller holds what Stager.stage_files needs. After a success, leaving the context does not suspend."""
         directory = self._root / next(self._directory_names)
+        claim = DiskClaim(request.job_key)
         try:
             async with AsyncExitStack() as holds:
-                yield await self._run_command(request, layouts, method, directory, holds)
+                yield await self._run_command(request, layouts, method, directory, claim, holds)
+            self._disk_shares.record_success(claim)
         except ExecutionError as error:
             if error.kind is ErrorKind.OUT_OF_SPACE:
                 await self._trees.remove_unused_trees(is_forced=True)
                 if not isinstance(error, DiskSpaceError):
-                    raise self._cache.disk.build_full_error(str(error)) from error
+                    can_blame_task = self._disk_shares.record_full_disk(claim)
+                    raise self._cache.disk.build_full_error(str(error), can_blame_task=can_blame_task) from error
             raise
+        finally:
+            self._disk_shares.release_claim(claim)
 
     async def close(self) -> None:
         """The caller has ended its executions."""
@@ -115,6 +122,7 @@ class CommandRunner:
         layouts: list[DirectoryLayout],
         method: StagingMethod,
         directory: Path,
+        claim: DiskClaim,
         holds: AsyncExitStack,
     ) -> ProducedOutput:
         """The supervisor deletes directory when holds closes."""
@@ -135,6 +143,7 @@ class CommandRunner:
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             if result is None:
                 await request.slot.acquire()
+                await self._disk_shares.acquire_claim(claim)
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
                 request.slot.release()
@@ -149,8 +158,11 @@ class CommandRunner:
             if not _has_succeeded(result):
                 if result.outcome == "no-sandbox":  # Another program may have deleted a layer.
                     self._trees.retire_trees()
+                elif result.outcome == "disk-full":
+                    byte_count, entry_count = await run_blocking(measure_tree, directory)
+                    claim.record_usage(byte_count + result.freed_bytes, entry_count)
                 result = await run_blocking(append_redirected_log, result, spec.command, launch)
-                raise await run_blocking(classify_failure, result, launch, self._root)
+                raise classify_failure(result, launch)
             files = [OutputFile(*fields) for fields in result.files]
             if jvm_options:
                 await run_blocking(check_no_jvm_announcement, files, directory, jvm_options)

@@ -17,6 +17,7 @@ class IdlenessDetector:
     def __init__(self, idle_timeout_s: float, now: float) -> None:
         self._idle_timeout_s = idle_timeout_s
         self._usage: Usage | None = None
+        self._first_sleeps: frozenset[tuple[str, int]] = frozenset()  # Those that have lasted since the first sample.
         self._sampled_at = self._active_at = self._busy_at = now
 
     @property
@@ -37,6 +38,7 @@ class IdlenessDetector:
         cores = abs(usage.cpu_s - previous.cpu_s) / elapsed_s
         written_bytes = abs(usage.written_bytes - previous.written_bytes)
         transferred_bytes = written_bytes + abs(usage.read_bytes - previous.read_bytes)
+        self._first_sleeps = usage.timed_sleeps & (usage.timed_sleeps if self._usage is None else self._first_sleeps)
         if (
             cores >= _BUSY_CORES
             or transferred_bytes >= _BUSY_BYTES_PER_S * elapsed_s
@@ -44,6 +46,6 @@ class IdlenessDetector:
             or elapsed_s >= self._idle_timeout_s / 2  # The supervisor was suspended, and the command with it.
         ):
             self._active_at = self._busy_at = now
-        elif cores >= _LOW_ACTIVITY_CORES or written_bytes:
+        elif cores >= _LOW_ACTIVITY_CORES or written_bytes or self._first_sleeps:
             self._active_at = now
         self._usage, self._sampled_at = usage, now

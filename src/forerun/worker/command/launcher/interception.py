@@ -43,6 +43,13 @@ def can_intercept() -> bool:
     return os.waitpid(pid, 0)[1] == 0 and is_writable
 
 
+def install_refusing_filter() -> None:
+    """Without an Interceptor, still refuse keyrings and io_uring if the host has seccomp."""
+    if seccomp.IS_SUPPORTED:
+        with suppress(OSError):
+            linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.build_filter(False, can_notify=False))
+
+
 class Interceptor:
     """Filters the calling thread and its later children. An intercepted call of that thread would deadlock."""
 

@@ -5,11 +5,11 @@ import signal
 import struct
 from typing import NamedTuple
 
-from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.linux import ORIG_RAX, RAX, RDI, RDX, RIP, RSI
 
 _WRITE, _WRITEV = 1, 20
-_SYSCALL_INSTRUCTION_BYTES = 2
+_ERESTARTSYS, _ERESTARTNOINTR = 512, 513  # The first restarts a call only for a handler with SA_RESTART.
 _ERESTARTNOHAND = 514  # Restarts the call, unless a handler runs first.
 _IGNORED_BY_DEFAULT = (signal.SIGCHLD, signal.SIGURG, signal.SIGWINCH, signal.SIGCONT)
 _IOVEC = struct.Struct("2q")
@@ -34,6 +34,10 @@ class InterruptedCalls:
         self.cancel_write(pid)
         registers = linux.read_registers(pid)
         number, result = registers[ORIG_RAX], registers[RAX]
+        if result == -_ERESTARTSYS and number in seccomp.ANSWERED_CALLS and linux.is_native_call(registers):
+            registers[RAX] = -_ERESTARTNOINTR  # It waited for the supervisor. The kernel's own call never blocks.
+            linux.write_registers(pid, registers)
+            return False
         is_write = number in (_WRITE, _WRITEV) and result > 0 and linux.is_native_call(registers)
         if not (is_write or (number >= 0 and result == -errno.EINTR)) or not _is_ignored(pid, signal_number):
             return False
@@ -70,7 +74,7 @@ class InterruptedCalls:
         for address, size in buffers:
             if offset < size:
                 call = registers.copy()
-                call[RAX], call[ORIG_RAX], call[RIP] = _WRITE, -1, registers[RIP] - _SYSCALL_INSTRUCTION_BYTES
+                call[RAX], call[ORIG_RAX], call[RIP] = _WRITE, -1, registers[RIP] - linux.SYSCALL_INSTRUCTION_BYTES
                 call[RDI], call[RSI], call[RDX] = registers[RDI], address + offset, size - offset
                 linux.write_registers(pid, call)
                 self._writes[pid] = _Write(registers, size - offset)

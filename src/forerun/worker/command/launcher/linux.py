@@ -43,7 +43,8 @@ _WAIT_KILLABLE = 0x20  # Since Linux 5.19: no signal interrupts a call that the 
 
 _SPEC_ALLOW = 0x4
 _PTRACE_GETREGS, _PTRACE_SETREGS = 12, 13
-R10, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, _CS = 7, 10, 12, 13, 14, 15, 16, 17  # Indices of the registers of x86-64.
+R10, R8, RAX, RDX, RSI, RDI, ORIG_RAX, RIP, _CS = 7, 9, 10, 12, 13, 14, 15, 16, 17  # Registers of x86-64, by index.
+SYSCALL_INSTRUCTION_BYTES = 2
 _REGISTER_COUNT = 27
 _NATIVE_CODE_SEGMENT = 0x33
 _MAX_PATH_BYTES = 4096
@@ -192,6 +193,14 @@ def read_memory(pid: int, address: int, size: int) -> bytes:
 
 def read_path(pid: int, address: int) -> str:
     return os.fsdecode(read_memory(pid, address, _MAX_PATH_BYTES).partition(b"\0")[0])
+
+
+def read_absolute_path(pid: int, directory_fd: int | None, address: int) -> str:
+    """Return the path argument at address, which may be relative to directory_fd. An empty one stays empty."""
+    if (path := read_path(pid, address))[:1] in ("", "/"):
+        return path
+    fd = _AT_FDCWD if directory_fd is None else ctypes.c_int(directory_fd).value
+    return os.readlink(f"/proc/{pid}/cwd" if fd == _AT_FDCWD else f"/proc/{pid}/fd/{fd}") + f"/{path}"
 
 
 def read_process_file(pid: int, name: str) -> str:

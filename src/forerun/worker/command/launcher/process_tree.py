@@ -1,6 +1,7 @@
 """Lists and measures the descendants of a process."""
 
 import os
+import signal
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
@@ -11,6 +12,8 @@ _CLOCK_TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 _PEAK_TOLERANCE_FACTOR = 1.02
 _PEAK_TOLERANCE_KB = 8192
 _MAX_DESCRIBED_PROCESS_COUNT = 10
+# nanosleep, clock_nanosleep, and restart_syscall, which continues them after an ignored signal.
+_SLEEPING_CALLS = (b"35", b"230", b"219") if os.uname().machine == "x86_64" else (b"101", b"115", b"128")
 _MEMFD_PREFIX = "/memfd:"
 _SEGMENT_RSS_COLUMN = 14  # In /proc/sysvipc/shm.
 
@@ -22,6 +25,7 @@ class Usage(NamedTuple):
     read_bytes: int
     written_bytes: int
     running_threads: frozenset[str]  # The ids of those that run, or wait for a core or a disk.
+    timed_sleeps: frozenset[tuple[str, int]] = frozenset()  # The id and the context switches of each thread in one.
 
 
 class ProcessTree:
@@ -83,7 +87,21 @@ class ProcessTree:
             sum(_sum_fields(pid, "io", (b"rchar:",)) for pid in pids),
             sum(_sum_fields(pid, "io", (b"wchar:",)) for pid in pids),
             frozenset(thread_id for pid in pids for thread_id in _list_running_threads(pid)),
+            frozenset(each for pid in pids if not _is_orphaned_sleep(pid) for each in _list_timed_sleeps(pid)),
         )
+
+    def end_orphaned_sleeps(self, are_others_idle: bool) -> bool:
+        """End each `sleep` that no process waits for, unless others are at work, and return whether there was one.
+
+        Its only remaining effect is to exit, so this skips nothing but time.
+        """
+        sleeps = set(filter(_is_orphaned_sleep, pids := self.list_descendants()))
+        if not (are_others_idle or sleeps == pids):
+            return False
+        for pid in sleeps:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        return bool(sleeps)
 
     def describe_descendants(self) -> str:
         """Return the program names of the descendants, for an error message. Arguments may hold secrets."""
@@ -162,9 +180,26 @@ def _read_stat_fields(pid: int, file_name: str) -> list[bytes]:
     return _read_file(pid, file_name).rpartition(b")")[2].split()
 
 
-def _list_running_threads(pid: int) -> list[str]:
+def _list_threads(pid: int) -> list[str]:
     try:
-        thread_ids = os.listdir(f"/proc/{pid}/task")
+        return os.listdir(f"/proc/{pid}/task")
     except OSError:
         return []
-    return [name for name in thread_ids if _read_stat_fields(pid, f"task/{name}/stat")[:1] in ([b"R"], [b"D"])]
+
+
+def _list_running_threads(pid: int) -> list[str]:
+    return [name for name in _list_threads(pid) if _read_stat_fields(pid, f"task/{name}/stat")[:1] in ([b"R"], [b"D"])]
+
+
+def _list_timed_sleeps(pid: int) -> list[tuple[str, int]]:
+    return [
+        (name, _sum_fields(pid, f"task/{name}/status", (b"voluntary_ctxt_switches:",)))
+        for name in _list_threads(pid)
+        if _read_file(pid, f"task/{name}/syscall").partition(b" ")[0] in _SLEEPING_CALLS
+    ]
+
+
+def _is_orphaned_sleep(pid: int) -> bool:
+    if _read_file(pid, "comm") != b"sleep\n" or _sum_fields(pid, "status", (b"PPid:",)) != os.getpid():
+        return False
+    return bool(_list_timed_sleeps(pid))

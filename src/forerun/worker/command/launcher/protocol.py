@@ -39,7 +39,7 @@ TEMPORARY_DIRECTORIES = ("tmp", "var/tmp")  # Below ROOT_NAME.
 
 # (kind, source on the host, destination in the sandbox). The source of a "mask" is empty, or a directory above its
 # destination: from there down to the mask, directories keep the entries that they have when the command starts.
-Mount = tuple[Literal["read-only", "mask"], str, str]
+Mount = tuple[Literal["read-only", "copy-on-write", "mask"], str, str]
 # A file, link or directory to create: (relative path, st_mode, content, mtime_ns or None for the present). The content
 # is a file's bytes, the path of a file that has them, or a link's target. Below the working directory, such a path
 # ends in the content's digest.
@@ -52,6 +52,7 @@ Outcome = Literal[
     "cancelled",
     "timeout",
     "memory",
+    "disk-full",  # The disk was full or nearly so while the command ran, whatever its exit status.
     "idle",  # The script succeeded, but left processes that made no progress.
     "invalid-outputs",
     "io-error",  # On the worker's disk.
@@ -75,7 +76,7 @@ class Launch(NamedTuple):
     layers: list[str]  # Of an overlay, from the top, relative to the parent of directory. If empty, there is none.
     outputs: list[tuple[str, bool, bool]] = []  # noqa: RUF012  # The fields of each OutputRule.
     inline_bytes: int = 0
-    traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, nothing is traced.
+    traced_roots: tuple[str, ...] = ()  # The directories whose use is recorded. If empty, there is no Trace.
 
 
 class ProcessResult(NamedTuple):
@@ -89,6 +90,7 @@ class ProcessResult(NamedTuple):
     peak_memory_mb: float = 0.0
     files: tuple[CollectedFile, ...] = ()  # In path order.
     trace: tuple[Any, ...] = ()  # The fields of a path_recorder.Trace, if the command was traced.
+    freed_bytes: int = 0  # After "disk-full": by the end of the processes, whose files may have had no name.
 
     @property
     def stdout_text(self) -> str:

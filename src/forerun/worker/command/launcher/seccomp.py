@@ -4,7 +4,7 @@ import errno
 import os
 import struct
 
-from forerun.worker.command.launcher.linux import R10, RDX
+from forerun.worker.command.launcher.linux import R10, RDX, RSI
 
 _AUDIT_ARCHITECTURES = {"x86_64": 0xC000_003E, "aarch64": 0xC000_00B7}
 _MACHINE = os.uname().machine
@@ -13,20 +13,23 @@ SECCOMP_NUMBER = 317 if _MACHINE == "x86_64" else 277
 
 _LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
 _ALLOW, _NOTIFY, _ERRNO = 0x7FFF_0000, 0x7FC0_0000, 0x0005_0000
+_REFUSE = _ERRNO | errno.ENOSYS
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET = 0, 4  # In struct seccomp_data.
 
-# By name: the numbers on x86-64 and on ARM64, and the filter's action.
+# By name: the numbers on x86-64, ARM64, i386 and 32-bit ARM, and the filter's action.
 _SYSTEM_CALLS = {
-    "sysinfo": (99, 179, _NOTIFY),
-    "sched_getaffinity": (204, 123, _NOTIFY),
-    "sched_setaffinity": (203, 122, _ERRNO),  # Succeeds. Every command would bind its threads to the same cores.
+    "sysinfo": (99, 179, None, None, _NOTIFY),
+    "sched_getaffinity": (204, 123, 242, 242, _NOTIFY),
+    "sched_setaffinity": (203, 122, 241, 241, _ERRNO),  # Succeeds. Every command would bind threads to the same cores.
     # The commands of a launcher share a user namespace, and so would share its keyrings.
-    "add_key": (248, 217, _ERRNO | errno.ENOSYS),
-    "request_key": (249, 218, _ERRNO | errno.ENOSYS),
-    "keyctl": (250, 219, _ERRNO | errno.ENOSYS),
-    "io_uring_setup": (425, 425, _ERRNO | errno.ENOSYS),  # Its writes could outlast the command's last process.
+    "add_key": (248, 217, 286, 309, _REFUSE),
+    "request_key": (249, 218, 287, 310, _REFUSE),
+    "keyctl": (250, 219, 288, 311, _REFUSE),
+    "io_uring_setup": (425, 425, 425, 425, _REFUSE),  # Its writes could outlast the command's last process.
 }
-CALL_NUMBERS = {name: fields[_MACHINE == "aarch64"] for name, fields in _SYSTEM_CALLS.items()}
+_COLUMN = int(_MACHINE == "aarch64")
+CALL_NUMBERS = {name: fields[_COLUMN] for name, fields in _SYSTEM_CALLS.items()}
+ANSWERED_CALLS = (CALL_NUMBERS["sysinfo"], CALL_NUMBERS["sched_getaffinity"])
 
 CAN_TRACE = _MACHINE == "x86_64"  # The numbers below are those of x86-64.
 # By number: whether a directory's descriptor precedes the path, the register with the AT_ flags, and whether the call
@@ -42,39 +45,56 @@ PATH_CALLS: dict[int, tuple[bool, int | None, bool]] = {
 EXECUTING_CALLS = (59, 322)
 LISTING_CALLS = (78, 217)  # getdents, getdents64.
 _REMAPPING_CALLS = (155, 161, 165, 429)  # After pivot_root, chroot, mount or move_mount, paths name other files.
-TRACED_CALLS = (*PATH_CALLS, *LISTING_CALLS, *_REMAPPING_CALLS)
-_JUMP_IF_AT_LEAST, _TRACE, _X32_CALL_BIT = 0x35, 0x7FF0_0000, 0x4000_0000
+RENAMING_CALLS = (82, 264, 316)  # rename, renameat, renameat2.
+# These may free disk space: truncate, ftruncate, rmdir, creat, unlink, unlinkat, fallocate, and an open with O_TRUNC.
+FREEING_CALLS = (76, 77, 84, 85, 87, 263, 285, *RENAMING_CALLS)
+OPEN_FLAGS_REGISTERS = {2: RSI, 257: RDX}
+_JUMP_IF_AT_LEAST, _JUMP_IF_SET, _TRACE, _X32_CALL_BIT = 0x35, 0x45, 0x7FF0_0000, 0x4000_0000
+_ARGUMENT_OFFSETS = {RSI: 24, RDX: 32}
+
+# (operation, skip if true, skip if false, operand) of classic BPF.
+_Instruction = tuple[int, int, int, int]
 
 
-def build_filter(has_memory_limit: bool) -> bytes:
-    """Return a classic BPF program. Each instruction is (operation, skip if true, skip if false, operand)."""
+def build_filter(has_memory_limit: bool, can_notify: bool = True) -> bytes:
+    """Without can_notify, the filter only refuses calls."""
+
+    def list_rules(column: int) -> list[_Instruction]:
+        instructions = [
+            (_LOAD, 0, 0, _NUMBER_OFFSET),
+            (_JUMP_IF_AT_LEAST, 0, 1, _X32_CALL_BIT),
+            (_RETURN, 0, 0, _REFUSE),
+        ]
+        for name, (*numbers, action) in _SYSTEM_CALLS.items():
+            is_needed = (can_notify or action == _REFUSE) and (has_memory_limit or name != "sysinfo")
+            if is_needed and (number := numbers[column]) is not None:
+                instructions += [(_JUMP_IF_EQUAL, 0, 1, number), (_RETURN, 0, 0, action)]
+        return [*instructions, (_RETURN, 0, 0, _ALLOW)]
+
+    native_rules = list_rules(_COLUMN)
+    test = (_JUMP_IF_EQUAL, 0, len(native_rules), _AUDIT_ARCHITECTURES[_MACHINE])
+    return _encode_instructions([(_LOAD, 0, 0, _ARCHITECTURE_OFFSET), test, *native_rules, *list_rules(_COLUMN + 2)])
+
+
+def _build_trace_filter(records_paths: bool) -> bytes:
+    """With records_paths it also stops every call of another ABI, which makes the tracer's record incomplete."""
+    calls = (*FREEING_CALLS, *((*PATH_CALLS, *LISTING_CALLS, *_REMAPPING_CALLS) if records_paths else ()))
+    allow, trace = (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRACE)
     instructions = [
-        (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
-        (_JUMP_IF_EQUAL, 1, 0, _AUDIT_ARCHITECTURES[_MACHINE]),
-        (_RETURN, 0, 0, _ALLOW),
-        (_LOAD, 0, 0, _NUMBER_OFFSET),
+        *((_LOAD, 0, 0, _ARCHITECTURE_OFFSET), (_JUMP_IF_EQUAL, 1, 0, _AUDIT_ARCHITECTURES["x86_64"])),
+        trace if records_paths else allow,
+        *((_LOAD, 0, 0, _NUMBER_OFFSET), (_JUMP_IF_AT_LEAST, 0, 1, _X32_CALL_BIT), trace),
     ]
-    for name, (_, _, action) in _SYSTEM_CALLS.items():
-        if has_memory_limit or name != "sysinfo":
-            instructions += [(_JUMP_IF_EQUAL, 0, 1, CALL_NUMBERS[name]), (_RETURN, 0, 0, action)]
-    instructions.append((_RETURN, 0, 0, _ALLOW))
-    return _encode_instructions(instructions)
+    for number in calls:
+        instructions += [(_JUMP_IF_EQUAL, 0, 1, number), trace]
+    for number, register in OPEN_FLAGS_REGISTERS.items():
+        instructions += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _ARGUMENT_OFFSETS[register])]
+        instructions += [(_JUMP_IF_SET, 0, 1, os.O_TRUNC), trace, allow]
+    return _encode_instructions([*instructions, allow])
 
 
-def _build_trace_filter() -> bytes:
-    """It also stops every call of another ABI, so that the tracer knows its record to be incomplete."""
-    instructions = [
-        (_LOAD, 0, 0, _ARCHITECTURE_OFFSET),
-        (_JUMP_IF_EQUAL, 0, len(TRACED_CALLS) + 3, _AUDIT_ARCHITECTURES["x86_64"]),
-        (_LOAD, 0, 0, _NUMBER_OFFSET),
-        (_JUMP_IF_AT_LEAST, len(TRACED_CALLS) + 1, 0, _X32_CALL_BIT),
-        *((_JUMP_IF_EQUAL, len(TRACED_CALLS) - index, 0, number) for index, number in enumerate(TRACED_CALLS)),
-    ]
-    return _encode_instructions([*instructions, (_RETURN, 0, 0, _ALLOW), (_RETURN, 0, 0, _TRACE)])
-
-
-def _encode_instructions(instructions: list[tuple[int, int, int, int]]) -> bytes:
+def _encode_instructions(instructions: list[_Instruction]) -> bytes:
     return b"".join(struct.pack("HBBI", *instruction) for instruction in instructions)
 
 
-TRACE_FILTER = _build_trace_filter()
+TRACE_FILTERS = {records_paths: _build_trace_filter(records_paths) for records_paths in (False, True)}

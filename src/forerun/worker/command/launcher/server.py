@@ -15,7 +15,8 @@ from typing import Any
 
 from forerun.worker.command.launcher.collection import OutputCollector
 from forerun.worker.command.launcher.confinement import Confinement
-from forerun.worker.command.launcher.interception import Interceptor, can_intercept
+from forerun.worker.command.launcher.disk_space import DiskMonitor
+from forerun.worker.command.launcher.interception import Interceptor, can_intercept, install_refusing_filter
 from forerun.worker.command.launcher.protocol import (
     END,
     INTERCEPTING_MESSAGE,
@@ -156,6 +157,7 @@ class _Session:
         parent, name = os.path.split(launch.directory)
         os.makedirs(launch.directory)
         cleanup.callback(remove_directory, name, scratch_fd := os.open(parent, os.O_PATH))
+        cleanup.callback((disk := DiskMonitor(parent)).check_space)
         create_tree(f"{launch.directory}/{ROOT_NAME}", launch.entries, self._raise_if_closed)
         collector = OutputCollector(launch, scratch_fd, self._raise_if_closed)
         if confinement:
@@ -165,7 +167,9 @@ class _Session:
         if confinement:
             confinement.enter_sandbox(launch)
         interceptor = Interceptor(launch) if self._intercepts else None
-        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor)
+        if confinement and not interceptor:
+            install_refusing_filter()
+        supervisor = Supervisor(launch, self._connection.fileno(), self._wakeup_fd, interceptor, disk)
         if self._exchange_messages(END):
             supervisor.start_script(self._standard_fds)
             self._error_outcome = "lost"

@@ -9,6 +9,7 @@ import time
 from contextlib import suppress
 
 from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.interception import Interceptor
 from forerun.worker.command.launcher.process_tree import ProcessTree
@@ -28,7 +29,10 @@ _IGNORED_SIGNALS = [int(each) for each in signal.valid_signals() if signal.getsi
 class Supervisor:
     """The calling process must have no other child. wakeup_fd is the reading end of signal.set_wakeup_fd."""
 
-    def __init__(self, launch: Launch, worker_fd: int, wakeup_fd: int, interceptor: Interceptor | None) -> None:
+    def __init__(
+        self, launch: Launch, worker_fd: int, wakeup_fd: int, interceptor: Interceptor | None, disk: DiskMonitor
+    ) -> None:
+        self._disk = disk
         self._launch = launch
         self._worker_fd = worker_fd
         self._wakeup_fd = wakeup_fd
@@ -37,7 +41,7 @@ class Supervisor:
         self._exit_status: int | None = None
         self._exited_at = 0.0
         self._initial_cpu_s = _measure_children_cpu_s()
-        self._tracer = Tracer(launch.traced_roots)
+        self._tracer = Tracer(launch, disk.check_space)
         self._max_rss_kb = 0
         if os.getpid() != 1:
             linux.set_process_option(linux.PR_SET_CHILD_SUBREAPER, 1)
@@ -55,7 +59,8 @@ class Supervisor:
         """standard_fds, unless empty, replace an empty stdin and the pipes that keep the end of stdout and stderr."""
         self._started_at = time.monotonic()
         self._is_shell = bool(standard_fds)
-        is_traced = self._launch.traced_roots and not self._is_shell
+        self._disk.restart()
+        is_traced = self._launch.mounts and not self._is_shell
         traced_pid = self._tracer.start_process(self._execute_script) if is_traced else None
         self._script_pid = traced_pid or os.posix_spawn(
             self._launch.arguments[0],
@@ -75,6 +80,8 @@ class Supervisor:
         """Return once no descendant is left."""
         try:
             outcome = self._wait_for_outcome()
+            if self._disk.check_space() and not self._is_shell:
+                outcome = "disk-full"
             detail = self._tree.describe_descendants() if outcome in ("idle", "timeout") else ""
         finally:
             self._kill_descendants()
@@ -97,6 +104,7 @@ class Supervisor:
             # Samples miss a short peak, and the kernel records only that of the largest process.
             round(max(self._tree.peak_memory_kb, self._max_rss_kb) / 1024, 1),
             trace=tuple(trace or ()),
+            freed_bytes=self._disk.measure_freed_bytes() if outcome == "disk-full" else 0,
         )
 
     def _execute_script(self) -> None:
@@ -113,9 +121,12 @@ class Supervisor:
         launch = self._launch
         measured_at = self._started_at
         limit_kb = launch.memory_mb * 1024 or math.inf
-        detector = None
+        detector, has_ended_sleeps = None, False
         while self._reap_children():
             now = time.monotonic()
+            self._disk.sample_space()
+            if self._disk.is_full and not self._is_shell:
+                return "disk-full"
             ends_task = self._exit_status is not None and (self._exit_status != 0 or self._is_shell)
             if ends_task and now - self._exited_at >= _FAILURE_GRACE_PERIOD_S:
                 return "exited"
@@ -130,9 +141,11 @@ class Supervisor:
                 detector = detector or IdlenessDetector(launch.idle_timeout_s, now)
                 if now >= detector.next_sample_at:
                     detector.add_sample(self._tree.measure_usage(), now)
-                    if detector.is_idle:
+                    if not has_ended_sleeps and self._tree.end_orphaned_sleeps(are_others_idle=detector.is_idle):
+                        detector, has_ended_sleeps = None, True
+                    elif detector.is_idle:
                         return "idle"
-            if not self._handle_events(_SAMPLE_INTERVAL_S):
+            if not self._handle_events(min(_SAMPLE_INTERVAL_S, self._disk.sample_interval_s)):
                 return "cancelled"
         return "exited"
 

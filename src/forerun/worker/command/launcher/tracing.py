@@ -9,12 +9,13 @@ from contextlib import suppress
 from forerun.worker.command.launcher import linux, seccomp
 from forerun.worker.command.launcher.interruptions import InterruptedCalls
 from forerun.worker.command.launcher.path_recorder import PathRecorder, Trace
+from forerun.worker.command.launcher.protocol import Launch
+from forerun.worker.command.launcher.renames import DirectoryRenames
 
 _CONTINUE, _SYSCALL, _SEIZE, _LISTEN = 7, 24, 0x4206, 0x4208
 _OPTIONS = 0x9F  # PTRACE_O_TRACE: SYSGOOD, FORK, VFORK, CLONE, EXEC and SECCOMP.
 _EVENT_EXEC, _EVENT_SECCOMP, _EVENT_STOP = 4, 7, 128
 _SYSCALL_STOP = signal.SIGTRAP | 0x80
-_AT_FDCWD = -100 & 0xFFFF_FFFF
 _AT_SYMLINK_NOFOLLOW = 0x100
 _MAX_ERROR_BYTES = 4096
 # Python's importer tests a directory of its search path three times, and then opens it.
@@ -24,8 +25,12 @@ _IMPORTER_CALL_COUNT = 4
 class Tracer:
     """One thread must make all calls, and pass each stop and exit of its tracees on."""
 
-    def __init__(self, roots: tuple[str, ...]) -> None:
-        self._recorder = PathRecorder(roots)
+    def __init__(self, launch: Launch, check_space: Callable[[], bool]) -> None:
+        """check_space runs before each call that may free disk space. If it returns True, the thread stays stopped."""
+        self._records_paths = bool(launch.traced_roots)
+        self._check_space = check_space
+        self._recorder = PathRecorder(launch.traced_roots)
+        self._renames = DirectoryRenames(launch.working_directory, check_space)
         self._interrupted_calls = InterruptedCalls()
         self._error_fd: int | None = None  # Receives the reason for which the child could not execute its program.
         self._last_paths: dict[int, tuple[str, int]] = {}  # By thread, with the number of calls in a row that named it.
@@ -38,7 +43,7 @@ class Tracer:
         if (pid := os.fork()) == 0:
             try:
                 linux.set_process_option(linux.PR_SET_DUMPABLE, 1)  # The supervisor itself must not be.
-                linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.TRACE_FILTER)
+                linux.install_trace_filter(seccomp.SECCOMP_NUMBER, seccomp.TRACE_FILTERS[self._records_paths])
                 os.write(status_writer, b"x")
                 os.read(start_reader, 1)
                 try:
@@ -66,23 +71,33 @@ class Tracer:
         if self._error_fd is None:
             return None, ""
         with open(self._error_fd, "rb", buffering=0) as file:
-            return self._recorder.build_trace(), os.fsdecode(file.readall())
+            return self._recorder.build_trace() if self._records_paths else None, os.fsdecode(file.readall())
 
     def forget_tracee(self, pid: int) -> None:
         self._last_paths.pop(pid, None)
         self._interrupted_calls.forget_thread(pid)
+        self._renames.forget_thread(pid)
 
     def resume_tracee(self, pid: int, wait_status: int) -> None:
         event, signal_number = wait_status >> 16, os.WSTOPSIG(wait_status)
         request, delivered_signal = _CONTINUE, 0
         try:
-            if signal_number == _SYSCALL_STOP:
+            if signal_number == _SYSCALL_STOP and pid in self._renames:
+                self._renames.finish_call(pid)
+            elif signal_number == _SYSCALL_STOP:
                 request = _SYSCALL if self._interrupted_calls.continue_write(pid) else _CONTINUE
             elif event == _EVENT_SECCOMP:
-                self._record_call(pid)
+                registers = linux.read_registers(pid)
+                if _may_free_space(registers) and self._check_space():
+                    return
+                if linux.is_native_call(registers) and registers[linux.ORIG_RAX] in seccomp.FREEING_CALLS:
+                    request = _SYSCALL if self._renames.start_call(pid, registers) else _CONTINUE
+                elif self._records_paths:
+                    self._record_call(pid, registers)
             elif event == _EVENT_EXEC:
                 self.forget_tracee(pid)
-                self._record_mappings(pid)
+                if self._records_paths:
+                    self._record_mappings(pid)
             elif event == _EVENT_STOP:
                 request = _CONTINUE if signal_number == signal.SIGTRAP else _LISTEN
                 self._interrupted_calls.cancel_write(pid)
@@ -96,8 +111,7 @@ class Tracer:
         with suppress(ProcessLookupError):
             linux.call_ptrace(request, pid, 0, delivered_signal)
 
-    def _record_call(self, pid: int) -> None:
-        registers = linux.read_registers(pid)
+    def _record_call(self, pid: int, registers: list[int]) -> None:
         number, fd = registers[linux.ORIG_RAX], registers[linux.RDI] & 0xFFFF_FFFF
         if not linux.is_native_call(registers) or not (number in seccomp.PATH_CALLS or number in seccomp.LISTING_CALLS):
             return self._recorder.mark_incomplete()
@@ -105,11 +119,9 @@ class Tracer:
             is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
             return self._recorder.record_listing(os.readlink(f"/proc/{pid}/fd/{fd}"), is_import)
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number]
-        if not (path := linux.read_path(pid, registers[linux.RSI if has_directory else linux.RDI])):
+        address = registers[linux.RSI if has_directory else linux.RDI]
+        if not (path := linux.read_absolute_path(pid, fd if has_directory else None, address)):
             return None
-        if path[0] != "/":
-            link = f"fd/{fd}" if has_directory and fd != _AT_FDCWD else "cwd"
-            path = f"{os.readlink(f'/proc/{pid}/{link}')}/{path}"
         last_path, call_count = self._last_paths.get(pid, ("", 0))
         self._last_paths[pid] = path, call_count + 1 if path == last_path else 1
         if number in seccomp.EXECUTING_CALLS:
@@ -123,3 +135,9 @@ class Tracer:
         lines = linux.read_process_file(pid, "maps").split("\n")
         for path in {line.partition(" /")[2] for line in lines} - {""}:
             self._recorder.record_path(f"/{path}", follows_link=False)
+
+
+def _may_free_space(registers: list[int]) -> bool:
+    if (register := seccomp.OPEN_FLAGS_REGISTERS.get(number := registers[linux.ORIG_RAX])) is not None:
+        return bool(registers[register] & os.O_TRUNC) or not linux.is_native_call(registers)
+    return number in seccomp.FREEING_CALLS or not linux.is_native_call(registers)

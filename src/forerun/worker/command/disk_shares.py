@@ -1,0 +1,76 @@
+"""After a full disk, decides which command is to blame, and runs fewer at once so that their repetitions fit."""
+
+import asyncio
+from dataclasses import dataclass
+from pathlib import Path
+
+from forerun.lru import LruCache
+from forerun.worker.cache.blobs import BlobCache
+from forerun.worker.command.launcher.disk_space import measure_free_space
+
+# Shares of the free bytes or inodes that a command had taken when the disk was full.
+_OVERSIZED_SHARE = 3 / 4
+_MIN_BLAMED_SHARE = 1 / 64  # If no other command of this worker ran. Those of other workers may share the disk.
+_MIN_LIMITED_SHARE = 1 / 1024
+_DECAY_FACTOR = 7 / 8  # For each success. Other steps of the job may need less.
+_MAX_JOB_COUNT = 1000
+
+
+@dataclass(eq=False)
+class DiskClaim:
+    """One execution's use of the disk. Pairs are bytes and inodes."""
+
+    job_key: int
+    share: float = 0.0
+    free_space: tuple[int, int] = (0, 0)  # When it started.
+    has_overlapped: bool = False
+    used_space: tuple[int, int] | None = None  # When the disk was full.
+
+    def record_usage(self, byte_count: int, inode_count: int) -> None:
+        self.used_space = byte_count, inode_count
+
+
+class DiskShares:
+    """The shares of the running commands total at most 1. A job's share is 0 until one of them meets a full disk."""
+
+    def __init__(self, cache: BlobCache) -> None:
+        self._cache = cache
+        self._path: Path = cache.directory.root
+        self._job_shares: LruCache[int, float] = LruCache(_MAX_JOB_COUNT)
+        self._claims: set[DiskClaim] = set()
+        self._lock = asyncio.Lock()  # Admits in order of arrival.
+        self._has_changed = asyncio.Event()
+
+    async def acquire_claim(self, claim: DiskClaim) -> None:
+        if self._get_share(claim):
+            async with self._lock:
+                while sum(each.share for each in self._claims) + self._get_share(claim) > 1:
+                    self._has_changed.clear()
+                    await self._has_changed.wait()
+        claim.share, claim.free_space = self._get_share(claim), measure_free_space(self._path)
+        self._claims.add(claim)
+        for each in self._claims if len(self._claims) > 1 else ():
+            each.has_overlapped = True
+
+    def release_claim(self, claim: DiskClaim) -> None:
+        self._claims.discard(claim)
+        self._has_changed.set()
+
+    def record_success(self, claim: DiskClaim) -> None:
+        if share := self._get_share(claim) * _DECAY_FACTOR:
+            self._job_shares[claim.job_key] = share if share >= _MIN_LIMITED_SHARE else 0.0
+
+    def record_full_disk(self, claim: DiskClaim) -> bool:
+        """Once the execution's files are deleted, return whether the error may count against its task."""
+        if claim.used_space is None:
+            return True
+        capacities = map(max, claim.free_space, measure_free_space(self._path), self._cache.disk.get_required_space())
+        share = max(used / max(capacity, 1) for used, capacity in zip(claim.used_space, capacities, strict=True))
+        if share >= (_OVERSIZED_SHARE if claim.has_overlapped else _MIN_BLAMED_SHARE):
+            return True
+        if share >= _MIN_LIMITED_SHARE:
+            self._job_shares[claim.job_key] = min(max(2 * share, 2 * claim.share, self._get_share(claim)), 1)
+        return False
+
+    def _get_share(self, claim: DiskClaim) -> float:
+        return self._job_shares.get(claim.job_key) or 0.0

@@ -1,0 +1,110 @@
+"""Commands on a filesystem that fills up. Each test runs again in a mount namespace, in which it has a small tmpfs."""
+
+import asyncio
+import functools
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from forerun.messages.worker import ErrorKind
+from forerun.worker.request import ExecutionError
+from tests.images import create_base_layer, create_image
+from tests.unit.executor.harness import create_command
+
+NAMESPACE_VARIABLE = "FORERUN_TEST_NAMESPACE"
+FILL_BLOCKS = "cat /dev/zero > filler 2> /dev/null || :"
+FILL_INODES = "for ((index = 0; index < 3000; index++)); do { echo -n > filler$index; } 2> /dev/null || break; done"
+
+
+def use_small_disk(test):
+    """The test gets a worker whose disk has 64 MiB and 2,000 inodes."""
+
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        if NAMESPACE_VARIABLE in os.environ:
+            return test(**fixtures)
+        command = ["unshare", "-Urm", sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", "--tb=short"]
+        command.append(os.environ["PYTEST_CURRENT_TEST"].removesuffix(" (call)"))
+        command.append(f"--basetemp={fixtures['harness'].directory}/inner")
+        environment = os.environ | {NAMESPACE_VARIABLE: "1"}
+        process = subprocess.run(
+            command, cwd=Path(__file__).parents[3], env=environment, capture_output=True, text=True
+        )
+        assert process.returncode == 0, process.stdout
+        return None
+
+    return pytest.mark.usefixtures("require_mount_namespaces")(run_test)
+
+
+def start_worker(harness):
+    (path := harness.directory / "disk").mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,nr_inodes=2000", "tmpfs", path], check=True)
+    return harness.start_worker(path)
+
+
+@use_small_disk
+@pytest.mark.parametrize("fill", [FILL_BLOCKS, FILL_INODES], ids=["blocks", "inodes"])
+def test_command_that_hides_a_full_disk_yields_no_result(harness, confined, fill):
+    worker = start_worker(harness)
+    error = worker.get_error(f"{fill}; sleep 1; rm filler*; touch out", confined=confined)
+    assert error.kind == ErrorKind.OUT_OF_SPACE
+    assert worker.read_stdout("head -c 50M /dev/zero | tee filler | wc -c", confined=confined) == f"{50 << 20}\n"
+
+
+@use_small_disk
+@pytest.mark.parametrize("release", ["rm filler", ": > filler", "mv out filler; : > out", "truncate -s 0 filler"])
+@pytest.mark.parametrize("has_image", [False, True])
+def test_full_disk_is_noticed_however_briefly_it_lasts(harness, monkeypatch, release, has_image):
+    """Sampling is turned off, as if the supervisor got no CPU time."""
+    code = "from forerun.worker.command.launcher import disk_space; disk_space.DiskMonitor.sample_space = int\n"
+    launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
+    monkeypatch.setattr("forerun.worker.command.process._LAUNCHER_CODE", launcher_code.replace("from ", f"{code}from "))
+    code_layer = create_base_layer("rm", "mv", "truncate")
+    image = harness.store_file("image", create_image([code_layer])) if has_image else None
+    assert (
+        start_worker(harness).get_error(f": > out; {FILL_BLOCKS}; {release}", image=image).kind
+        == ErrorKind.OUT_OF_SPACE
+    )
+
+
+@use_small_disk
+def test_execution_beside_one_that_fills_the_disk_yields_no_result_and_gets_no_blame(harness):
+    worker = start_worker(harness)
+    other = harness.start_task(worker.executor.run_request(create_command("touch out started; sleep 30")))
+    harness.wait_until(lambda: "started" in worker.list_files())
+    assert worker.get_error(f"{FILL_BLOCKS}; rm filler; touch out").kind == ErrorKind.OUT_OF_SPACE
+    harness.wait_until(other.done)
+    assert other.exception().kind == ErrorKind.WORKER_FAULT
+
+
+@use_small_disk
+def test_inodes_that_another_program_has_taken_are_a_fault_of_the_worker(harness):
+    worker = start_worker(harness)
+    worker.run_command("touch out")
+    for index in range(os.statvfs(worker.data_dir).f_favail - 50):
+        (worker.data_dir / str(index)).touch()
+    assert worker.get_error("touch {1..100} out").kind == ErrorKind.WORKER_FAULT
+
+
+@use_small_disk
+def test_commands_that_fit_only_a_few_at_a_time_all_succeed(harness):
+    worker = start_worker(harness)
+
+    async def run_until_success(task):
+        kinds = []
+        while len(kinds) < 12:
+            try:
+                command = "for _ in {1..25}; do head -c 1M /dev/zero; sleep 0.02; done > filler; sleep 0.5; touch out"
+                await worker.executor.run_request(create_command(command, task=task))
+                return kinds
+            except ExecutionError as error:
+                kinds.append(error.kind)
+        raise AssertionError(kinds)
+
+    async def run_tasks():
+        return await asyncio.gather(*map(run_until_success, range(6)))
+
+    assert all(kinds.count(ErrorKind.OUT_OF_SPACE) < 4 for kinds in harness.runner.run(run_tasks()))
