@@ -140,6 +140,7 @@ def run_night(arguments, variant, mode, seed):
             (scheduler, "check_sent_batch", skip_call),
             (scheduler, "check_checkpoints", skip_call),
             (sink, "check_append", skip_call),
+            (sink, "check_retained_blobs", skip_call),
             (sink, "check_outcome", skip_call),
             (jobs, "Task", TaskWithoutAncestors),
             (Executor, "release_holds", release_holds),

@@ -42,6 +42,8 @@ def test_piped_commands_see_the_unpublished_inputs_of_a_failed_task(shared_clust
 
 def test_inputs_that_no_worker_has_are_computed_locally(start_cluster):
     cluster = start_cluster(workers=2, schedulers=1)
+    for store in cluster.list_nodes("store"):
+        (store.data_dir / "checkpoints").touch()  # So that no store has the inputs either.
     with Client(cluster.directory) as client:
         job_id = run_job(client, create_failing_job())
         for worker in client.get_status().workers:

@@ -29,6 +29,12 @@ def change_clock(clock, change):
         clock.write_text(STAMP.replace("08:00", "09:00"))
 
 
+def disable_checkpoints(cluster):
+    """Otherwise nothing would have to be recomputed."""
+    for name in cluster.stores:
+        (cluster.get_data_dir(name) / "checkpoints").touch()
+
+
 def replace_workers(cluster):
     cluster.kill_nodes(*cluster.workers)
     cluster.add_workers(2)
@@ -37,6 +43,7 @@ def replace_workers(cluster):
 @pytest.mark.parametrize(("change", "restarts_schedulers"), [("advanced", False), ("removed", True)])
 def test_lost_published_output_is_read_from_the_sink(open_cluster, change, restarts_schedulers):
     with open_cluster(worker_count=2) as cluster:
+        disable_checkpoints(cluster)
         job, clock = submit_stamp_job(cluster, BARRIER, publish=True)
         job.wait_for_commits(2)
         change_clock(clock, change)
@@ -49,6 +56,7 @@ def test_lost_published_output_is_read_from_the_sink(open_cluster, change, resta
 @pytest.mark.parametrize("restarts_nodes", [False, True])
 def test_failed_job_keeps_its_committed_outputs_for_retry(open_cluster, tmp_path, restarts_nodes):
     with open_cluster(worker_count=2) as cluster:
+        disable_checkpoints(cluster)
         job, clock = submit_stamp_job(cluster, f"test -e '{tmp_path}/license'")
         assert job.run_to_end("failed").committed_count == 2
         with cluster.keep_killed(*(cluster.schedulers + cluster.workers if restarts_nodes else [])):
@@ -64,6 +72,7 @@ def test_failed_job_keeps_its_committed_outputs_for_retry(open_cluster, tmp_path
 @pytest.mark.parametrize("change", ["advanced", "removed"])
 def test_lost_output_that_cannot_be_rebuilt_is_named(open_cluster, change):
     with open_cluster(worker_count=2) as cluster:
+        disable_checkpoints(cluster)
         job, clock = submit_stamp_job(cluster, BARRIER)
         job.wait_for_commits(2)
         change_clock(clock, change)

@@ -13,7 +13,7 @@ SIZES = [20_000, 30_000, 3_000_000]
 
 @pytest.mark.parametrize("fault", ["none", "restart", "corruption"])
 def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluster, fault):
-    tasks = [create_command(f"part-{size}", f"head -c {size} /dev/zero > output") for size in SIZES]
+    tasks = [{"id": f"part-{size}", "synthetic": {"output_bytes": size}} for size in SIZES]
     inputs = [task["id"] for task in tasks]
     tasks.append(create_command("join", "cat inputs/*/output | wc -c > output", inputs=inputs, cpus=2 * SLOT_COUNT))
     with open_cluster(worker_count=2) as cluster:
@@ -40,7 +40,7 @@ def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluste
 
 def test_job_expects_the_turnover_of_the_previous_one(open_cluster):
     tasks = [
-        create_command("slow", "sleep 0.5", f"head -c {SIZES[0]} /dev/zero > output"),
+        {"id": "slow", "synthetic": {"sleep_ms": 500, "output_bytes": SIZES[0]}},
         create_command("wide", ": > output", inputs=["slow"], cpus=2 * SLOT_COUNT),
     ]
     with open_cluster(worker_count=2) as cluster:

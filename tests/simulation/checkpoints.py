@@ -45,6 +45,8 @@ class CheckpointStore:
                 self.entries[key] = each.sizes
                 self._size_bytes += size
                 self._cluster.counts["checkpoints"] += 1
+                task = self._cluster.sink.jobs[request.job_key].tasks[each.task]
+                self._cluster.counts["checkpoints of commands"] += task.program.is_command
                 for digest in each.sizes:
                     self.keys_by_digest.setdefault(digest, set()).add(key)
         tasks = array("i", [task for job_key, task in self.entries if job_key == request.job_key])

@@ -28,6 +28,9 @@ def submit_with_reuse(cluster, job, sources, cached_fraction=1.0, mount_fingerpr
     job.reuse_plans = [compiled.blobs[digest] for digest in compiled.manifest.reuse_digests]
     job.reused_jobs = sources
     cluster.cached_blobs.clear()
+    succeeded_keys = {source.record.key for source in sources if source.record.state == "succeeded"}
+    for store in cluster.checkpoint_stores:  # As CheckpointService.collect_continuously has done by now.
+        store.drop_entries([key for key in store.entries if key[0] in succeeded_keys])
     for batch in (batch for source in sources for log in source.logs for batch in log):
         for output, *workers in zip(batch.outputs, batch.workers, batch.auditors, strict=True):
             if cluster.loop.rng.random() < cached_fraction:

@@ -12,7 +12,7 @@ from tests.simulation.faults import RandomFaults, find_largest_pair
 from tests.simulation.graphs import UNFIT_CPUS, draw_job, draw_layout
 from tests.simulation.jobs import BLOB_BYTES, Behavior
 from tests.simulation.nights import make_night
-from tests.simulation.omission_checks import has_two_wrong_results, lacks_evidence_to_omit
+from tests.simulation.omission_checks import lacks_evidence_to_omit
 from tests.simulation.reuse import draw_changes, submit_with_reuse
 from tests.simulation.violations import require
 from tests.simulation.waste_checks import check_execution_count
@@ -157,14 +157,11 @@ def _run_to_completion(cluster, has_faults):
         )
     if not (has_faults or cluster.counts["job retries"]):
         redone = {name: cluster.counts[name] for name in ("takeovers", "recomputations", "checkpoints")}
+        redone["checkpoints"] -= cluster.counts["checkpoints of commands"]  # Any of those may hold a date.
         redone["takeovers"] -= cluster.counts["spread partitions"]
         if min(each.max_blob_count for each in cluster.options.workers) < inf:
             del redone["checkpoints"]
             redone["recomputations"] *= max(cluster.options.checkpoint_capacities) > 2 * BLOB_BYTES  # Else evicted.
-        if any(
-            map(has_two_wrong_results, (each for job in cluster.sink.jobs.values() for each in job.attempts.values()))
-        ):
-            redone.pop("checkpoints", None)  # Its step counts as unreproducible.
         require(not any(redone.values()), "needless recovery", "a run without faults has {}", redone)
 
 

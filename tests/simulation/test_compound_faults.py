@@ -56,7 +56,7 @@ def hang_next_execution(cluster, is_selected):
 
 
 def test_recomputation_on_a_hanging_worker_is_duplicated():
-    cluster = start_cluster(make_workers(6), tick_interval_s=0.1)
+    cluster = start_cluster(make_workers(6), tick_interval_s=0.1, checkpoint_capacities=(0, 0, 0))
     lines = [
         make_command("lost", [], Program(output_bytes=BLOB_BYTES)),
         make_synthetic("slow", sleep_ms=3000),
@@ -133,7 +133,7 @@ def test_terminations_keep_the_result_of_the_other_execution():
 
 
 def test_recomputation_of_a_discarded_output_must_report_the_verified_sizes():
-    cluster = start_cluster(tick_interval_s=0.1)
+    cluster = start_cluster(tick_interval_s=0.1, checkpoint_capacities=(0, 0, 0))
     chain = [make_command(name, inputs, Program(output_bytes=BLOB_BYTES)) for name, inputs in [("a", []), ("b", ["a"])]]
     job = cluster.submit_job([*chain, make_synthetic("slow", sleep_ms=3000), make_synthetic("last", ["b", "slow"])])
     cluster.run_for(2)

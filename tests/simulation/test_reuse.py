@@ -113,7 +113,7 @@ def test_changed_last_step_stores_only_what_it_reads():
     job, preview = run_next_night(cluster, [first], make_lines(report={"version": 2}))
 
     assert (list_executed(job), list_held(job), list_stored(cluster, job)) == ({"report"}, {"call"}, {"call", "report"})
-    assert not cluster.counts["checkpoints"]
+    assert not any(store.entries for store in cluster.checkpoint_stores)
     assert (preview.reused_count, preview.run_count, preview.conditional_count, preview.cached_count) == (4, 1, 0, 1)
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.simulation.jobs import BLOB_BYTES, Job, Program, make_command
+from tests.simulation.jobs import BLOB_BYTES, Job, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (
     count_attempts,
@@ -22,7 +22,8 @@ WIDE_CPUS = 8  # Such a task waits until add_wide_workers.
 
 
 def make_step(task_id, inputs=(), duration_s=0.1, output_bytes=BLOB_BYTES, **fields):
-    return make_command(task_id, inputs, Program(duration_s=duration_s, output_bytes=output_bytes), **fields)
+    """A command would get its checkpoint before any worker leaves."""
+    return make_synthetic(task_id, inputs, round(1000 * duration_s), output_bytes=output_bytes, **fields)
 
 
 def make_chains(count, length, **fields):

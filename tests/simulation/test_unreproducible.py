@@ -2,6 +2,7 @@
 
 import pytest
 
+from forerun.partition.checkpoints.policy import SECONDS_PER_DAY
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Program, make_command, make_synthetic
 from tests.simulation.scenarios import (
     finish_job,
@@ -78,6 +79,39 @@ def test_partition_that_was_in_a_takeover_learns_of_the_step():
     finish_on_new_workers(cluster, job)
 
 
+def commit_dated_outputs(cluster, output_bytes, count=1):
+    lines = [make_dated(f"s{index}/qc", output_bytes=output_bytes) for index in range(count)]
+    job = cluster.submit_job([*lines, make_wide_consumer(*(line["id"] for line in lines))])
+    cluster.run_until(lambda: all(task.committed_attempt for task in job["consumer"].inputs))
+    return job
+
+
+@pytest.mark.parametrize("output_bytes", [BLOB_BYTES, 1 << 30])
+def test_output_with_an_unnoticed_date_outlives_its_workers(output_bytes):
+    job = commit_dated_outputs(cluster := start_cluster(), output_bytes)
+    cluster.run_for(1)
+    finish_on_new_workers(cluster, job)
+
+
+def test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends():
+    cluster = start_cluster(tick_interval_s=0.25)
+    (scheduler,) = cluster.list_schedulers()
+    scheduler.get_wall_time = lambda: SECONDS_PER_DAY - 20 + cluster.loop.now
+    job = commit_dated_outputs(cluster, 10 << 30, count=4)
+    cluster.run_for(10)
+    assert cluster.counts["checkpoints"] == 1
+    cluster.run_for(20)
+    finish_on_new_workers(cluster, job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both holders are lost before the output is copied")
+@pytest.mark.parametrize(("output_bytes", "delay_s"), [(BLOB_BYTES, 0), (10 << 30, 30)], ids=["at once", "backlog"])
+def test_output_with_an_unnoticed_date_survives_any_loss_of_workers(output_bytes, delay_s):
+    job = commit_dated_outputs(cluster := start_cluster(), output_bytes, count=4)
+    cluster.run_for(delay_s)
+    finish_on_new_workers(cluster, job)
+
+
 def checkpoint_unnoticed_date(cluster, inputs=()):
     """Return a job whose consumer needs the only checkpoint, and the store that has it."""
     lines = [make_dated("s1/qc"), *(make_command(name, ["s1/qc"], Program(output_bytes=BLOB_BYTES)) for name in inputs)]
@@ -115,7 +149,7 @@ def test_failed_reads_delete_no_checkpoint():
 
 @pytest.mark.parametrize("partitions", [None, [0, 1, 0, 1, 1]])
 def test_step_is_named_and_its_outputs_outlive_the_workers(partitions):
-    cluster = start_cluster(scheduler_count=2)
+    cluster = start_cluster(scheduler_count=2, checkpoint_capacities=NO_CHECKPOINTS)
     lines = [
         make_command("s1/qc", [], Program(output_bytes=BLOB_BYTES, differing_attempt_count=7), group="s1"),
         make_command("s2/qc", [], Program(Behavior.DIFFERS_WHEN_RECOMPUTED, output_bytes=BLOB_BYTES), group="s2"),

@@ -79,7 +79,17 @@ class Components:
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(manifest.partition_starts, tasks, outputs, instructions)
         self.checkpoints = CheckpointPolicy(
-            stored.previous_turnover, tasks, outputs, exports, imports, table, redo_costs, statistics, replicas
+            claim.job.partition_count,
+            next((batch.committed_at for batch in batches if batch.tasks), None),
+            stored.previous_turnover,
+            tasks,
+            outputs,
+            exports,
+            imports,
+            table,
+            redo_costs,
+            statistics,
+            replicas,
         )
         self.omissions = omissions = Omissions(stored.graph, log, stored.omitted_tasks, tasks, exports)
         self.deferrals = deferrals = DeferralTable(tasks, attempts)

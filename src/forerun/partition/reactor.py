@@ -392,6 +392,7 @@ class PartitionReactor:
         parts.queue.update_ranks()
         parts.queue.recheck_throttled(now)
         parts.recovery.check_missing(now)
+        parts.checkpoints.record_wall_time(self._instructions.get_wall_time())
         parts.checkpoints.run_tick(now)
         parts.frontier.release_attempts(parts.publisher.retry_stalled())
         parts.failures.request_due_retries(now)

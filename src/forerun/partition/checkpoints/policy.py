@@ -3,7 +3,8 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from forerun.lineage.tasks import COMMITTED, TaskTable
+from forerun.job.format.graph import COMMAND_FLAG
+from forerun.lineage.tasks import COMMITTED, WAITING, TaskTable
 from forerun.partition.checkpoints.redo import RedoCosts
 from forerun.partition.checkpoints.table import CheckpointTable
 from forerun.partition.edges.exports import Exports
@@ -14,18 +15,26 @@ from forerun.partition.state.statistics import Statistics
 
 STORE_BYTES_PER_S = 100e6  # What one store pulls from workers while it also serves results.
 BLOB_OVERHEAD_BYTES = 32 << 10  # Creating, listing and deleting a file takes a store as long as this many bytes do.
+PRECAUTION_SHARE = 0.25  # Of STORE_BYTES_PER_S: what a job uses to copy outputs only because they may hold a date.
 MAX_AWAITED_FAILURES = 3  # After that many failed copies of an output, no drain or eviction waits for it.
 MAX_BACKOFF_EXPONENT = 6
+SECONDS_PER_DAY = 86_400  # A command's time zone is UTC.
 REVIEW_INTERVAL_S = 0.25
 LISTED_PER_VISIT = 10  # Listing this many tasks takes as long as visiting one.
 MIN_INTERVAL_PER_VISIT_S = 0.00005  # Keeps the search for unneeded checkpoints to a few percent of a core.
 
 
 class CheckpointPolicy:
-    """An output that is still needed is copied if that is required, or cheaper than its expected loss."""
+    """An output that is still needed is copied if that is required, or cheaper than its expected loss.
+
+    A command may write the date without any audit noticing. So its output is also copied in any case, within a share of
+    the stores' throughput, and its copy is required once the day on which it ran has ended.
+    """
 
     def __init__(
         self,
+        partition_count: int,
+        started_at: float | None,
         previous_turnover: float,
         tasks: TaskTable,
         outputs: OutputTable,
@@ -36,6 +45,7 @@ class CheckpointPolicy:
         statistics: Statistics,
         replicas: Replicas,
     ) -> None:
+        """started_at is the wall time of the partition's first commit, if it has one."""
         self.table = table
         self.turnover = min(previous_turnover, 1)  # The chance that a worker leaves during the job.
         self._exports = exports
@@ -48,7 +58,11 @@ class CheckpointPolicy:
         self._replicas = replicas
         # By own task. 1 once the output has been lost, and infinite if its copy is required.
         self._min_loss_chances = np.zeros(tasks.task_count, np.float16)
-        self._has_marks = False
+        self._is_command = np.frombuffer(tasks.flags, np.uint8, tasks.task_count) & COMMAND_FLAG > 0
+        self._has_marks = bool(self._is_command.any())
+        self._budget_bytes_per_s = PRECAUTION_SHARE * STORE_BYTES_PER_S * table.store_count / partition_count
+        self._budget_bytes = 0.0
+        self._day = None if started_at is None else started_at // SECONDS_PER_DAY
         self._review_count = 0
         self._next_review_at = 0.0
         self._next_drop_at = 0.0
@@ -66,6 +80,12 @@ class CheckpointPolicy:
         self._min_loss_chances[vertex] = max(self._min_loss_chances[vertex], 1)
         self._has_marks = True
         self.table.reset_failures(vertex)
+
+    def record_wall_time(self, wall_time: float) -> None:
+        previous_day, self._day = self._day, wall_time // SECONDS_PER_DAY
+        if previous_day not in (None, self._day):
+            has_started = np.frombuffer(self._tasks.states, np.uint8, self._tasks.task_count) != WAITING
+            self._min_loss_chances[has_started & self._is_command] = np.inf
 
     def run_tick(self, now: float) -> None:
         is_active = self._outputs.has_blobs and (self.turnover or self._has_marks)
@@ -105,9 +125,18 @@ class CheckpointPolicy:
         benefits = self._redo_costs.work_s[vertices] / copy_costs_s
         loss_chances = self._min_loss_chances[vertices].astype(np.float32).clip(self.turnover**2)  # Of two holders.
         retry_periods = 1 << self.table.failure_counts[vertices].clip(0, MAX_BACKOFF_EXPONENT).astype(np.int64)
-        is_selected = (loss_chances > 1 / benefits) & (self._review_count % retry_periods == 0)
-        selected: list[int] = vertices[is_selected][(-benefits[is_selected]).argsort(kind="stable")].tolist()
+        is_due, is_worthwhile = self._review_count % retry_periods == 0, loss_chances > 1 / benefits
+        order = (-benefits).argsort(kind="stable")
+        optional = order[(is_due & ~is_worthwhile & self._is_command[vertices])[order]]
+        optional = optional[np.cumsum(sizes[optional]) - sizes[optional] < self._update_budget()]
+        selected: list[int] = vertices[np.concatenate((order[(is_due & is_worthwhile)[order]], optional))].tolist()
         return selected
+
+    def _update_budget(self) -> float:
+        """Return the bytes that may be copied as a precaution now. An output that exceeds them leaves a debt."""
+        budget_bytes = self._budget_bytes + self._budget_bytes_per_s * REVIEW_INTERVAL_S - self.table.take_sent_bytes()
+        self._budget_bytes = min(budget_bytes, self._budget_bytes_per_s)
+        return self._budget_bytes
 
     def _drop_unneeded(self) -> int:
         """Drop the checkpoints that no task would need if every worker vanished. Returns the number of visited tasks.

@@ -68,6 +68,7 @@ class CheckpointTable:
         ]
         self._queue: deque[int] = deque()
         self._bypassed: set[int] = set()
+        self._sent_bytes = 0
 
     @property
     def max_free_bytes(self) -> float:
@@ -77,6 +78,11 @@ class CheckpointTable:
         """Replace the committed tasks whose outputs wait to be copied."""
         in_flight = {vertex for store in self._stores for vertex in store.in_flight or ()}
         self._queue = deque([vertex for vertex in vertices if vertex not in in_flight])
+
+    def take_sent_bytes(self) -> int:
+        """Return the size of the copies that were requested since the previous call."""
+        byte_count, self._sent_bytes = self._sent_bytes, 0
+        return byte_count
 
     def drop_checkpoints(self, vertices: list[int]) -> None:
         for vertex in vertices:
@@ -120,6 +126,7 @@ class CheckpointTable:
             if added or now >= store.due_at:
                 dropped = list(map(self._tasks.get_task, store.dropped))
                 store.in_flight = {vertex: sum(each.sizes.values()) for vertex, each in added.items()}
+                self._sent_bytes += sum(store.in_flight.values())
                 store.dropped, store.sent_at, store.due_at = [], now, now + LISTING_POLL_INTERVAL_S
                 request = SyncCheckpoints(self._job_key, list(added.values()), dropped)
                 self._instructions.sync_checkpoints(store.number - 1, request)

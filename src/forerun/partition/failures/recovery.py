@@ -26,6 +26,9 @@ class ReuseHooks(Protocol):
     def restore_result(self, vertex: int) -> bool:
         """Take the discarded output of a verified task from an earlier job, if that is possible."""
 
+    def restore_holders(self, attempt: Attempt) -> bool:
+        """Offer the workers again that may still cache the output of a reused attempt. Returns whether any do."""
+
     def discard_candidates(self, attempt: Attempt) -> None:
         """Supersede a reused attempt whose bytes are gone, and run its task."""
 
@@ -181,7 +184,8 @@ class Recovery:
     def _restore_output(self, vertex: int) -> None:
         if attempt := self._attempts.live.get(vertex):
             if self._reuse and attempt.reused_from:
-                self._reuse.discard_candidates(attempt)
+                if not self._reuse.restore_holders(attempt):
+                    self._reuse.discard_candidates(attempt)
             else:
                 self._supersede_lost_attempt(attempt)
         elif self._reuse and self._reuse.restore_result(vertex):

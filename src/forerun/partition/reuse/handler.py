@@ -301,6 +301,9 @@ class ResultReuse:
                 return True
         return False
 
+    def restore_holders(self, attempt: Attempt) -> bool:
+        return self._hold_requests.restore_holders(attempt)
+
     def discard_candidates(self, attempt: Attempt) -> None:
         self._has_candidates[attempt.vertex] = 0
         self._parts.rollbacks.supersede_attempt(attempt)

@@ -31,6 +31,7 @@ class HoldRequests:
         self._instructions = instructions
         self._awaited: dict[Attempt, set[str]] = {}
         self._stalled: list[Attempt] = []
+        self._interrupted: dict[Attempt, set[str]] = {}  # The workers that became absent before they answered.
         self._queues = defaultdict[str, deque[Attempt]](deque)  # By worker.
         self._requests: dict[str, _Request] = {}  # In flight, by worker.
         self._other_workers: list[str] | None = None  # Listed on demand, once in a tick.
@@ -61,7 +62,7 @@ class HoldRequests:
         missing, get_responsive_since = self._parts.recovery.missing, self._parts.replicas.get_responsive_since
         for worker, request in list(self._requests.items()):
             if get_responsive_since(worker) != request.responsive_since:
-                self._remove_worker(worker, list(self._requests.pop(worker).blobs))
+                self._interrupt_request(worker, list(self._requests.pop(worker).blobs))
             elif self._instructions.get_time() > request.deadline:
                 self._remove_holder(worker, [*self._requests.pop(worker).blobs, *self._queues.pop(worker, ())])
         stalled, self._stalled = self._stalled, []
@@ -70,10 +71,24 @@ class HoldRequests:
                 (self._stalled.append if attempt.vertex in missing else self.request_hold)(attempt)
         for worker in [worker for worker in self._queues if worker not in self._requests]:
             if (responsive_since := get_responsive_since(worker)) is None:
-                self._remove_worker(worker, list(self._queues.pop(worker)))
+                self._interrupt_request(worker, list(self._queues.pop(worker)))
             else:
                 self._send_request(worker, responsive_since)
         self._other_workers = None
+        self._interrupted = {attempt: each for attempt, each in self._interrupted.items() if attempt.phase != CLOSED}
+
+    def restore_holders(self, attempt: Attempt) -> bool:
+        """Return whether an interrupted worker is back. Its inventory omits a cached output that it does not hold."""
+        replicas = self._parts.replicas
+        names = sorted(self._interrupted.pop(attempt, ()))
+        returned = [name for name in names if replicas.get_responsive_since(name) is not None]
+        replicas.add_holders(self._parts.tasks.get_task(attempt.vertex), attempt.digest, returned)
+        return bool(returned)
+
+    def _interrupt_request(self, worker: str, attempts: list[Attempt]) -> None:
+        for attempt in attempts:
+            self._interrupted.setdefault(attempt, set()).add(worker)
+        self._remove_worker(worker, attempts)
 
     def _send_request(self, worker: str, responsive_since: float) -> None:
         parts, queue = self._parts, self._queues[worker]

@@ -1,0 +1,45 @@
+# A committed intermediate with a day stamp was lost with two workers
+
+**Found by** earlier work, which admitted it in the manual. A model-run check reproduced it.
+
+**How it showed.** A task wrote the day and committed. Both its workers were lost, and the day changed. Its recomputation differed, so its consumer failed, also after `retry`. So did
+a second job that had reused the result.
+
+**Cause.** Only workers held the bytes, and a recomputation must equal the committed digest. No audit notices a day stamp before midnight.
+
+## Reuse: fixed
+
+A reused intermediate that a task will read is [retained](checkpoints-store-restart-fails-job.md) on a majority of stores before it commits. 23b6702 had replaced that copy with a hold on a worker,
+to save the stores' space, and had deleted the simulator's two checks for dead ends. Those are back, and the space is freed when the job succeeds.
+
+## Within one job: narrowed
+
+Only a durable copy of every command's output, before its commit, covers this completely. That was built by marking every step unreproducible, and measured with
+`run.py lab --samples 40 --workers 6 --slots 1 --seed 3`. There was one run each, on a machine that other work loaded to between 20 and 150 on 32 cores, so the makespans (90 to 117 s) say nothing.
+
+| Rule | Copied | CPU time of the three stores |
+| --- | --- | --- |
+| None | 0 | 27 s |
+| Every output, before its commit | 1.91 GB to every store | 85 s |
+| A checkpoint if the copy costs less than the work behind it | 0.80 GB to one store | 40 s |
+| **A checkpoint of every output, within a rate limit** | 1.55 GB to one store | 40 s |
+
+Of the 1.91 GB, 0.8 GB are references, which leaves 28 MB for each sample. The rest is a calculation. A real night has 40,000 samples with ten times those sizes, so every store would receive
+and keep 11 TB. At the 150 MB/s that a store was measured to take, that is 20 hours, for under two hours of computation on 600 slots. So the stores cannot carry the complete rule.
+
+**The priced rule was tried first.** Its own test failed: a task of 1 ms with an output of 1 MB is not worth a copy, although the stores were idle. The price measures lost time, and
+says nothing about lost data. Copying an output once it has waited for as long as its copy costs was rejected unbuilt, because with audits of minutes nearly every output does, without any bound.
+
+**Chosen.** Every needed output of a command gets a checkpoint after its commit, the most work per byte first, within a quarter of the stores' throughput for each job. At midnight UTC, the
+commands' time zone, the limit is lifted for the tasks that have started. Synthetic tasks cannot write a date, and are left out.
+
+**What remains.** Both holders can be lost before the copy: within a fraction of a second after the commit, or for longer if the job produces more than the limit or the stores are full. A checkpoint is
+also only one evictable copy. If the recomputation then differs, the consumers fail, and a new submission with `--reuse` runs the task afresh. No wrong result is released.
+
+**Cost.** The last row of the table, and the space of a third copy where stores and workers share a disk. It was not measured on many machines.
+
+**Found on the way.** With the new timing, simulator seed 275 ran a reused task afresh although its file was still cached: both workers had restarted before they answered the request to hold it,
+and their inventories list only held outputs. They are asked again now.
+
+**Tests.** In `tests/simulation/test_unreproducible.py`: `test_output_with_an_unnoticed_date_outlives_its_workers`, `test_outputs_beyond_the_rate_limit_are_copied_when_their_day_ends`, and for the remainder
+`test_output_with_an_unnoticed_date_survives_any_loss_of_workers`, which is expected to fail. For reuse, `test_retry_reads_the_reused_results_that_the_log_lists_as_stored` in `test_reuse.py`.
