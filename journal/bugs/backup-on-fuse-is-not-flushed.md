@@ -12,6 +12,9 @@ disk reject writes for a while. The first backup failed, rightly. But Linux repo
 the repeated backup hashed the page cache, found every blob intact, and exited 0 with nothing on the disk. A blob now gets its name only
 after its flush has succeeded, as exported files always did.
 
-**Cost.** One `fsync` for each blob; not measured. An interrupted backup repeats up to 1,000 blobs.
+**Cost.** One `fsync` for each blob; not measured.
+
+**And that fix** deleted a killed backup's staged blobs, so a backup with a time limit could repeat the same 1,000 downloads for ever. The next backup now
+flushes and keeps them; only a failed flush deletes them.
 
 **Test.** `test_blob_is_named_only_after_its_own_fsync` in `tests/cluster/test_backup.py`.

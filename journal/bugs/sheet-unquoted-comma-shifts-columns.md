@@ -23,3 +23,7 @@ The generator was written with the fix, and its file names are regular. Columns 
 **Cost.** A sheet whose rows end in a delimiter that the header lacks is refused, because it looks the same as an unquoted comma in every row.
 
 **Test.** `tests/unit/job/test_sample_sheet_slips.py`.
+
+**Numbers all look alike.** A second model-run check shifted `carcinoma, 2019,101,201` past the comparison, in a sheet whose other rows omit the note.
+A longer row is now also refused if it has more commas before a space or between numbers than the shortest rows. That check also measured
+the comparison's cost: 34 s instead of 3 s for 40,000 rows with omitted cells, on a loaded machine.

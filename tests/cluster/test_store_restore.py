@@ -288,3 +288,12 @@ async def test_restore_writes_nothing_to_an_intact_job(tmp_path):
         make_reads_fail(tmp_path / "backup/indexes/2")
         summary = await restore_sink(cluster.client, tmp_path / "backup", job_ids=["job"])
         assert (summary.unchanged_count, summary.skipped_numbers) == (1, [2])
+
+
+@run_async
+async def test_backup_keeps_the_finished_downloads_of_a_killed_one(tmp_path):
+    async with run_stores(tmp_path) as cluster:
+        job, directory = await cluster.submit_job("job"), BackupDirectory(tmp_path / "backup")
+        await back_up_sink(cluster.client, directory.root)
+        directory.get_path(job.manifest_digest).rename(directory.get_staging_path(job.manifest_digest))
+        assert (await back_up_sink(cluster.client, directory.root)).copied_blob_count == 0

@@ -19,6 +19,7 @@ from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
 
 _CHECKSUM_BYTES = 32
+_STAGING_PREFIX = ".unflushed-"
 
 
 class DamagedBackupError(InvalidInputError):
@@ -54,6 +55,8 @@ class BackupDirectory:
                 self.get_path(bytes([prefix])).parent.mkdir(exist_ok=True)
             for path in [*self.root.glob("blobs/*/.partial-*"), *self.root.glob("indexes/.forerun-*.partial")]:
                 path.unlink()  # Left by a backup that was killed.
+            staged_paths = self.root.glob(f"blobs/*/{_STAGING_PREFIX}*")  # That backup's finished downloads.
+            self.install_blobs({path: bytes.fromhex(path.name.removeprefix(_STAGING_PREFIX)) for path in staged_paths})
             yield
 
     def list_numbers(self) -> list[int]:
@@ -81,11 +84,16 @@ class BackupDirectory:
         return self.root / "blobs" / digest[:1].hex() / digest.hex()
 
     def get_staging_path(self, digest: bytes) -> Path:
-        return self.get_path(digest).with_name(f".partial-{digest.hex()}")
+        return self.get_path(digest).with_name(f"{_STAGING_PREFIX}{digest.hex()}")
 
     def install_blobs(self, digests: Mapping[Path, bytes]) -> None:
         """Flush staged blobs, and then name them. After a failed flush, only the page cache may have their content."""
-        sync_paths(digests)
+        try:
+            sync_paths(digests)
+        except OSError:
+            for path in digests:
+                path.unlink(missing_ok=True)
+            raise
         for path, digest in digests.items():
             path.replace(self.get_path(digest))
 

@@ -291,6 +291,8 @@ def test_lanes_may_differ_in_their_sequencing(read_sheet, column):
         ("ann,cardio\n# a note\nsample,panel\ntom,cancer\n", "line 1: the row resembles a sample"),
         ("ann,NA,x\nsample,purity,tissue\ntom,0.4,y\n", "line 1: the row resembles a sample"),
         ("N1,NA\nsample,purity\nT1,0.4\n", "line 1: the row resembles a sample"),
+        ("sample,x,tumor,normal,note\na,glioma,100,200\nb,carcinoma, 2019,101,201\n", "line 3: .* may be unquoted"),
+        ("sample,purity,age,note\na,1,40\nb,0,5,41\n", "line 3: .* may be unquoted"),
         ("N1\nsample\nT1\n", "line 1: the row resembles a sample"),
         ("sample,x\n1.23457e+11,1\n", "line 2: .* rounded"),
         ("sample,x\n1-Mar,1\n", "line 2: .* a date"),

@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import islice, takewhile
+from itertools import islice, pairwise, takewhile
 
 from forerun.job.format.schema import LineError, quote_value
 from forerun.job.samples.resemblance import ColumnProfiles, describe_shape
@@ -90,6 +90,8 @@ def read_table(text: str, sample_column: str, known_columns: Collection[str]) ->
     if data_rows:
         _check_rows_above_header(rows[:header_index], header, header.column_names.index(sample_column), data_rows)
         _check_alignment(header, data_rows)
+        if delimiter == ",":
+            _check_commas(data_rows)
     numbered_names = enumerate(header.column_names, 1)
     return [f"{name} (column {number})" if counts[name] > 1 else name for number, name in numbered_names], data_rows
 
@@ -274,3 +276,21 @@ def _check_alignment(header: Row, data_rows: list[Row]) -> None:
                     f"the other rows, so a delimiter may be {'missing' if offset > 0 else 'unquoted'}; if the row is "
                     "right, end every row with an empty cell, and give it as many cells as the header",
                 )
+
+
+def _check_commas(data_rows: list[Row]) -> None:
+    """Refuse a row that is longer than others if one of its commas may be punctuation or a decimal comma."""
+
+    def count_doubtful_commas(row: Row) -> int:
+        decimal_count = sum(left.isdigit() and right.isdigit() for left, right in pairwise(row.cells))
+        return decimal_count + (", " in re.sub(r'"[^"]*"', "", "".join(row.lines)))
+
+    complete_rows = [row for row in data_rows if any(row.cells[:-1])]
+    min_cell_count = min((row.cell_count for row in complete_rows), default=0)
+    long_rows = [row for row in complete_rows if len(row.cells) > min_cell_count]
+    short_rows = [row for row in complete_rows if long_rows and row.cell_count == min_cell_count]
+    expected_count = max(map(count_doubtful_commas, short_rows), default=0)
+    for row in long_rows:
+        if count_doubtful_commas(row) > expected_count:
+            reason = f"the row has more cells than line {short_rows[0].line_number}, so a comma may be unquoted"
+            raise LineError(row.line_number, f"{reason}; if the row is right, give every row all of its cells")
