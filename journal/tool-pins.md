@@ -1,5 +1,7 @@
 # One table of pins per job
 
+The sections on words, absence, hidden programs and the ledger are superseded by [tracing](bugs/tools-job-mixes-two-versions.md).
+
 With samtools upgraded on two of four workers, one job released 28 BAMs of each version, and failed four good samples as not
 reproducible. Mounts and large mounted files were pinned already, by two unrelated mechanisms: schedulers polled workers for the
 first, and workers voted in the sink for the second. Host programs would have been a third.
@@ -32,6 +34,8 @@ program and its libraries one by one could choose a combination that no host has
 - Domains whose last execution failed count last. Otherwise a broken installation on four of seven hosts would win.
 - An absent worker has no vote. In 1 of 420 simulated runs with random kills, outages and upgrades, that let a version with two of
   five hosts win a tie, and the job failed when one of them changed. The other runs succeeded, and the checker found no violation.
+  A later check kept this rule: a scheduler cannot tell a host that will return from one that never will, so waiting could block every job. The job still uses
+  one version when the majority joins, which `tests/simulation/test_tool_pins.py` shows.
 - A large file is pinned by its two readers. Only if they differ do other workers hash it.
 
 ## Words that are no commands

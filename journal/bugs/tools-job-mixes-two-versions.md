@@ -52,6 +52,8 @@ A step's first verdict pins the names in each search directory. An execution cla
 name that its host lacks; a module outside the pinned names is pinned as absent (`tools/modules.py`). So no task of a step uses a module that
 another one lacked. The importer is recognized by its three `stat` calls before a listing. A miss only pins the whole listing.
 
+At first the existence of `dist-packages` was pinned like any path, so a host's first unrelated package still excluded it. A missing one now counts as empty.
+
 ## Without a complete trace
 
 The host's fingerprint is pinned, from a scan that starts after the command. The first version used the last scan, which is up to 90 s old. It
@@ -59,7 +61,8 @@ also let traced and untraced hosts work on one job, where their pins have no key
 now a tool itself. Unconfined commands are not traced, because that would break `sudo` and set-user-ID container runtimes.
 
 A traced command whose trace is incomplete reports both. The files that it used unseen are tied to the fingerprint, but not compared with
-the pins of other steps.
+the pins of other steps. That stays open: the sink holds only hashes of the tools' names, so no scheduler can list all pins and ask the host for them.
+Requiring one fingerprint of the whole job was rejected on paper, because the first 32-bit program would then fail any job on unequal hosts.
 
 ## Cost
 

@@ -114,6 +114,23 @@ def test_module_that_shadows_a_used_one_conflicts_but_another_only_shows_in_its_
     assert f"{MODULE_NAME}{system_root}/bin/caller" in list_conflicts(before, read_tools(worker, command))
 
 
+def test_missing_directory_of_packages_is_like_an_empty_one(worker, system_root):
+    command = f"PYTHONPATH={system_root}/site-packages python3 -c 'import json'"
+    before = read_tools(worker, command)
+    assert worker.runner.run(worker.executor.read_tool_versions(list(before.versions))) == before.versions
+    write_file(system_root / "site-packages/unrelated.py")
+    assert list_conflicts(before, read_tools(worker, command)) == [f"{SEARCH_DIRECTORY}{system_root}/site-packages"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no pin links a fingerprint to the files of other traces")
+def test_file_that_an_incomplete_trace_misses_conflicts_with_a_complete_trace(worker, system_root):
+    write_file(path := system_root / "data", "1")
+    before = read_tools(worker, f"cat {path}")
+    path.write_text("2")
+    overflow = f"for n in {{0..{MAX_TRACED_PATH_COUNT}}}; do [ ! -e /usr/$n ]; done"
+    assert list_conflicts(before, read_tools(worker, f"{overflow}; cat {path}"))
+
+
 @pytest.mark.parametrize("change", ["write", "undone write", "link", "rename", "creation", "listing"])
 def test_change_of_a_used_path_replaces_the_result(harness, worker, system_root, change):
     for version in "12":

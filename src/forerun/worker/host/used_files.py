@@ -58,9 +58,15 @@ class TraceReader:
         self._check_missing_paths()
         files, directories = self._select_paths(self._trace.identities), self._select_paths(self._trace.listings)
         search_directories = set(filter(self._is_search_directory, directories))
+        # The first installation of any package creates such a directory, so a missing one counts as empty.
+        search_directories.update(
+            real_path for path, real_path in files.items() if _holds_packages(path) and not self._trace.identities[path]
+        )
         tools = {name_host_tool(DIRECTORY, path) for path in directories.keys() - search_directories}
         module_names = set()
         for path, real_path in files.items():
+            if _holds_packages(path) and real_path in search_directories:
+                continue
             if not self._trace.identities[path] and read_identity(path):
                 continue  # The sandbox hides it, or it is new.
             tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
@@ -76,7 +82,7 @@ class TraceReader:
         )
         versions = {tool: read_host_version(tool) for tool in tools}
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
-            entries = select_module_entries(path, self._trace.listings[path])
+            entries = select_module_entries(path, self._trace.listings.get(path, ()))
             versions[name_host_tool(SEARCH_DIRECTORY, path)] = encode_module_names(map(get_module_name, entries))
         programs = self._describe_programs()
         changed_paths = chain(
@@ -115,7 +121,7 @@ class TraceReader:
     def _is_search_directory(self, path: str) -> bool:
         """Python lists these only to look up modules. Its module `site` does so before the importer."""
         is_package = "__init__" in map(get_module_name, self._trace.listings[path])
-        return not is_package and (path in self._trace.import_directories or path.endswith("-packages"))
+        return _holds_packages(path) or (path in self._trace.import_directories and not is_package)
 
     def _has_file_changed(self, path: str, real_path: str) -> bool:
         seen, current = self._trace.identities[path], read_identity(path)
@@ -168,6 +174,10 @@ def read_program_directories(paths: Iterable[str], started_ns: int) -> dict[str,
 
 def build_change_error(tool: str) -> ExecutionError:
     return ExecutionError(ErrorKind.TERMINATED, f"the {describe_tool(tool)} changed while the task ran")
+
+
+def _holds_packages(path: str) -> bool:
+    return path.endswith(("/site-packages", "/dist-packages"))
 
 
 def _list_module_names(path: str, search_directories: Iterable[str]) -> list[str]:
