@@ -320,3 +320,8 @@ def test_each_kind_of_shared_memory_counts_once(worker, name):
 def test_processes_that_end_by_themselves_do_not_fail_the_task(worker, confined, monkeypatch, command):
     monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 2)
     assert worker.read_stdout(f"{command}\nsleep 0.5", confined=confined) == "done\n"
+
+
+def test_report_of_an_idle_loop_names_a_program_that_has_just_ended(worker, monkeypatch):
+    monkeypatch.setattr(runner, "IDLE_TIMEOUT_S", 2)
+    assert "'sleep'" in str(worker.get_error("mkfifo fifo; (sleep 3; read < fifo) & touch out")).splitlines()[0]

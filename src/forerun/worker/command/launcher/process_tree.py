@@ -39,6 +39,7 @@ class ProcessTree:
         self._previous_pids: set[int] = set()
         self._unrelated_pids: set[int] = set()
         self._descendants: set[int] = set()
+        self._sampled_names: set[bytes] = set()  # Of the programs that measure_usage has seen.
 
     def list_descendants(self) -> set[int]:
         """Return the current descendants. Only new processes are inspected."""
@@ -81,6 +82,7 @@ class ProcessTree:
 
     def measure_usage(self) -> Usage:
         pids = self.list_descendants()
+        self._sampled_names.update(_list_program_names(pids))
         cpu_ticks = sum(int(field) for pid in pids for field in _read_stat_fields(pid, "stat")[11:15])
         return Usage(
             cpu_ticks / _CLOCK_TICKS_PER_S,
@@ -105,7 +107,8 @@ class ProcessTree:
 
     def describe_descendants(self) -> str:
         """Return the program names of the descendants, for an error message. Arguments may hold secrets."""
-        names = [name for pid in sorted(self.list_descendants()) if (name := _read_file(pid, "comm").strip())]
+        names = _list_program_names(self.list_descendants())
+        names += sorted(self._sampled_names - set(names))  # A loop may be between two programs.
         descriptions = [repr(name.decode(errors="replace")) for name in names[:_MAX_DESCRIBED_PROCESS_COUNT]]
         if len(names) > len(descriptions):
             descriptions.append(f"{len(names) - len(descriptions):,} more")
@@ -124,6 +127,10 @@ def list_deleted_files(pids: set[int], prefix: str) -> dict[tuple[int, int], int
                         status = os.stat(path)
                         files[status.st_dev, status.st_ino] = status.st_blocks * BLOCK_BYTES
     return files
+
+
+def _list_program_names(pids: set[int]) -> list[bytes]:
+    return [name for pid in sorted(pids) if (name := _read_file(pid, "comm").strip())]
 
 
 def _read_file(pid: int, file_name: str) -> bytes:
