@@ -29,3 +29,5 @@ A command cannot use the last sixteenth of the free space, up to 1 GiB. A comman
 each fork; that was not measured. [Other commands on the disk are repeated](disk-filled-by-other-task-commits-empty-output.md).
 
 Tests: `tests/unit/executor/test_full_disk.py`. One of them turns sampling off.
+
+Results of earlier releases may have such outputs, so the sandbox's version was raised: the first job after an upgrade reuses no command.

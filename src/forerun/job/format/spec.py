@@ -7,7 +7,7 @@ from msgspec import Struct, msgpack, structs
 from forerun.images.summary import ImageSummary
 
 # Raise this with any change to what a command can observe in its sandbox. Results of another version are not reused.
-SANDBOX_VERSION = 2
+SANDBOX_VERSION = 3
 
 
 class SyntheticSpec(Struct, array_like=True, tag=0, gc=False):
