@@ -3,9 +3,11 @@
 import pytest
 
 from forerun.messages.worker import AUDIT, PRIMARY, ErrorKind
+from forerun.partition.failures.omissions import NOT_OMISSIBLE_MESSAGE
+from forerun.placement import stragglers
 from forerun.placement.stragglers import UNKNOWN_OUTLIER_S
 from forerun.worker.request import ExecutionError
-from tests.simulation.jobs import Program, make_command
+from tests.simulation.jobs import Program, make_command, make_synthetic
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
 
 HANG = 1e9
@@ -69,3 +71,36 @@ def test_hung_execution_beside_a_held_error_runs_again(hung_role, worker_count):
     cluster.run_until(lambda: not job.is_running, timeout_s=UNKNOWN_OUTLIER_S + 100)
 
     assert job.record.state == "succeeded"
+
+
+def submit_beside_broken_hosts(monkeypatch, worker_count, broken_count, duration_s):
+    """The first broken_count workers fail the task at once. It is duplicated after 36 s instead of an hour."""
+    monkeypatch.setattr(stragglers, "UNKNOWN_OUTLIER_S", 36)
+    cluster = start_cluster(make_workers(worker_count), tick_interval_s=1)
+    for worker in cluster.list_workers()[:broken_count]:
+        worker.executor.missing_versions = {1}
+    sample = make_command("call", [], Program(duration_s=duration_s, version=1))
+    return cluster, cluster.submit_job([sample, make_synthetic("cohort", ["call"], max_failed_inputs=1)])
+
+
+@pytest.mark.parametrize(("worker_count", "broken_count", "duration_s"), [(10, 8, 500), (5, 2, 1500)])
+def test_long_task_succeeds_although_its_duplicates_fail(monkeypatch, worker_count, broken_count, duration_s):
+    cluster, job = submit_beside_broken_hosts(monkeypatch, worker_count, broken_count, duration_s)
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=4 * duration_s)
+
+    assert job.record.state == "succeeded"
+
+
+@pytest.mark.parametrize(("hang_count", "duration_s"), [(0, 200), (1, 1), (2, 1)])
+def test_hang_on_the_only_healthy_host_ends_in_a_failure_that_is_not_omitted(monkeypatch, hang_count, duration_s):
+    cluster, job = submit_beside_broken_hosts(monkeypatch, 3, 2, duration_s)
+    executor, slowdowns = cluster.list_workers()[-1].executor, [HANG] * hang_count
+    run_request = executor.run_request
+    executor.run_request = lambda request, role, _: run_request(request, role, slowdowns.pop() if slowdowns else 1)
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=900)
+
+    assert not slowdowns
+    assert "it succeeded elsewhere" in job.get_failures()["call"]
+    assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE

@@ -45,6 +45,7 @@ class Duplicator:
             scaled_s = elapsed_s / STRAGGLER_FACTOR ** self._count_slow_predecessors(reactor, execution)
             if not execution.is_suspect and self._needs_duplicate(reactor, execution, scaled_s):
                 reactor.record_slow_execution(attempt, execution.site, elapsed_s)
+                reactor.parts.attempts.get_history(attempt.vertex).slow_attempt_ids.add(attempt.id)
                 self._executions.duplicate_execution(execution)
             elif execution_id not in load.blocked and self._needs_restart(reactor, execution, scaled_s):
                 reactor.parts.attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)
@@ -54,7 +55,9 @@ class Duplicator:
     def _count_slow_predecessors(self, reactor: PartitionReactor, execution: Execution) -> int:
         workers, history = self._tables.registry.workers, reactor.parts.attempts.histories.get(execution.attempt.vertex)
         count = sum(workers[each.site.worker].is_responsive for each in iterate_duplicates(execution.original))
-        return count + (history.restart_count if history else 0)
+        if history:  # The errors of duplicates can end an attempt whose slow execution would have succeeded.
+            count += history.restart_count + len(history.slow_attempt_ids - {execution.attempt.id})
+        return count
 
     def _needs_duplicate(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> bool:
         """Compare the wait with the cost of a duplicate: its expected duration, and the horizon of a worker's queue."""

@@ -100,6 +100,7 @@ class TaskHistory:
         self.stall_count = 0  # Failures that moving the task did not prevent, and that use no retry.
         self.stall_reason = ""
         self.restart_count = 0  # Of executions that seemed to hang.
+        self.slow_attempt_ids: set[int] = set()  # The attempts with an execution that was duplicated as slow.
         self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
