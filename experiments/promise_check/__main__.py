@@ -29,7 +29,7 @@ def run_clients(cluster, options, inject_until):
         last_client = JobClient(cluster, last_id, options.seed, time.time() + options.completion_timeout)
         last_client.run_job()
         clients = [last_client, *(client for future in futures for client in future.result())]
-        clients = [client for client in clients if client.job_id not in cluster.deleted_ids]
+        clients = [client for client in clients if client.job_id not in cluster.deleted_ids or client.has_job()]
         list(pool.map(JobClient.read_final_state, clients))
     return clients
 

@@ -19,6 +19,7 @@ ALLOWED_EXIT_STATUSES = {
     "cancel": {0, 2, 3},
     "retry": {0, 2, 3},
     "delete": {0, 3},
+    "status_after_delete": {0, 2},
     "logs": {0},
     "follow": {0, 1, 3, -9},
     "final": {0},
@@ -132,20 +133,27 @@ def check_reports(events, reads, expected):
                 yield "P5", f"a task that can succeed has failed: {failure}"
 
 
+def check_last_report(status, expected):
+    report = json.loads(status["stdout"])
+    expected_state = "failed" if expected["failing_ids"] else "succeeded"
+    if report["state"] != expected_state:
+        yield "P5", f"expected state {expected_state}: {report}"
+    if [failure["id"] for failure in report["failures"]] != expected["failing_ids"]:
+        yield "report", f"failures={report['failures']}, expected {expected['failing_ids']}"
+    if report["committed_count"] != len(expected["records"]):
+        yield "P2", f"committed_count={report['committed_count']}, expected {len(expected['records'])}"
+
+
 def check_final_state(events, expected):
     final = {event["kind"]: event for event in events if event.get("is_final")}
     if "follow" not in final or final["status"]["exit_status"] != 0:
         yield "P4", "the job is not readable after the faults stopped"
         return
-    report = json.loads(final["status"]["stdout"])
-    expected_state = "failed" if expected["failing_ids"] else "succeeded"
-    if report["state"] != expected_state:
-        yield "P5", f"expected state {expected_state}: {report}"
+    if violations := list(check_last_report(final["status"], expected)):
+        yield from violations
         return
-    if [failure["id"] for failure in report["failures"]] != expected["failing_ids"]:
-        yield "report", f"failures={report['failures']}, expected {expected['failing_ids']}"
-    if final["follow"]["exit_status"] != int(expected_state == "failed"):
-        yield "exit status", f"results --follow exited {final['follow']['exit_status']} in state {expected_state}"
+    if (exit_status := final["follow"]["exit_status"]) != bool(expected["failing_ids"]):
+        yield "exit status", f"results --follow exited {exit_status} with failures {expected['failing_ids']}"
     last_exports = {event["name"]: event for event in events if event["kind"] == "export"}
     for name, export in last_exports.items():
         line_count = len(parse_read(export).lines)
@@ -161,8 +169,13 @@ def check_job(events, expected):
         yield from check_exported_files(export, expected["records"])
     yield from check_cancellations(events, reads)
     yield from check_reports(events, reads, expected)
-    if all(event["kind"] != "delete" for event in events):
-        yield from check_final_state(events, expected)
+    if any(event["kind"] == "status_after_delete" and event["exit_status"] == 2 for event in events):
+        statuses = [event for event in events if event["kind"] == "status" and event["exit_status"] == 0]
+        yield from check_last_report(statuses[-1], expected) if statuses else [("P5", "no status was ever read")]
+        return
+    if any(event["kind"] == "delete" and event["exit_status"] == 0 for event in events):
+        yield "delete", "the job exists after its deletion was acknowledged"
+    yield from check_final_state(events, expected)
 
 
 def check_task_logs(events, expected_records, stdout_by_execution):

@@ -111,6 +111,10 @@ class JobClient:
             self.repeat_until_answered("retry", self.job_id, *options)
             self.read_until_ended(self.deadline)
 
+    def has_job(self):
+        """A deletion that got no answer may not have happened."""
+        return self.run_command("status", "--json", kind="status_after_delete")["exit_status"] == 0
+
     def read_final_state(self):
         self.run_command("status", "--json", is_final=True)
         self.export_results("final")

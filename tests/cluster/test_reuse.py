@@ -165,6 +165,7 @@ def test_intermediates_are_read_from_restarted_workers_and_are_computed_afresh_o
     with Client(cluster.directory) as client:
         assert run_job(client, build_night(tmp_path, samples="a"), first)[1] == {"cohort"}
         (calls,) = client.list_outputs(first)["b/call"].files
+        assert not any(calls.digest in list_blobs(store.data_dir) for store in cluster.list_nodes("store"))
         assert run_job(client, build_night(tmp_path, summary="sort"), first)[1] == {"cohort"}
     assert calls.data is None
     wait_until(lambda: not any(calls.digest in list_blobs(store.data_dir) for store in cluster.list_nodes("store")))

@@ -194,8 +194,9 @@ async def test_disk_from_interrupted_cold_starts_does_not_outrank_current_ones(t
         assert revision < job.key <= (await cluster.scheduler.watch_assignments(revision)).revision
 
 
+@pytest.mark.parametrize("has_operator", [False, True])
 @run_async
-async def test_two_of_five_stores_are_no_majority_whatever_etcd_counts(tmp_path):
+async def test_two_of_five_stores_are_no_majority_whatever_etcd_counts(tmp_path, has_operator):
     async with run_stores(tmp_path, 5) as cluster, cluster.connect_etcd("store-0") as etcd:
         writer = await start_writer(cluster)
         await cluster.kill_stores("store-3", "store-4")
@@ -217,7 +218,10 @@ async def test_two_of_five_stores_are_no_majority_whatever_etcd_counts(tmp_path)
 
         cluster.start_nodes("store-3")  # With an old disk, it could have left this generation with the other two.
         await cluster.wait_for_status("store-3", lambda status: "waiting for store-2, store-4, which" in status.detail)
-        run_forerun("recover", "--cluster", cluster.config_directory, "--without=store-2", "--without=store-4")
+        if has_operator:
+            run_forerun("recover", "--cluster", cluster.config_directory, "--without=store-2", "--without=store-4")
+        else:
+            cluster.start_nodes("store-2", "store-4")
         await writer.append_batch()
         await writer.check_log()
 

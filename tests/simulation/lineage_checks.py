@@ -14,6 +14,7 @@ from forerun.scheduler.introspection import explain_tasks
 from forerun.tools.sets import decode_tool_set
 from tests.simulation.internals import PartitionProbe
 from tests.simulation.jobs import list_blobs
+from tests.simulation.omission_checks import has_two_wrong_results
 from tests.simulation.violations import require
 
 MAX_TAG_BYTES = 64
@@ -165,6 +166,7 @@ class LineageChecker:
         self._live = {}
         self._released = {}
         self._left_by_drain = set()
+        self._unreproducible_steps = set()  # The names of those whose evidence has been checked.
         self._audited = {}  # A subset of _live.
         self._reported = []  # Attempts with a result or an error since the last check.
         self._held_attempts = []  # Those with both results whose verdicts await pins.
@@ -336,15 +338,20 @@ class LineageChecker:
             is_intact = not self._is_own(attempt.task) or self._has_current_inputs(attempt)
             require(is_intact, "rollback missed", "{} survives the rollback of an input", attempt)
 
+    def _list_executions(self, attempt):
+        """Return the executions whose results were accepted, in the earlier job if the attempt is reused."""
+        if not attempt.origin:
+            return self.get_progress(attempt).executions.values()
+        original = attempt.origin[attempt.task.id]
+        return original.committed_attempt.progress[original.committed_epoch].executions.values()
+
     def _is_lost(self, attempt):
         """Return whether a fetch of the attempt's output has failed, or all of its reporters have been absent."""
         if attempt.origin:
             self._counts["reused results that were gone"] += self._has_current_inputs(attempt)
             if not list_blobs(attempt.expected_output):
                 return not attempt.task.program.is_command
-            original = attempt.origin[attempt.task.id]
-            executions = original.committed_attempt.progress[original.committed_epoch].executions.values()
-            workers = attempt.holders or [execution.worker.name for execution in executions]
+            workers = attempt.holders or [execution.worker.name for execution in self._list_executions(attempt)]
             return attempt.is_unavailable or all(map(self._scheduler.may_have_lost_blobs, workers))
         progress = self.get_progress(attempt)
         workers = [execution.worker.name for execution in progress.executions.values()]
@@ -356,7 +363,8 @@ class LineageChecker:
 
     def _is_left_by_drain(self, attempt):
         """Such an attempt is not released until its output is back."""
-        if list_blobs(attempt.expected_output) and self._scheduler.has_seen_drain() and self._is_lost(attempt):
+        has_drained = any(self._scheduler.has_drained(each.worker.name) for each in self._list_executions(attempt))
+        if list_blobs(attempt.expected_output) and has_drained and self._is_lost(attempt):
             self._left_by_drain.add(attempt)
         return attempt in self._left_by_drain
 
@@ -430,11 +438,19 @@ class LineageChecker:
 
     def is_unreproducible(self, attempt):
         parts, task = self.partition.reactor.parts, attempt.task
-        is_own = task.partition == self.partition.reactor.claim.partition
-        return is_own and not parts.steps.get_step(parts.tasks.get_vertex(task.index)).is_reproducible
-
-    def _may_be_gone(self, held_attempt):
-        return held_attempt.is_superseded and (held_attempt.is_unavailable or self._counts["faults"])
+        if not self._is_own(task) or (step := parts.steps.get_step(parts.tasks.get_vertex(task.index))).is_reproducible:
+            return False
+        if step.name not in self._unreproducible_steps:
+            is_inherited = any(
+                step.name in summary.counters.unreproducible_steps
+                for job in self.job.reused_jobs
+                for summary in job.summaries
+            )
+            attempts = (each for member in self.job.list_step_tasks(task) for each in member.attempts)
+            has_evidence = is_inherited or any(map(has_two_wrong_results, attempts))
+            require(has_evidence, "needless retention", "step {} counts as unreproducible without a cause", step.name)
+            self._unreproducible_steps.add(step.name)
+        return True
 
     def _check_launch(self, task, attempt_id, origin=None):
         epoch = self.epoch
@@ -444,11 +460,6 @@ class LineageChecker:
         attempt = ObservedAttempt(task, attempt_id, epoch, parents, self._scheduler.loop.now, origin)
         is_replaced_owner = self.job.owners[task.partition].epoch > epoch
         can_run = origin or is_replaced_owner or not any(parent.is_irrecoverable for parent in parents)
-        # The loss of a held result runs its task, whose inputs are then recomputed like those of any other.
-        can_run = can_run or any(
-            each.holders and (each.task is task or not each.task.attempts[-1].origin) and self._may_be_gone(each)
-            for each in self.job.attempts.values()
-        )
         require(can_run, "dead end", "{} needs a reused result that committed without its bytes", attempt)
         self.job.correct_digests.add(attempt.expected_digest)
         is_fresh = attempt_id not in self.job.attempts and attempt.number // ATTEMPTS_PER_EPOCH == epoch - 1

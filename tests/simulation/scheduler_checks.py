@@ -69,8 +69,8 @@ class SchedulerChecker:
     def _is_damaged_or_absent(self, name):
         return name in self._cluster.workers_with_lost_blobs or not internals.is_worker_responsive(self.core, name)
 
-    def has_seen_drain(self):
-        return bool(self.counts["drains"])
+    def has_drained(self, name):
+        return name in self._cluster.drained_workers
 
     def remove_worker(self, name):
         for lineage in self.lineages.values():

@@ -43,16 +43,21 @@ def test_restarted_scheduler_keeps_the_executions_of_600_workers_that_reconnect_
 @pytest.mark.parametrize("output_bytes", [32, BLOB_BYTES])
 @pytest.mark.parametrize("outage_s", [6, 45])
 @pytest.mark.parametrize("cause", ["kill_node", "stop_scheduler"])
-def test_successor_that_reaches_two_workers_keeps_long_executions_on_unaudited_inputs(cause, outage_s, output_bytes):
+@pytest.mark.parametrize(("source_s", "delay_s", "long_s", "fault_at_s"), [(12, 40, 60, 22), (0.1, 80, 120, 60)])
+def test_successor_that_reaches_two_workers_keeps_long_executions_on_unaudited_inputs(
+    cause, outage_s, output_bytes, source_s, delay_s, long_s, fault_at_s
+):
     cluster = start_cluster(make_workers(20, slots=1), scheduler_count=2, tick_interval_s=0.25)
-    sources = make_tasks("source", 9, sleep_ms=100, audit_delay_ms=80_000, output_bytes=output_bytes)
-    lines = [make_synthetic(f"long-{index}", [f"source-{index}"], sleep_ms=120_000) for index in range(9)]
+    sources = make_tasks(
+        "source", 9, sleep_ms=source_s * 1000, audit_delay_ms=delay_s * 1000, output_bytes=output_bytes
+    )
+    lines = [make_synthetic(f"long-{index}", [f"source-{index}"], sleep_ms=long_s * 1000) for index in range(9)]
     job = cluster.submit_job(sources + lines, partitions=[0, 1, 1] * 3 + [0, 1, 0] * 3)
-    cluster.run_for(60)
+    cluster.run_for(fault_at_s)
     cut_workers(cluster, "scheduler-1", list(cluster.worker_options)[2:], outage_s)
     getattr(cluster, cause)("scheduler-0")
 
-    assert finish_job(cluster, job) < 120 + 3
+    assert finish_job(cluster, job) < int(source_s) + long_s + 3
     assert_nothing_discarded(cluster, job)
 
 

@@ -61,16 +61,17 @@ def test_successive_attempts_on_an_idle_cluster_use_different_workers():
     assert len({each.worker.name for each in cluster.executions.values()}) == 8
 
 
-def test_executions_queued_behind_a_long_one_are_recalled():
+@pytest.mark.parametrize("step", ["long", "short-*"])
+def test_executions_queued_behind_a_long_one_are_recalled(step):
     cluster = start_cluster(make_workers(4, slots=1))
     lines = make_tasks("short", 400, sleep_ms=5)
-    lines.insert(200, make_synthetic("long", sleep_ms=10_000, step="short-*"))
+    lines.insert(200, make_synthetic("long", sleep_ms=10_000, step=step))
     job = cluster.submit_job(lines, partitions=[0] * len(lines))
 
     cluster.run_for(4)
 
     assert [task.id for task in job.tasks if not task.committed_attempt] == ["long"]
-    assert cluster.counts["recalled executions"]
+    assert cluster.counts["recalled executions"] or step == "long"  # Only an underestimated task has a queue behind it.
     finish_job(cluster, job)
     assert sum_counter(job, "execution_count") == 2 * len(lines)
 

@@ -9,7 +9,7 @@ from tests.simulation.nights import make_night
 from tests.simulation.scenarios import make_workers, start_cluster
 
 STRETCH = 100
-ORDER_NOISE = 1.05  # The two runs launch in different orders, which changes a makespan by up to 4% either way.
+ORDER_NOISE = 1.05  # Two runs of the busy night launch in different orders, which changes a makespan by up to 4%.
 
 
 def pause_worker(cluster, duration_s):
@@ -20,6 +20,11 @@ def pause_worker(cluster, duration_s):
 
 def isolate_half(cluster, duration_s):
     cluster.isolate_nodes(list(cluster.worker_options)[::2], duration_s)
+
+
+def replace_owner_without_half(cluster, duration_s):
+    isolate_half(cluster, duration_s)
+    cluster.kill_node("scheduler-0")
 
 
 def replace_owner_without_workers(cluster, duration_s):
@@ -62,7 +67,9 @@ def measure_makespan_s(night, inject_fault, time_scale):
 
 
 @pytest.mark.parametrize("night", NIGHTS)
-@pytest.mark.parametrize("inject_fault", [pause_worker, isolate_half, replace_owner_without_workers, cut_power])
+@pytest.mark.parametrize(
+    "inject_fault", [pause_worker, isolate_half, replace_owner_without_half, replace_owner_without_workers, cut_power]
+)
 def test_makespan_stretches_no_more_than_the_night(night, inject_fault):
     original_s, stretched_s = (measure_makespan_s(night, inject_fault, time_scale) for time_scale in (1, STRETCH))
-    assert stretched_s <= ORDER_NOISE * STRETCH * original_s
+    assert stretched_s <= (ORDER_NOISE if night == "busy" else 1) * STRETCH * original_s

@@ -262,7 +262,8 @@ class Model:
             case StartGeneration(generation, _, head), "write":
                 writes = head.position.digest
                 # A paused proposer may start a generation that is already outdated. No majority may then flush it.
-                if generation > max(state.logs)[0] and not writes.startswith(state.acknowledged):
+                is_outdated = self.has_pauses and generation <= max(state.logs)[0]
+                if not (is_outdated or writes.startswith(state.acknowledged)):
                     raise ViolationError(f"generation {generation} lost an acknowledged write")
                 if any(each == generation for each, _, _ in state.logs):
                     raise ViolationError(f"generation {generation} was started twice")
