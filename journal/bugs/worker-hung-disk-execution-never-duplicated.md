@@ -14,6 +14,10 @@ alone would not have been enough: the timer stopped when the last slot became fr
 passed by the order in which two grants arrived: the slot that a preemption freed could go to another speculative execution, which
 then had to be preempted too. A starved subqueue is now served first among those of its rank.
 
-**Cost.** An execution that spends long on hashing can now be duplicated. Not measured.
+**The first version duplicated too much.** It listed a finishing execution after 0.2 s, like a running one. A short command whose
+worker was slow to finish it was then duplicated, and a cluster test that counts executions failed in most runs. Finishing now
+counts after 5 s, as preparing does.
+
+**Cost.** An execution that hashes for longer than that can now be duplicated. Not measured.
 
 **Test.** `tests/simulation/test_hung_disks.py`.

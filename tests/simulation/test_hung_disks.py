@@ -23,3 +23,20 @@ def test_execution_that_hangs_after_leaving_its_slot_is_duplicated(duration_s):
 
     finish_job(cluster, job)
     assert set(count_attempts(job).values()) == {1}
+
+
+def test_execution_that_finishes_slowly_is_not_duplicated():
+    cluster = start_cluster(make_workers(4, slots=1), tick_interval_s=0.1)
+    executor = cluster.nodes["worker-0"].executor
+    run_request = executor.run_request
+
+    def finish_slowly(*arguments):
+        result = yield from run_request(*arguments)
+        yield 3
+        return result
+
+    executor.run_request = finish_slowly
+    job = cluster.submit_job([make_command(f"a-{index}", [], Program(duration_s=0.1)) for index in range(2)])
+
+    assert finish_job(cluster, job) > 3
+    assert len(cluster.executions) == 4

@@ -389,7 +389,7 @@ LONG_RUNNING_S = 0.2
 
 
 class Occupancy(Message):
-    """The receiver's executions that have run on the worker for at least LONG_RUNNING_S, in any phase."""
+    """The receiver's executions that have run on the worker for at least LONG_RUNNING_S, or hang in another phase."""
 
     elapsed_s: dict[int, float]
     blocked: list[int] = []  # Those that wait for the disk space of other executions.

@@ -52,7 +52,7 @@ from forerun.worker.slots.partitions import PartitionTable, WorkerPartition
 from forerun.worker.slots.queue import ExecutionQueue, get_level
 from forerun.worker.slots.results import ResultTable
 
-LONG_TRANSFER_S = 5.0  # An execution whose slot idles this long counts as running, so that it can be duplicated.
+LONG_TRANSFER_S = 5.0  # An execution that prepares or finishes this long counts as running, so it can be duplicated.
 MAX_QUEUED_HORIZONS = 5  # An execution that is overtaken for this long is returned.
 OCCUPANCY_DELAY_PER_EXECUTION_S = 0.001  # An Occupancy lists them all, so one per end would take quadratic time.
 OCCUPANCY_SLACK_S = 0.03  # Lets the check share a wake-up with the end of an execution.
@@ -528,8 +528,8 @@ class WorkerSlots:
     def _report_occupancy(self, now: float) -> None:
         waits = self._queue.list_transfer_waits(self._free_slots)
         self._occupancy_at = now + LONG_RUNNING_S if any(self._iterate_accepted()) else inf
-        started = chain(self._finishing, self._running)
-        start_times = {each: each.started_at for each in started if now - each.started_at >= LONG_RUNNING_S}
+        start_times = {each: each.started_at for each in self._running if now - each.started_at >= LONG_RUNNING_S}
+        start_times |= {each: each.started_at for each in self._finishing if now - each.ended_at >= LONG_TRANSFER_S}
         start_times |= {execution: since for execution, since in waits.items() if now - since >= LONG_TRANSFER_S}
         by_owner: dict[str, dict[int, float]] = {}
         for execution, started_at in start_times.items():
