@@ -19,6 +19,7 @@ def check_checkpoints(job, request):
 class CheckpointStore:
     def __init__(self, cluster, capacity_bytes):
         self.capacity_bytes = capacity_bytes
+        self.available_bytes = 1 << 50  # For retained outputs.
         self.bytes_per_s = inf
         self.is_available = True
         self.entries = {}  # (job key, task index) -> the size of each blob, by digest
@@ -50,7 +51,7 @@ class CheckpointStore:
                 for digest in each.sizes:
                     self.keys_by_digest.setdefault(digest, set()).add(key)
         tasks = array("i", [task for job_key, task in self.entries if job_key == request.job_key])
-        return HeldCheckpoints(tasks.tobytes(), self.capacity_bytes - self._size_bytes)
+        return HeldCheckpoints(tasks.tobytes(), self.capacity_bytes - self._size_bytes, self.available_bytes)
 
     def drop_entries(self, keys):
         for key in keys:

@@ -222,3 +222,7 @@ def find_worker_leaks(slots, hello):
 
 def _select_nonempty(**values):
     return {name: value for name, value in values.items() if value}
+
+
+def list_released_imports(partition):
+    return partition.reactor.parts.retention._released_imports

@@ -12,6 +12,7 @@ from forerun.messages.worker import AUDIT, PRIMARY
 from forerun.outputs import FileSet, compute_output_digest
 from forerun.scheduler.introspection import explain_tasks
 from forerun.tools.sets import decode_tool_set
+from tests.simulation import internals
 from tests.simulation.internals import PartitionProbe
 from tests.simulation.jobs import list_blobs
 from tests.simulation.omission_checks import has_two_wrong_results
@@ -438,7 +439,9 @@ class LineageChecker:
 
     def is_unreproducible(self, attempt):
         parts, task = self.partition.reactor.parts, attempt.task
-        if not self._is_own(task) or (step := parts.steps.get_step(parts.tasks.get_vertex(task.index))).is_reproducible:
+        if not self._is_own(task):
+            return task.index in internals.list_released_imports(self.partition)
+        if (step := parts.steps.get_step(parts.tasks.get_vertex(task.index))).is_reproducible:
             return False
         if step.name not in self._unreproducible_steps:
             is_inherited = any(

@@ -8,6 +8,7 @@ from tests.simulation.scenarios import (
     finish_job,
     get_owner_name,
     lose_all_blobs,
+    make_workers,
     start_cluster,
     sum_counter,
     wait_for_commit,
@@ -63,6 +64,59 @@ def test_output_that_was_derived_from_a_released_one_stays_available(is_revealed
     cluster.restart_node("scheduler-0")
 
     finish_on_new_workers(cluster, job)
+
+
+def test_output_that_another_partition_derived_from_a_released_one_stays_available():
+    cluster = start_cluster(scheduler_count=2, checkpoint_capacities=NO_CHECKPOINTS)
+    lines = [make_revealing(2), make_dated("s1/qc")]
+    lines += [
+        make_command(name, [source], Program(output_bytes=BLOB_BYTES)) for name, source in [("a", "s1/qc"), ("b", "a")]
+    ]
+    job = cluster.submit_job([*lines, make_wide_consumer("b")], partitions=[0, 0, 1, 2, 2])
+    cluster.run_for(20)
+
+    finish_on_new_workers(cluster, job)
+
+
+def count_retained(job):
+    return sum(len(batch.stored) for log in job.logs for batch in log)
+
+
+def make_aligned(index, duration_s=0.1, differing_attempt_count=0, **fields):
+    program = Program(duration_s=duration_s, output_bytes=BLOB_BYTES, differing_attempt_count=differing_attempt_count)
+    return make_command(f"s{index}/align", [], program, group=f"s{index}", **fields)
+
+
+def run_alignments(cluster, lines):
+    job = cluster.submit_job([*lines, make_wide_consumer(*(line["id"] for line in lines))])
+    cluster.run_for(30)
+    cluster.restart_node("scheduler-0")
+    cluster.run_for(30)
+    add_wide_workers(cluster)
+    finish_job(cluster, job)
+    return job
+
+
+def test_retained_outputs_leave_half_of_the_space_to_the_results():
+    cluster = start_cluster()
+    for store in cluster.checkpoint_stores:
+        store.available_bytes = 8 * BLOB_BYTES
+    lines = [make_aligned(0, differing_attempt_count=1), *(make_aligned(index) for index in range(1, 20))]
+    job = cluster.submit_job([*lines, make_wide_consumer(*(line["id"] for line in lines))])
+    cluster.run_for(30)
+    assert (count_retained(job), sum(bool(task.committed_attempt) for task in job.tasks)) == (4, 20)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_audit_on_two_faulty_machines_is_outweighed_by_audits_on_one(is_first):
+    lines = [make_aligned(0, 0.1 if is_first else 5, differing_attempt_count=1)]
+    lines += [make_aligned(index, 2, corrupt_attempts=1) for index in (1, 2)]
+    lines += [make_aligned(index, 15) for index in (3, 4)]
+
+    job = run_alignments(start_cluster(make_workers(4, slots=4)), lines)
+
+    assert count_retained(job) <= 2 * is_first
+    assert job.summaries[0].counters.unreproducible_steps == ["align"] * is_first
 
 
 def test_partition_that_was_in_a_takeover_learns_of_the_step():

@@ -22,3 +22,4 @@ class SyncCheckpoints(Struct, tag=True):
 class HeldCheckpoints(Struct):
     tasks: bytes  # An int32 for each of the job's tasks that has a checkpoint on the store.
     free_bytes: int  # For further checkpoints.
+    available_bytes: int  # The same after an eviction of all checkpoints.

@@ -99,9 +99,10 @@ class StepReport(Message):
 
 
 class UnreproducibleSteps(Message):
-    """Losing it only leaves the receiver to notice them by itself."""
+    """Repeated, because it may be lost."""
 
     steps: list[int]
+    released_tasks: list[int]  # Irreplaceable, and released without being retained. Their consumers stand in for them.
 
 
 StepMessage = StepQuery | StepReport | UnreproducibleSteps

@@ -106,7 +106,9 @@ class Components:
             claim.job.partition_count, tasks, outputs, queue, table, redo_costs, replicas, instructions
         )
         self.recovery = Recovery(tasks, attempts, outputs, exports, imports, rollbacks, absent, replicas, instructions)
-        self.retention = OutputRetention(batches, tasks, steps, outputs, statistics, instructions)
+        self.retention = OutputRetention(
+            claim.job.partition_count, batches, tasks, steps, outputs, exports, table, statistics, instructions
+        )
         self.publisher = publisher = Publisher(outputs, self.recovery, replicas, instructions)
         self.attribution = FailureAttribution(
             specs, steps, tasks, attempts, costs, rollbacks, commits, instructions, manifest.may_omit_inputs

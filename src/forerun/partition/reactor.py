@@ -395,6 +395,7 @@ class PartitionReactor:
         parts.checkpoints.record_wall_time(self._instructions.get_wall_time())
         parts.checkpoints.run_tick(now)
         parts.frontier.release_attempts(parts.publisher.retry_stalled())
+        parts.frontier.release_attempts(parts.retention.take_deferred())
         parts.failures.request_due_retries(now)
         self._survey.run_tick(now)
         if self._reuse:

@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import dataclass, field
 from math import ceil, inf
+from statistics import median_low
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +28,7 @@ class _Store:
     is_listed: bool  # False from a takeover until its first answer.
     absent_since: float | None = None
     free_bytes: float = inf
+    available_bytes: int | None = None
     in_flight: dict[int, int] | None = None  # The size of each vertex that the present request adds.
     dropped: list[int] = field(default_factory=list)  # This and the next have vertices.
     unconfirmed: set[int] = field(default_factory=set)  # Not offered to workers until the store lists them again.
@@ -73,6 +75,14 @@ class CheckpointTable:
     @property
     def max_free_bytes(self) -> float:
         return max([store.free_bytes for store in self._stores if store.absent_since is None], default=inf)
+
+    def query_available_bytes(self) -> int | None:
+        """Return the space of the median store. Until one has answered, ask them and return None."""
+        if answers := [store.available_bytes for store in self._stores if store.available_bytes is not None]:
+            return median_low(answers)
+        for store in self._stores:
+            store.due_at = -inf if store.due_at == inf else store.due_at
+        return None
 
     def set_queue(self, vertices: list[int]) -> None:
         """Replace the committed tasks whose outputs wait to be copied."""
@@ -144,6 +154,7 @@ class CheckpointTable:
             vertices = np.frombuffer(reply.tasks, np.int32) - np.int32(self._tasks.first_task)
             self._apply_listing(store, vertices[(vertices >= 0) & (vertices < self._tasks.task_count)])
             store.absent_since, store.free_bytes, store.is_listed = None, reply.free_bytes, True
+            store.available_bytes = reply.available_bytes
         self._count_outcomes(added)
         if all(each.is_listed for each in self._stores):
             self._logged_files = {}

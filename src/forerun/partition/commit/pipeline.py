@@ -266,7 +266,7 @@ class CommitPipeline:
             commands=commands,
             tool_sets=tool_sets,
             reused_from=reused_from,
-            unreproducible_steps=self._steps.unreproducible_indices.copy(),
+            unreproducible_steps=self._steps.describe_unreproducible(),
             original_attempts={
                 first_task + each.vertex: self._original_attempts.pop(each.id)
                 for each in reused

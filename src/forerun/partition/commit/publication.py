@@ -45,6 +45,9 @@ class Publisher:
         self._queue.append(attempt)
         return False
 
+    def has_stored(self, attempt: Attempt) -> bool:
+        return attempt in self._stored
+
     def ensure_held(self, attempt: Attempt) -> bool:
         """Return False, and await the output, if it was unverified in a drain and so could not be copied.
 

@@ -141,13 +141,16 @@ class FailureHandler:
         self._reissue_execution(attempt, RECOMPUTE)
 
     def check_reproducibility(self, verified: Attempt) -> None:
-        """Mark the step of a command with a history if neither execution of an earlier attempt had its output."""
+        """Count toward a command's step whether an execution of each of its failed audits had the verified output."""
         assert verified.worker
         if self._tasks.flags[vertex := verified.vertex] & COMMAND_FLAG and not verified.reused_from:
             signature = _compute_signature(verified.digest, self._outputs.get_output(vertex))
             observation = Observation(verified.worker, verified.input_digest, signature)
-            if self._attempts.histories[vertex].has_audit_without(observation):
-                self._steps.mark_unreproducible(self._steps.get_step(vertex))
+            history = self._attempts.histories[vertex]
+            if history.take_unjudged_mismatches(observation):
+                self._steps.record_failed_audits(
+                    self._steps.get_step(vertex), not history.has_audit_without(observation)
+                )
 
     def assign_blame(self, verified: Attempt) -> None:
         """Now that the task's output is known, blame the domain that failed or computed others, unless several did."""

@@ -101,6 +101,7 @@ class TaskHistory:
         self.stall_reason = ""
         self.restart_count = 0  # Of executions that seemed to hang.
         self.slow_attempt_ids: set[int] = set()  # The attempts with an execution that was duplicated as slow.
+        self._is_judged = False
         self._failed_sites: dict[Site, None] = {}  # Ordered set, the latest last.
         self._failed_attempt_counts: Counter[ErrorKind] = Counter()
         self._errors: dict[str, ErrorKind] = {}  # By domain, for the attempt that _errors_attempt_id names.
@@ -137,6 +138,11 @@ class TaskHistory:
     def has_extra_attempts(self) -> bool:
         kind = ErrorKind.TASK_FAILED
         return self._failed_attempt_counts[kind] < ATTEMPT_LIMITS[kind] * DISPUTED_LIMIT_FACTOR
+
+    def take_unjudged_mismatches(self, verified: Observation) -> bool:
+        """Return whether an audit failed on the verified inputs, but only on the first call."""
+        was_judged, self._is_judged = self._is_judged, True
+        return not was_judged and any(each.input_digest == verified.input_digest for each in self.observations)
 
     def has_audit_without(self, verified: Observation) -> bool:
         """Return whether neither execution of some failed audit on the same inputs computed the verified output."""

@@ -39,14 +39,17 @@ class StepSurvey:
     def announce_unreproducible_steps(self) -> None:
         """Name them in the counters and to the other partitions. The message is repeated, because it may be lost."""
         parts = self._parts
-        if not (unreproducible := parts.steps.unreproducible_indices):
+        unreproducible, released_tasks = parts.steps.unreproducible_indices, parts.retention.released_exports
+        if not (unreproducible or released_tasks):
             return
         now = self._instructions.get_time()
         if len(unreproducible) > self._announced_step_count or now >= self._next_announcement_at:
             self._announced_step_count, self._next_announcement_at = len(unreproducible), now + ANNOUNCEMENT_INTERVAL_S
             parts.statistics.set_unreproducible_steps([parts.steps.by_index[each].name for each in unreproducible])
             for index, owner in self._owners.items():
-                self._instructions.send_to_partition(index, owner, UnreproducibleSteps(unreproducible.copy()))
+                self._instructions.send_to_partition(
+                    index, owner, UnreproducibleSteps(unreproducible.copy(), released_tasks.copy())
+                )
 
     def run_tick(self, now: float) -> None:
         self.announce_unreproducible_steps()
@@ -70,7 +73,8 @@ class StepSurvey:
             case StepReport() if message.round == self._query.round:
                 self._reports[sender] = message
                 self._end_complete_round()
-            case UnreproducibleSteps(indices):
+            case UnreproducibleSteps(indices, released_tasks):
+                self._parts.retention.add_released_imports(released_tasks)
                 for step in filter(None, map(self._parts.steps.by_index.get, indices)):
                     self._parts.steps.mark_unreproducible(step)
 
@@ -114,6 +118,7 @@ class StepSurvey:
             or parts.attempts.auxiliary
             or parts.deferrals.deferred
             or parts.publisher.list_attempts()
+            or parts.retention.deferred
             or parts.commits.has_unlogged_losses
             or any(each.state is not SubscriptionState.SYNCHRONIZED for each in parts.imports.subscriptions.values())
         )

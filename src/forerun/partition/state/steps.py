@@ -40,8 +40,19 @@ class Step:
         self.job_task_count: int | None = None  # Unknown until the other partitions have been asked.
         self.has_verified_task = False  # One of its tasks was executed and committed in this job.
         self.is_reproducible = True
+        # Verified tasks with failed audits, by whether one execution of each audit had the verified output.
+        self.explained_count = self.unexplained_count = 0
         # Retries have another mismatch rate, and go to other workers.
         self.first_attempts, self.retries = StepVerdicts(related), StepVerdicts(related)
+
+    @property
+    def has_mostly_explained_failures(self) -> bool:
+        """Faulty machines rarely spoil both executions of an audit, and a date usually does."""
+        return self.explained_count > max(self.unexplained_count, 1)
+
+    @property
+    def needs_retention(self) -> bool:
+        return not (self.is_reproducible or self.has_mostly_explained_failures)
 
     def record_job_evidence(self, task_count: int, has_verified_task: bool) -> None:
         self.job_task_count = task_count
@@ -61,8 +72,9 @@ class StepTable:
             step.job_task_count = step.own_task_count
         for batch in batches:
             self.record_commits(batch)
-        for index in batches[-1].unreproducible_steps if batches else ():
-            self.mark_unreproducible(self.by_index[index])
+        for index, evidence in batches[-1].unreproducible_steps.items() if batches else ():
+            self.mark_unreproducible(step := self.by_index[index])
+            step.explained_count, step.unexplained_count = evidence
 
     def get_step(self, vertex: int) -> Step:
         return self.by_index[self._indices[vertex]]
@@ -75,6 +87,17 @@ class StepTable:
         if step.is_reproducible:
             step.is_reproducible = False
             self.unreproducible_indices.append(step.index)
+
+    def record_failed_audits(self, step: Step, are_explained: bool) -> None:
+        step.explained_count += are_explained
+        step.unexplained_count += not are_explained
+        if not (are_explained or step.has_mostly_explained_failures):
+            self.mark_unreproducible(step)
+
+    def describe_unreproducible(self) -> dict[int, tuple[int, int]]:
+        """Return CommitBatch.unreproducible_steps."""
+        steps = map(self.by_index.__getitem__, self.unreproducible_indices)
+        return {step.index: (step.explained_count, step.unexplained_count) for step in steps}
 
     def record_commits(self, batch: CommitBatch) -> None:
         tasks = np.array(batch.tasks, np.int64)

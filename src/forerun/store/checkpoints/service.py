@@ -57,7 +57,8 @@ class CheckpointService:
                 free_bytes = self._get_allowance() - self._arriving_bytes
         except (OSError, DiskFullError) as error:
             logger.warning("cannot write checkpoints: %s", error)
-        return HeldCheckpoints(array("i", cache.jobs.get(request.job_key, ())).tobytes(), max(free_bytes, 0))
+        tasks = array("i", cache.jobs.get(request.job_key, ())).tobytes()
+        return HeldCheckpoints(tasks, max(free_bytes, 0), self._get_allowance() + cache.size_bytes)
 
     async def collect_continuously(self, catalog: Catalog) -> NoReturn:
         """A failed or cancelled job keeps its checkpoints for `retry`, until their space is needed."""
