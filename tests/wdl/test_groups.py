@@ -15,7 +15,7 @@ ECHO = """task echo {
 
 @pytest.fixture
 def list_releases(run_source, client):
-    """A function that runs a workflow and returns, for each job, the published tasks of each released group."""
+    """A function that runs a workflow and returns, for each job, the published tasks of each released sample."""
 
     def run_workflow(text):
         job_ids = {}
@@ -27,6 +27,7 @@ def list_releases(run_source, client):
             {
                 group: {each.id for each in client.iterate_results(job_id) if each.group == group}
                 for group in client.iterate_released_groups(job_id)
+                if not group.endswith("/incomplete")
             }
             for job_id in job_ids
         ]
@@ -56,6 +57,28 @@ def test_group_without_its_last_call_is_not_released(list_releases):
 
     assert set(last) == {"1"} and "1/last" in last["1"]
     assert all(each in ({}, last) for each in earlier)
+
+
+@pytest.mark.parametrize("condition", ["true", 's == "alice"'], ids=["with_calls", "without_calls"])
+def test_export_omits_a_sample_that_a_further_job_completes(run_source, client, tmp_path, condition):
+    text = """task join { input { Array[File] files String names } command <<< echo ~{names} > all >>>
+        output { File f = "all" } }
+      task copy { input { File f } command <<< cp ~{f} report >>> output { File report = "report" } }
+      workflow w { Array[String] samples = ["alice", "bobsmith"]
+        call echo as count { s = "1" }
+        scatter (s in samples) {
+          if (CONDITION) { call echo { s } }
+          if (s == "bobsmith") { call echo as last { s = "~{read_int(count.f)}" } }
+        }
+        call join { files = select_all(echo.f), names = sep(" ", samples) }
+        scatter (s in ["alice"]) { call copy { f = join.f } }
+        output { Array[File] reports = copy.report } }"""
+    first_job_id = run_source(ECHO + text.replace("CONDITION", condition)).job_ids[0]
+
+    client.export_group(first_job_id, "alice", ledger=tmp_path / "alice.jsonl")
+
+    ledger = (tmp_path / "alice.jsonl").read_text()
+    assert "alice/copy" in ledger and "bobsmith" not in ledger
 
 
 def test_group_waits_for_a_second_scatter_over_its_sample(list_releases):

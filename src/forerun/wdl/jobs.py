@@ -91,7 +91,7 @@ class JobSeries:
     def _list_lines(self, submitted: list[TaskLine]) -> list[TaskLine]:
         """Return the next job's lines, with which no group that lacks a call or a published file can be released.
 
-        While a further job may complete such a group, its lines have no group. In the end, one that lacks a call fails.
+        While a further job may complete such a group, it has another name. In the end, one that lacks a call fails.
         """
         lines = list(self._publications.iterate_lines(self.expansion.lines))
         failed_groups = {line.get("group") for line in lines if self._find_failure(line)}
@@ -102,12 +102,19 @@ class JobSeries:
             return lines
         calls = [_omit_fields(line, "group") for line in submitted if line["step"] != _UNEXPANDED_STEP]
         if calls != [_omit_fields(line, "group") for line in lines]:
-            return [_omit_fields(line, "group") if line.get("group") in deferred_groups else line for line in lines]
+            return self._rename_groups(lines, deferred_groups)
         for group in sorted(incomplete_groups):
-            line = {"id": f"{format_segment(group)}/{_UNEXPANDED_STEP}", "step": _UNEXPANDED_STEP, "group": group}
             message = "A call or an expression that this group needs has failed."
-            lines.append(_create_failing_line({**line, "publish": False}, message))
+            lines.append(_create_failing_line(_create_placeholder(group), message))
         return lines
+
+    def _rename_groups(self, lines: list[TaskLine], deferred_groups: set[str]) -> list[TaskLine]:
+        """An export redacts only the names of the job's groups, so a deferred group without a call gets a task."""
+        groups = {line["group"] for line in lines if "group" in line}
+        if groups - deferred_groups:
+            lines = lines + [_create_placeholder(group) for group in sorted(deferred_groups - groups)]
+        names = {group: self._labels.get_incomplete_label(group) for group in deferred_groups}
+        return [line | {"group": names[line["group"]]} if line.get("group") in names else line for line in lines]
 
     def _find_failure(self, line: TaskLine) -> FailedCall | None:
         failure, names = self.failures.get(line["id"]), ("group", "publish")
@@ -236,6 +243,11 @@ def _get_job_state(client: Client, job_id: str) -> str | None:
 
 def _omit_fields(line: TaskLine, *names: str) -> TaskLine:
     return {name: value for name, value in line.items() if name not in names}
+
+
+def _create_placeholder(group: str) -> TaskLine:
+    task_id = f"{format_segment(group)}/{_UNEXPANDED_STEP}"
+    return {"id": task_id, "step": _UNEXPANDED_STEP, "group": group, "publish": False, "command": ":"}
 
 
 def _create_failing_line(line: TaskLine, message: str) -> TaskLine:

@@ -33,6 +33,13 @@ class LabelTable:
         """Return whether another scatter can add calls to the group."""
         return self._owners[format_segment(label)][2] is not None
 
+    def get_incomplete_label(self, label: str) -> str:
+        """Return the group of a sample that a further job completes. Exports redact each segment of a group's name."""
+        label = f"{label}/incomplete"
+        while format_segment(label) in self._owners:
+            label += "+"
+        return label
+
     def _claim_label(self, name: str, step: str, scatter_id: str, item: PartialValue | None) -> str:
         """Another scatter's label is shared only for an equal item in one workflow, or for that group's outputs."""
         label, number = name, 1
