@@ -27,13 +27,14 @@ CASES = {
     ),
     "env_status": ('env String status = "ok"', "echo $status", f'{TEXT} File? log = "log"', 1),
     "equal_writes": ("", 'rm ~{write_lines(["ok"])}; cat ~{write_lines(["ok"])}', TEXT, 1),
-    "edited_input": (INPUT, "sed -i s/no/ok/ ~{f}", f"File g = f {READ_G}", 1),
-    "edited_input_with_printed_path": (
-        INPUT,
-        "sed -i s/no/ok/ ~{f}; echo ~{f}",
+    "touched_input": ('File f = write_lines(["ok"])', "touch ~{f}", f"File g = f {READ_G}", 1),
+    "input_with_printed_path": (
+        'File f = write_lines(["ok"])',
+        "echo ~{f}",
         f"File g = read_string(stdout()) {READ_G}",
-        3,
+        2,
     ),
+    "edited_input_that_no_output_names": (INPUT, "sed -i s/no/ok/ ~{f}; cat ~{f}", TEXT, 1),
     "optional_file_beside_an_input_with_printed_path": (
         INPUT,
         "echo ok > ~{f}.csi; echo ~{f}.csi",
@@ -84,14 +85,38 @@ def test_unused_optional_output_is_not_audited(run_source):
     assert run_source(text).outputs == {"w.text": "ok"}
 
 
-def test_input_directory_is_published_with_the_added_file(run_source, tmp_path):
+@pytest.mark.parametrize(
+    ("command", "outputs"),
+    [
+        ("sed -i s/no/ok/ ~{f}", "File g = f"),
+        ("cp -p ~{f} old; echo ok > ~{f}; touch -r old ~{f}", "String s = read_string(f)"),
+        ("echo ok >> ~{f}", "Float n = size(f)"),
+        ("rm ~{f}", "File? g = f"),
+        ("echo ok > ~{f}; echo ~{f}", "File g = read_string(stdout())"),
+        ("echo ok > ~{f}; echo ~{f}", "String s = read_string(read_string(stdout()))"),
+        ("touch ~{d}/.a.fai", "Directory out = d"),
+        ("echo ok > ~{d}/a.fa", "Directory out = d"),
+        ("touch ~{d}/a.fai", 'File? index = "~{d}/a.fai"'),
+    ],
+)
+def test_changed_input_that_an_output_names_fails_the_call(run_source, tmp_path, command, outputs):
     (directory := tmp_path / "genome").mkdir()
     (directory / "a.fa").touch()
-    text = "task t { input { Directory d } command <<< touch ~{d}/a.fai >>> output { Directory out = d } }"
+    text = f"task t {{ input {{ Directory d }} {INPUT} command <<< {command} >>> output {{ {outputs} }} }}"
 
-    output_directory = Path(run_source(text, {"d": str(directory)}).outputs["t.out"])
+    with pytest.raises(ForerunError, match=r"changed the input /forerun/work/files/.*change a copy"):
+        run_source(text, {"d": str(directory)})
 
-    assert sorted(path.name for path in output_directory.iterdir()) == ["a.fa", "a.fai"]
+
+def test_input_that_an_output_names_is_the_original(run_source, tmp_path):
+    (table := tmp_path / "table.tsv").write_text("alice\thealthy\n")
+    text = """task t { input { File table } command <<< touch report >>>
+        output { File report = "report" File same = table String state = read_map(table)["alice"] } }"""
+
+    result = run_source(text, {"table": str(table)})
+
+    assert (result.outputs["t.same"], result.outputs["t.state"]) == (str(table), "healthy")
+    assert not list(result.directory.rglob(table.name))
 
 
 def test_manifest_lists_paths_of_the_client(run_source, tmp_path):

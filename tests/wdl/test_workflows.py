@@ -57,9 +57,7 @@ def test_calls_are_steps_and_outer_iterations_are_groups(client, tmp_path, sampl
     ledger = read_ledger(result.directory)
     line = ledger["NA2/count_twice.count_lines-1"]
     assert (line["group"], line["step"]) == ("NA2", "count_twice.count_lines")
-    inputs_as_outputs = {f"{name}/count_twice.count_lines-0+publish" for name in ("NA1", "NA2")}
-    published_ids = {task_id for task_id, line in ledger.items() if line.get("published")}
-    assert published_ids == {"everything", "NA2/deep", *inputs_as_outputs}
+    assert {task_id for task_id, line in ledger.items() if line.get("published")} == {"everything", "NA2/deep"}
 
 
 def test_glob_and_size_publish_nothing(client, tmp_path):

@@ -4,6 +4,7 @@ import json
 import math
 from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass, field
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -12,7 +13,8 @@ from WDL import Error, Expr, Tree, Value
 from forerun.job.format.schema import validate_mounts_and_environment
 from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
-from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.manifests import iterate_referenced_outputs
+from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
@@ -23,6 +25,7 @@ from forerun.wdl.values import (
     cache_by_identity,
     has_optional_paths,
     has_paths,
+    iterate_outputs,
     require_value,
     rewrite_paths,
 )
@@ -66,9 +69,16 @@ class TaskCall:
         self._unknowns: dict[str, Unknown] = {}  # For each output whose value needs the result.
         with evaluator.files.hide_result(task_id):
             self._discarded = self._find_discarded_outputs(unused_names)
+            scope.forget_outputs()
+            scope.named_inputs.clear()
             kept = self._find_kept_outputs()
-        kept |= {output: False for output in sorted(added_outputs) if output not in kept}
-        evaluator.files.declare_outputs(task_id, kept)
+        verified = dict(scope.named_inputs)
+        for output in sorted(added_outputs):
+            if scope.is_input_path(get_staged_path(output)):
+                verified[output] = None
+            else:
+                kept.setdefault(output, False)
+        evaluator.files.declare_outputs(task_id, kept, verified)
         outputs = format_outputs(kept)
         required = (*filter(None, self._discarded.values()), *(output for output in kept if kept[output]))
         declared_paths = {each for each in outputs if isinstance(each, str)}
@@ -79,10 +89,13 @@ class TaskCall:
         partial_ids = [each for each in inputs_by_task if evaluator.files.has_other_outputs(each, input_paths)]
         input_lines = iterate_input_lines(input_paths, [path for each in partial_ids for path in inputs_by_task[each]])
         postprocess = options.postprocess.get(task.name)
+        verified_paths = sorted(map(get_staged_path, verified))
         self.line: TaskLine = {
             "id": task_id,
             "inputs": list(inputs_by_task),
-            "command": render_script(self.command, input_lines, kept, checked_paths, runtime.return_codes, postprocess),
+            "command": render_script(
+                self.command, input_lines, kept, checked_paths, verified_paths, runtime.return_codes, postprocess
+            ),
             "outputs": outputs,
             "files": {
                 name: {"path": path, "in_place": True} if options.in_place_paths(path) else path
@@ -106,10 +119,12 @@ class TaskCall:
                 value = scope.get_value(name)
             if isinstance(value, Unknown):
                 outputs[name] = self._unknowns.get(name, Unknown())
-            elif not (files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
-                outputs[name] = Unknown(is_listed=True)  # No file would make a consumer depend on the call.
-            else:
-                outputs[name] = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
+                continue
+            outputs[name] = resolved = rewrite_paths(value, lambda path: scope.resolve_path(path.value))
+            if not (files.is_committed(scope.task_id) or list_own_outputs(scope, value)):
+                # No file would make a consumer depend on the call.
+                named = chain(iterate_outputs(resolved), iterate_referenced_outputs(resolved, files))
+                outputs[name] = Unknown(is_listed=not any(named))
         return outputs
 
     def _evaluate_declarations(self) -> dict[str, str]:
@@ -175,11 +190,10 @@ class TaskCall:
             value = self._scope.get_value(name)
             if type(value) is not Value.File:
                 continue
-            output = self._scope.find_own_output(value.value)
-            if output and not output.path.startswith(SANDBOX_LINK):
-                discarded[name] = output
-            elif output and self._scope.is_input_path(value.value):
+            if self._scope.is_input_path(value.value):
                 discarded[name] = None
+            elif (output := self._scope.find_own_output(value.value)) and not output.path.startswith(SANDBOX_LINK):
+                discarded[name] = output
         return discarded
 
     def _find_kept_outputs(self) -> dict[CallOutput, bool]:

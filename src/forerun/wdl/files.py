@@ -39,6 +39,7 @@ class RunFiles:
         self._listings: dict[str, dict[str, list[OutputFile]]] = {}
         self._expected_outputs: set[CallOutput] = set()
         self._kept_outputs: dict[str, Collection[CallOutput]] = {}  # By task id.
+        self._verified_inputs: dict[str, Collection[CallOutput]] = {}  # Likewise.
         self._source_ids: dict[str, None] = {}
         self._hidden_task_id: str | None = None
         self._stored_paths: dict[str, str] = {}  # By name.
@@ -85,8 +86,9 @@ class RunFiles:
         """Let output exist before its task is committed, because the task fails without it."""
         self._expected_outputs.add(output)
 
-    def declare_outputs(self, task_id: str, outputs: Collection[CallOutput]) -> None:
-        self._kept_outputs[task_id] = outputs
+    def declare_outputs(self, task_id: str, outputs: Collection[CallOutput], inputs: Collection[CallOutput]) -> None:
+        """inputs are those whose change fails the task."""
+        self._kept_outputs[task_id], self._verified_inputs[task_id] = outputs, inputs
 
     @contextmanager
     def record_uncollected_outputs(self, task_id: str) -> Iterator[None]:
@@ -116,6 +118,14 @@ class RunFiles:
             and not self._is_collected(each)
         ]:
             self.uncollected_outputs.update(uncollected)
+            raise PendingError
+
+    def require_verified(self, staged_input: CallOutput) -> None:
+        """Like require_collected, for an input that the command must have left unchanged."""
+        task_id = staged_input.task_id
+        is_evaluated = task_id == self._evaluated_task_id and self.is_committed(task_id)
+        if is_evaluated and staged_input not in self._verified_inputs[task_id]:
+            self.uncollected_outputs.add(staged_input)
             raise PendingError
 
     def _is_collected(self, output: CallOutput) -> bool:

@@ -33,6 +33,11 @@ class CallOutput(NamedTuple):
         return f"{INPUT_PREFIX}{self.task_id}/{self.path}"
 
 
+def get_staged_path(output: CallOutput) -> str:
+    """Return the path of output in its task's sandbox, without SANDBOX_LINK."""
+    return f"{SANDBOX_DIRECTORY}/{output.path.removeprefix(f'{SANDBOX_LINK}/')}"
+
+
 def select_match(outputs: list[CallOutput], index: object) -> list[CallOutput]:
     """Return the item at index of an array that consists of outputs, if they are one pattern. Otherwise return []."""
     match outputs, index:

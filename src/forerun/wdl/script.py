@@ -29,6 +29,17 @@ _REMOVE_OTHERS = (
     '[[ ${kept[$path]-} ]] || others+=("$path"); done; done; '
     'for ((index = 0; index < ${#others[@]}; index += 500)); do rm -rf "${others[@]:index:500}"; done'
 )
+_CHECKSUM_FUNCTIONS = (
+    '_list_checksums() { if [[ -f $1 ]]; then cksum <"$1"; elif [[ -d $1 ]]; then '
+    'for _entry in "$1"/*; do echo "$_entry"; _list_checksums "$_entry"; done; fi; }; '
+    '_compute_checksum() (set -e; shopt -s nullglob dotglob; _list_checksums "$1")'
+)
+_RECORD_INPUTS = '_checksums=(); for _path in "${_inputs[@]}"; do _checksums+=("$(_compute_checksum "$_path")"); done'
+_VERIFY_INPUTS = (
+    'for _index in "${!_inputs[@]}"; do _path=${_inputs[_index]}; '
+    '[[ $(_compute_checksum "$_path") == "${_checksums[_index]}" ]] || { echo "the command changed the input $_path, '
+    'which the output section names; change a copy in the working directory instead" >&2; exit 1; }; done'
+)
 
 
 def render_script(
@@ -36,12 +47,19 @@ def render_script(
     input_lines: Iterable[str],
     kept: Mapping[CallOutput, bool],
     checked_paths: Collection[str],
+    verified_paths: Collection[str],
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
-    """kept says whether each output is required. checked_paths are required, but the job file does not say so."""
+    """kept says whether each output is required. checked_paths are required, but the job file does not say so.
+
+    verified_paths are the inputs whose content the command must not change.
+    """
     kept_paths = {output.path for output in kept}
     final_lines = [f"(eval {quote(postprocess)})"] if postprocess else []
+    if verified_paths:
+        input_lines = [*input_lines, _CHECKSUM_FUNCTIONS, f"_inputs=({join(verified_paths)})", _RECORD_INPUTS]
+        final_lines.append(_VERIFY_INPUTS)
     for path in (each for each in checked_paths if each.startswith(WORK_DIRECTORY)):
         final_lines.append(
             f"[ -e ../{quote(path)} ] || {{ echo {quote(f'output {path!r} was not created')} >&2; exit 1; }}"

@@ -18,6 +18,7 @@ from forerun.wdl.paths import (
     STDOUT_PATH,
     WORK_DIRECTORY,
     CallOutput,
+    list_ancestors,
     parse_output_path,
 )
 from forerun.wdl.values import (
@@ -49,6 +50,8 @@ class TaskScope(Scope):
         self.task_id = task_id
         self.input_paths: dict[str, None] = {}  # Every file and directory that the command is given.
         self.external_files: dict[str, str] = {}  # The job file's `files`.
+        # The output section gets the originals of these, so the command must not change them.
+        self.named_inputs: dict[CallOutput, None] = {}
         self._evaluator, self._task, self._inputs = evaluator, task, inputs
         self._declarations = {each.name: each for each in (task.inputs or []) + task.postinputs}
         self._outputs = {each.name: each for each in task.outputs}
@@ -95,12 +98,13 @@ class TaskScope(Scope):
         output = parse_output_path(path)
         if (output and output.task_id == self.task_id) or (self._is_after_command and path in self._listed_host_paths):
             return path  # From a file that the output section has written.
-        if (
-            self._is_after_command
-            and path.startswith((INPUT_PREFIX, _FILE_PREFIX))
-            and (path in self._command_paths or path not in self.input_paths)
-        ):  # The command may have edited an input, so the output section sees the sandbox's version of it.
-            return CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY)).format_path()
+        if self._is_after_command and path.startswith((INPUT_PREFIX, _FILE_PREFIX)):
+            staged = CallOutput(self.task_id, SANDBOX_LINK + path.removeprefix(SANDBOX_DIRECTORY))
+            if self.is_input_path(path):
+                self._evaluator.files.require_verified(staged)
+                self.named_inputs[staged] = None
+            elif path not in self.input_paths:
+                return staged.format_path()
         if output:
             return path
         if path.startswith(f"{SANDBOX_DIRECTORY}/@"):
@@ -135,7 +139,8 @@ class TaskScope(Scope):
         return scope
 
     def is_input_path(self, path: str) -> bool:
-        return path in self._command_paths
+        """Return whether path is an input of the command or lies below one."""
+        return not self._command_paths.isdisjoint(list_ancestors(path))
 
     def find_own_output(self, path: str) -> CallOutput | None:
         output = parse_output_path(self.resolve_path(path))
