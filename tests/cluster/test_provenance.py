@@ -100,6 +100,8 @@ def test_verify_detects_every_altered_or_removed_field_of_a_command(client, job_
         assert verify_records([first | {name: None}, *others]) == {"altered record"}, name
     assert verify_records([first | dict.fromkeys(changes), *others]) == {"altered record"}
     assert verify_records([first | {"reused_from": "other"}, *others]) == {"altered record"}
+    first["tools"]["programs"]["bash"]["validated"] = True
+    assert verify_records([first, *others]) != set()
 
 
 def test_group_export_proves_its_ancestry_and_reveals_no_other_sample(client, job_id, tmp_path):

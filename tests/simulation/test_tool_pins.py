@@ -115,6 +115,17 @@ def test_task_waits_for_two_matching_domains_and_then_fails_naming_the_file(tool
     assert_nobody_is_blamed(cluster, job)
 
 
+def test_task_does_not_fail_for_lack_of_a_tool_that_only_others_of_its_step_use():
+    cluster = start_hosts([b"v1"] * 2, tick_interval_s=0.1)
+    later_tasks = make_tasks("later", 4, ["gate-0"])
+    lines = [line | {"step": "mixed"} for line in (*make_chains(10, 1), *later_tasks)]
+    job = cluster.submit_job([*make_tasks("gate", 1, sleep_ms=10_000), *lines])
+    cluster.run_until(lambda: job.pins)
+    install_versions(cluster, [b"v1", b"v2"])
+    cluster.wait_for_jobs()
+    assert job.record.state == "failed" and all(job[line["id"]].committed_attempt for line in later_tasks)
+
+
 def test_version_of_the_connected_domains_is_kept_when_the_majority_joins():
     cluster = start_hosts([b"v1"] * 2)
     job = cluster.submit_job(make_chains(20, 1))

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from forerun.sink.records import PinSet
 from forerun.store import commands, tool_pins
 from forerun.store.tables import format_job_key
+from forerun.tools.modules import encode_module_names
 from forerun.tools.names import ABSENT, compute_pin_key, name_large_file
 from tests.unit.store.job_records import JobRecords
 
@@ -57,6 +58,13 @@ def test_restored_job_has_its_pins_or_matches_no_version(monkeypatch, max_count)
     expected = programs if max_count == 3 else dict.fromkeys(programs, b"lost")
     assert pin_tools(other, restored, dict.fromkeys(programs, V2)) == expected
     assert (tool_pins.export_pin_sets(other.transaction, restored.key) == {"": PinSet(None)}) == (max_count == 2)
+
+
+def test_restored_job_has_the_module_names_of_a_step():
+    pins = PINS | {"modules in /usr/lib": encode_module_names(f"module{index}" for index in range(100))}
+    pin_tools(records := JobRecords(), job := records.create_job("first"), pins)
+    restored = (other := JobRecords()).create_job("first", tool_pins.export_pin_sets(records.transaction, job.key))
+    assert pin_tools(other, restored, {"/mount": pins["/mount"]}, dict.fromkeys(pins)) == pins
 
 
 def test_shared_pin_set_of_an_earlier_release_applies_and_is_deleted_with_its_last_job():
