@@ -42,4 +42,11 @@ def test_output_of_an_unreproducible_step_is_repaired_backed_up_and_freed(open_c
         wait_until(lambda: not count_holding_stores(cluster, digest))
         job.run_command("backup", tmp_path / "later-backup")
         assert job.read_outputs() == {"consumer": "20000\n"}
+
+        job.run_command("delete", job.id)
+        job.run_command("restore", tmp_path / "backup")
+        wait_until(lambda: count_holding_stores(cluster, digest) == 3)
+        job.run_command("retry", job.id)
+        assert job.run_to_end().recomputed_count == 0
+        wait_until(lambda: not count_holding_stores(cluster, digest))
         assert not any(cluster.count_messages(name, "no store holds") for name in cluster.stores)

@@ -75,3 +75,18 @@ def test_drain_hands_over_the_outputs_of_a_partition_without_an_owner(open_clust
             job.stop_nodes(SIGTERM, cluster.workers[1])
         cluster.add_workers(2, slot_count=2 * SLOT_COUNT)
         assert job.run_to_end().recomputed_count == 0
+
+
+def test_drain_turns_from_a_scheduler_that_reaches_no_store_to_another(open_cluster):
+    tasks = [{"id": "part", "synthetic": {"output_bytes": SIZES[0]}}]
+    tasks.append({"id": "join", "synthetic": {}, "inputs": ["part"], "cpus": 2 * SLOT_COUNT})
+    with open_cluster(namespaces=True, worker_count=2) as cluster:
+        job = SubmittedJob(cluster, tasks)
+        job.wait_for_commits(1)
+        job.run_command("cancel", job.id)
+        wait_until(lambda: not any(cluster.get_scheduler_status(name).partition_count for name in cluster.schedulers))
+        for name, worker in zip(cluster.schedulers, cluster.workers, strict=True):  # One of them is asked first.
+            cluster.network.drop_packets([name], cluster.stores)
+            job.stop_nodes(SIGTERM, worker)
+            cluster.network.heal_partitions()
+        assert find_paths(cluster.directory, "data/*/checkpoints/*.manifest")

@@ -164,7 +164,7 @@ class Scheduler:
                     self._replicator.end_request(name, message)
                 case ToolVersions():
                     registry.tools.record_versions(worker.site, message)
-                case RetainedJobs(job_keys) if now - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S:
+                case RetainedJobs(job_keys) if self.reaches_stores:
                     self.tables.outbox.queue_message(name, _find_ended_jobs(self.partitions.assignments, job_keys))
                 case EarlyOffers(offers):
                     self._early_starter.record_offers(name, offers)
@@ -296,6 +296,10 @@ class Scheduler:
                     self._claim_partition(Claim(assignment.job, index, assignment.owners[index]))
 
     # The sink
+
+    @property
+    def reaches_stores(self) -> bool:
+        return self.effects.get_time() - self._heartbeat_at <= MAX_HEARTBEAT_AGE_S
 
     def build_heartbeat(self) -> Heartbeat:
         return self._ownership.build_heartbeat(self._count_pairable_workers())

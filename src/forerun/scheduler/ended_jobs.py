@@ -54,7 +54,8 @@ class EndedJobHandover:
     async def _serve_job(self, job_key: int) -> None:
         async def report_progress() -> None:
             while not self._is_running(job_key):
-                self._send_progress(job_key, self._requests[job_key], is_complete=False)
+                if self._core.reaches_stores:  # Otherwise the workers turn to another scheduler.
+                    self._send_progress(job_key, self._requests[job_key], is_complete=False)
                 await asyncio.sleep(PROGRESS_INTERVAL_S)
 
         async def run_rounds() -> None:

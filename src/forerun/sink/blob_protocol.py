@@ -124,6 +124,11 @@ def get_retained_bucket(result_bucket: str) -> str:
     return result_bucket + _RETAINED_SUFFIX
 
 
+def get_staging_bucket(bucket: str) -> str:
+    """Return where `restore` puts the retained blobs of bucket's job, which may have no key yet. No job has key 0."""
+    return get_retained_bucket(f"{get_parent_bucket(bucket)}-0")
+
+
 def get_owning_bucket(bucket: str) -> str:
     """Return the result bucket of a retained bucket. Any other bucket is its own owner."""
     return bucket.removesuffix(_RETAINED_SUFFIX)

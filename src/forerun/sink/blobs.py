@@ -29,6 +29,7 @@ from forerun.sink.blob_protocol import (
     get_parent_bucket,
     get_result_bucket,
     get_retained_bucket,
+    get_staging_bucket,
     get_submission_bucket,
 )
 from forerun.sink.pool import STORE_RETRY_INTERVAL_S, StoreLink, StorePool, retry_write
@@ -112,9 +113,10 @@ class SinkBlobs:
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
         return await self._stage_blobs(bucket, blobs, reused_digests)
 
-    async def restore_lost_blobs(self, job: JobRecord, blobs: Mapping[bytes, Path]) -> bool:
-        """Upload those of an existing job's blobs that a majority lacks, and return whether there were any."""
+    async def restore_lost_blobs(self, job: JobRecord, blobs: Mapping[bytes, Path], are_retained: bool = False) -> bool:
+        """Upload those of a job's blobs that a majority lacks, and return whether there were any."""
         bucket = get_submission_bucket(job.id, job.bucket_key)
+        bucket = get_staging_bucket(bucket) if are_retained else bucket
 
         async def restore_batch(digests: list[bytes]) -> bool:
             request = VerifyBlobs(get_result_bucket(job), digests)

@@ -6,6 +6,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_directory import BackupDirectory, DamagedBackupError, Index, identify_job, list_direct_digests
 from forerun.sink.client import SinkClient
@@ -98,7 +100,14 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
     """Make the cluster's job extend the saved one, and return whether that needed a write."""
     saved, logs = await asyncio.to_thread(directory.load_logs, digest)
     job, is_written, is_repaired = saved.image.assignment.job, False, False
-    _, blobs = await asyncio.to_thread(directory.load_job, digest)
+    _, retained = await asyncio.to_thread(directory.load_job, digest)
+    # Only what the job refers to even after its success may enter the submission bucket, which outlasts that.
+    entries = [entry for log in logs for entry in log]
+    digests = await asyncio.to_thread(directory.list_indirect_digests, replace(job, state="succeeded"), entries)
+    entry_digests = digests | list_direct_digests(job, entries)
+    blobs = {
+        each: retained.pop(each) for each in entry_digests.union(each.digest for log in saved.segments for each in log)
+    }
     while True:  # The write has no effect if the cluster's job changes meanwhile.
         replaced: JobVersion | None = None
         if existing := await sink.find_job(job.id):
@@ -114,10 +123,10 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
                 is_written |= await sink.blobs.restore_lost_blobs(existing, blobs)
                 continue
             if _is_extension((existing, existing_logs), (job, logs)):
-                # Its log is readable, and if it has succeeded since, it no longer refers to its retained blobs.
-                entries = [entry for log in logs for entry in log]
-                digests = await asyncio.to_thread(directory.list_indirect_digests, existing, entries)
-                referenced = {each: blobs[each] for each in digests | list_direct_digests(existing, entries)}
+                if existing.state != "succeeded":
+                    is_written |= await sink.blobs.restore_lost_blobs(existing, retained, are_retained=True)
+                # Its log is readable, so it needs none of the saved segments.
+                referenced = {each: blobs[each] for each in entry_digests}
                 return await sink.blobs.restore_lost_blobs(existing, referenced) or is_written
             if not _is_extension((job, logs), (existing, existing_logs)):
                 raise InvalidInputError(
@@ -125,6 +134,7 @@ async def _restore_job(sink: SinkClient, directory: BackupDirectory, digest: byt
                     "to replace it with the backup's, delete it and restore again"
                 )
             replaced = existing, list(map(len, existing_logs))
+        await sink.blobs.restore_lost_blobs(replace(job, key=0), retained, are_retained=True)
         await sink.restore_job(saved.image, saved.segments, blobs, replaced)
         is_written = True
 

@@ -7,7 +7,13 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 
-from forerun.sink.blob_protocol import get_owning_bucket, get_parent_bucket, get_result_bucket, get_submission_bucket
+from forerun.sink.blob_protocol import (
+    get_owning_bucket,
+    get_parent_bucket,
+    get_result_bucket,
+    get_staging_bucket,
+    get_submission_bucket,
+)
 from forerun.store.catalog import Catalog
 from forerun.store.disk.storage import BlobStorage
 from forerun.store.replica import Replica
@@ -21,7 +27,8 @@ ABANDONED_UPLOAD_TIMEOUT_S = 6 * 3600.0
 class Collector:
     """A result bucket is deleted when its job has a tombstone, or is only in a history that was set aside.
 
-    Its retained bucket is deleted with it, or when the job has succeeded.
+    Its retained bucket is deleted with it, or when the job has succeeded. A staging bucket is deleted then too, or with
+    its submission bucket.
 
     A store creates the result bucket of every job that it sees, and a submission bucket outlives its result buckets.
     One that has neither a result bucket nor a tombstone holds an upload that is not a job. It stays while its client
@@ -75,18 +82,22 @@ class Collector:
 
     async def _find_garbage(self) -> set[str]:
         buckets = set(await self._storage.list_buckets())
-        result_buckets = {bucket for bucket in buckets if bucket != get_parent_bucket(bucket)}
+        staging = {bucket for bucket in buckets if bucket == get_staging_bucket(bucket)}
+        result_buckets = {bucket for bucket in buckets - staging if bucket != get_parent_bucket(bucket)}
         garbage = {bucket for bucket in result_buckets if get_owning_bucket(bucket) in self._tombstone_times}
         if set_aside := result_buckets & await self._storage.list_set_aside_buckets():
             current = set(map(get_result_bucket, await self._catalog.list_jobs()))
             garbage |= {bucket for bucket in set_aside if get_owning_bucket(bucket) not in current}
-        if retained := {bucket for bucket in result_buckets if bucket != get_owning_bucket(bucket)}:
+        if retained := {bucket for bucket in buckets if bucket != get_owning_bucket(bucket)}:
             succeeded = {get_result_bucket(job) for job in await self._catalog.list_jobs() if job.state == "succeeded"}
             garbage |= {bucket for bucket in retained if get_owning_bucket(bucket) in succeeded}
-        self._unreferenced_buckets = buckets - result_buckets - set(map(get_parent_bucket, result_buckets - garbage))
+            garbage |= staging.intersection(map(get_staging_bucket, succeeded))
+        self._unreferenced_buckets = set(map(get_parent_bucket, buckets - garbage)) - set(
+            map(get_parent_bucket, result_buckets - garbage)
+        )
         if expired := set(filter(self._has_expired, self._unreferenced_buckets)):
             expired -= {get_submission_bucket(job.id, job.bucket_key) for job in await self._catalog.list_jobs()}
-        return garbage | expired
+        return garbage | (buckets & {*expired, *map(get_staging_bucket, expired)})
 
     def _has_expired(self, bucket: str) -> bool:
         if bucket in self._hold_counts:
