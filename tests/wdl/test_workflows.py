@@ -244,7 +244,7 @@ def test_invalid_invocation_is_refused_before_a_cluster_starts(tmp_path, text, a
     assert not list(tmp_path.glob("*/cluster"))
 
 
-def test_further_job_copies_no_bam_to_the_stores(client, tmp_path):
+def test_further_job_reuses_a_bam_without_publishing_it(client, tmp_path):
     text = """
         task align { command <<< seq -f bam%g 40000 > a.bam; seq -f part%g 40000 > b.bam >>>
           output { File bam = "a.bam" Array[File] parts = glob("b*.bam") }
@@ -266,6 +266,6 @@ def test_further_job_copies_no_bam_to_the_stores(client, tmp_path):
 
     assert (result.outputs, len(result.job_ids)) == ({"main.lines": [40000, 40000]}, 2)
     assert read_ledger(result.directory)["align"]["reused_from"] == result.job_ids[0]
-    for file in client.list_outputs(result.job_ids[-1])["align"].files:
-        with pytest.raises(ForerunError):
-            client.read_file(file)
+    for job_id in result.job_ids:
+        published = (each for each in client.iterate_results(job_id) if each.record.published)
+        assert {path for each in published for path in each.files} <= {"@streams/stdout.txt"}
