@@ -191,6 +191,16 @@ def test_remote_input_arrives_although_its_holders_are_cut_off_from_the_consumer
     assert job.record.state == "succeeded"
 
 
+def test_job_that_is_cancelled_while_its_owner_is_paused_frees_its_slots():
+    cluster = start_cluster(make_workers(2, slots=1), scheduler_count=2, tick_interval_s=0.1)
+    job = cluster.submit_job([make_synthetic("a", sleep_ms=3_000_000)])
+    wait_for_dispatch(cluster, job["a"])
+    cluster.nodes[get_owner_name(job, "a")].pause()
+    cluster.sink.cancel_job(job)
+
+    cluster.run_until(lambda: count_running_executions(cluster) == 0, timeout_s=15)
+
+
 def test_cancelled_job_stops_and_its_retry_keeps_the_commits():
     cluster = start_cluster(scheduler_count=2)
     job = cluster.submit_job([make_synthetic("a"), make_synthetic("b", ["a"], sleep_ms=1000)], partitions=[0, 1])

@@ -63,6 +63,7 @@ class DefinePartition(Message):
     shared_inputs: dict[int, bytes]
     submitted_at: float = 0  # JobRecord.input_time.
     generation: int = 0  # Claim.generation. Its epochs fence those of every earlier one.
+    revision: int = 0  # An Assignments.revision at which this run had not ended.
 
 
 class ForgetPartition(Message):
@@ -258,6 +259,7 @@ class GetToolVersions(Message):
 class EndedJobs(Message):
     job_keys: list[int]
     resumable_keys: list[int] = []  # Failed or cancelled: their outputs stay while the disk has room.
+    revision: int = 0  # The Assignments.revision at which none of them ran.
 
 
 class DrainProgress(Message):

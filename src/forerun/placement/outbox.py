@@ -4,6 +4,8 @@ from collections.abc import Callable, Sequence
 from itertools import groupby
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from forerun.messages.worker import DefinePartition, Discard, ForgetPartition, PartitionKey, ToWorker
 from forerun.partition.state.attempts import Attempt
 
@@ -18,11 +20,16 @@ class WorkerOutbox:
 
     def __init__(self, send_frame: Callable[[str, Sequence[ToWorker]], int]) -> None:
         self._send_frame = send_frame
+        self._revision = 0
         self._messages: dict[str, list[ToWorker]] = {}
         self._definitions: dict[str, dict[PartitionKey, DefinePartition]] = {}  # The latest sent on each connection.
         # These two never cause a frame of their own.
         self._discards: dict[str, list[int]] = {}
         self._deferred: dict[str, list[ToWorker]] = {}
+
+    def set_revision(self, revision: int) -> None:
+        """From now on, only runs that have not ended at this Assignments.revision are defined."""
+        self._revision = revision
 
     def open_connection(self, worker: str) -> None:
         self._definitions[worker], self._discards[worker] = {}, []
@@ -53,7 +60,7 @@ class WorkerOutbox:
         """Queue definition unless it is the latest that the connection has."""
         if self._definitions[worker].get(definition.partition_key) is not definition:
             self._definitions[worker][definition.partition_key] = definition
-            self.queue_message(worker, definition)
+            self.queue_message(worker, replace(definition, revision=self._revision))
 
     def forget_partition(self, key: PartitionKey, has_ended: bool) -> None:
         for worker, definitions in self._definitions.items():

@@ -490,5 +490,7 @@ def _find_ended_jobs(assignments: Assignments, job_keys: list[int]) -> EndedJobs
     running_keys, resumable_keys = {each.job.key for each in assignments.jobs}, set(assignments.resumable_keys)
     ended = [key for key in job_keys if key <= assignments.revision and key not in running_keys]
     return EndedJobs(
-        [key for key in ended if key not in resumable_keys], [key for key in ended if key in resumable_keys]
+        [key for key in ended if key not in resumable_keys],
+        [key for key in ended if key in resumable_keys],
+        assignments.revision,
     )

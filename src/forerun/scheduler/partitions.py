@@ -83,6 +83,7 @@ class OwnedPartitions:
     def apply_assignments(self, assignments: Assignments) -> None:
         previous, self._by_job = self._by_job, {each.job.key: each for each in assignments.jobs}
         self.assignments = assignments
+        self._tables.outbox.set_revision(assignments.revision)
         claims = {
             PartitionKey(assignment.job.key, index): Claim(assignment.job, index, ownership, assignments.generation)
             for assignment in assignments.jobs

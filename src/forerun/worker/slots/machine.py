@@ -162,10 +162,8 @@ class WorkerSlots:
                 case ForgetPartition(key, has_ended):
                     self._remove_partitions([key] if has_ended else [])
                     self._partitions.detach_owner(scheduler, key)
-                case EndedJobs(job_keys, resumable_keys):
-                    # An owned partition may belong to a retry that the sender has not seen.
-                    orphans = [key for key, each in self._partitions.by_key.items() if each.owner is None]
-                    self._remove_partitions([key for key in orphans if key.job_key in job_keys + resumable_keys])
+                case EndedJobs():
+                    self._remove_partitions(self._partitions.list_ended(message))
                     self._effects.handle_cache_message(scheduler, self._early.exclude_live_keys(message))
                 case _:
                     self._effects.handle_cache_message(scheduler, message)

@@ -8,7 +8,7 @@ from msgspec import msgpack
 
 from forerun.job.format.spec import JobSettings
 from forerun.lineage.tags import create_hub_matcher, encode_hub
-from forerun.messages.worker import DefinePartition, PartitionKey, Revoke
+from forerun.messages.worker import DefinePartition, EndedJobs, PartitionKey, Revoke
 from forerun.worker.synthetic.outputs import FaultInjector
 
 RETAINED_REVOCATION_COUNT = 256  # Forgetting one only lets a superseded execution run.
@@ -80,6 +80,15 @@ class PartitionTable:
         for partition in self.by_key.values():
             if partition.owner == scheduler and key in (None, partition.key):
                 partition.owner = None
+
+    def list_ended(self, ended: EndedJobs) -> list[PartitionKey]:
+        """An owner may be paused. One that has seen a later revision than the sender may be running a retry."""
+        job_keys = {*ended.job_keys, *ended.resumable_keys}
+        return [
+            key
+            for key, each in self.by_key.items()
+            if key.job_key in job_keys and (each.owner is None or each.definition.revision < ended.revision)
+        ]
 
     def remove_partition(self, key: PartitionKey) -> None:
         self.by_key.pop(key).owner = None
