@@ -9,6 +9,10 @@ with a free slot. A broken worker fails at once, so it alone was free.
 worker is used again only if none remains. Preemption uses the same candidates. The decision to fail a task also counts workers
 instead of domains.
 
+**Failed attempt.** The first version waited for an untried worker after any failure. A model-run check of the fix showed that one
+failed audit then held an urgent job behind a task of two hours, beside idle, healthy workers. The wait now begins only when it
+prevents something: after half of the attempts of a kind, or a repeated error in one domain.
+
 **Cost.** A retry can wait for a slot while a worker that has failed it is idle. That was not measured.
 
-**Test.** `test_retries_wait_for_the_untried_workers_of_a_domain`.
+**Tests.** `test_retries_wait_for_the_untried_workers_of_a_domain` and `test_single_fault_does_not_wait_for_busy_workers`.

@@ -476,6 +476,22 @@ def test_task_fails_although_its_held_error_differs_from_that_of_the_only_other_
     finish_job(cluster, cluster.submit_job(make_samples(2)), "failed")
 
 
+@pytest.mark.parametrize("fault", ["failed audit", "error"])
+def test_single_fault_does_not_wait_for_busy_workers(fault):
+    cluster = start_cluster(make_workers(2, slots=1) * 2, tick_interval_s=0.1)
+    busy_names = wait_for_dispatch(cluster, cluster.submit_job([make_synthetic("long", sleep_ms=7_200_000)])["long"])
+    executor = next(each.executor for each in cluster.list_workers() if each.name not in busy_names)
+    executor.missing_versions = {1} if fault == "error" else set()
+    program = Program(duration_s=1, version=1, differing_attempt_count=int(fault == "failed audit"))
+    job = cluster.submit_job([make_command("short", [], program)])
+    cluster.run_until(lambda: job["short"].failing_hosts)
+    executor.missing_versions = set()
+
+    cluster.run_until(lambda: not job.is_running, timeout_s=30)
+
+    assert job.record.state == "succeeded"
+
+
 def test_retries_wait_for_the_untried_workers_of_a_domain():
     cluster = start_cluster(make_workers(2, slots=1) * 3, tick_interval_s=0.1)
     for worker in cluster.list_workers()[:2]:

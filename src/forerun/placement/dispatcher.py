@@ -112,7 +112,9 @@ class Dispatcher:
     def _build_subqueue(self, key: SubqueueKey) -> Subqueue | None:
         selector, partition_key, size = self._selector, key.partition_key, self._waiting.get_largest(key)
         is_pair_needed = key.role <= AUDIT and not key.excluded_domain
-        candidates = selector.find_candidates(partition_key, key.size, key.excluded_domain, key.avoided)
+        candidates = selector.find_candidates(
+            partition_key, key.size, key.excluded_domain, key.avoided, key.needs_untried_worker
+        )
         if candidates is None or (is_pair_needed and selector.count_domains(partition_key, key.size) < 2):
             return None
         partition = self._partitions[partition_key]

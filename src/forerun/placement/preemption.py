@@ -89,7 +89,9 @@ class Preemptor:
     def _list_workers(self, key: SubqueueKey) -> list[str]:
         """A wide execution gains only from the workers that reserve for it."""
         tables = self._tables
-        candidates = tables.selector.find_candidates(key.partition_key, key.size, key.excluded_domain, key.avoided)
+        candidates = tables.selector.find_candidates(
+            key.partition_key, key.size, key.excluded_domain, key.avoided, key.needs_untried_worker
+        )
         loads = candidates.list_loads() if candidates else []
         reserving = tables.demands.list_reserving(key.partition_key, *tables.executions.waiting.get_largest(key))
         return [load.worker.name for load in [each for each in loads if each in reserving] or loads]

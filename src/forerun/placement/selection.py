@@ -164,14 +164,19 @@ class WorkerSelector:
         return len(self.get_pools(key, size)[-1].domain_slots)
 
     def find_candidates(
-        self, key: PartitionKey, size: Size, excluded_domain: str, avoided: tuple[Site, ...] = ()
+        self,
+        key: PartitionKey,
+        size: Size,
+        excluded_domain: str,
+        avoided: tuple[Site, ...] = (),
+        needs_untried_worker: bool = False,
     ) -> Candidates | None:
         """excluded_domain is never used. Avoided ones are if no other is healthy.
 
-        Their untried workers come first, however busy, and then the least recently avoided domain.
+        The least recently avoided domain comes first, or with needs_untried_worker any untried worker, however busy.
         """
         for pool in self.get_pools(key, size):
-            if avoided and pool.domain_slots.keys() <= {excluded_domain, *(site.domain for site in avoided)}:
+            if needs_untried_worker and pool.domain_slots.keys() <= {excluded_domain, *(s.domain for s in avoided)}:
                 untried = Candidates(pool, frozenset([excluded_domain]), avoided, frozenset(avoided))
                 if untried.list_loads():
                     return untried

@@ -29,6 +29,7 @@ class SubqueueKey(NamedTuple):
     size: Size
     avoided: tuple[Site, ...]
     is_wide: bool
+    needs_untried_worker: bool
 
 
 class WaitingQueue:
@@ -79,7 +80,8 @@ class WaitingQueue:
         largest[size] = max(cpus, requirements.cpus), max(memory_mb, self.grant_memory(job_key, requirements))
         self.version += largest[size] != (cpus, memory_mb)
         stage = URGENT if requirements.urgent else CONTINUING if domain or role != PRIMARY else NEW
-        return SubqueueKey(stage, partition_key, role, domain, size, requirements.avoided, requirements.is_wide)
+        avoided, needs_untried = requirements.avoided, requirements.needs_untried_worker
+        return SubqueueKey(stage, partition_key, role, domain, size, avoided, requirements.is_wide, needs_untried)
 
     def add_executions(self, attempts: list[Attempt], role: int, excluded_domain: str) -> dict[SubqueueKey, None]:
         """Queue one execution for each of attempts, which are of one partition. Returns their subqueues."""

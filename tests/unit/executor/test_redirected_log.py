@@ -65,3 +65,8 @@ def test_lack_of_memory_or_a_machine_fault_cannot_omit_a_task(worker, line, expe
 @pytest.mark.parametrize("command", ["exit 1", "exit 64", "exit 255", "kill -XCPU $$", "(exit 65) | false"])
 def test_only_exit_status_65_is_a_data_error(worker, command):
     assert worker.get_error(command).is_inconclusive
+
+
+@pytest.mark.parametrize("message", ["No space left on device", "Input/output error", "tool: command not found"])
+def test_machine_fault_on_stdout_overrides_exit_status_65(worker, message):
+    assert worker.get_error(f"echo {message}; exit 65").is_inconclusive

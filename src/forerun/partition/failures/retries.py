@@ -144,6 +144,15 @@ class TaskHistory:
         was_judged, self._is_judged = self._is_judged, True
         return not was_judged and any(each.input_digest == verified.input_digest for each in self.observations)
 
+    @property
+    def needs_untried_worker(self) -> bool:
+        """Whether a retry is worth any wait for a slot: it has stalled, or half of the attempts of a kind are used."""
+        return (
+            self.stall_count > 0
+            or self.mismatch_count >= MAX_COMMAND_MISMATCHES // 2
+            or any(count >= ATTEMPT_LIMITS[kind] // 2 for kind, count in self._failed_attempt_counts.items())
+        )
+
     def has_audit_without(self, verified: Observation) -> bool:
         """Return whether neither execution of some failed audit on the same inputs computed the verified output."""
         return any(

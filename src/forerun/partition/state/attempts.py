@@ -44,6 +44,7 @@ class Requirements(Struct, frozen=True, eq=False, gc=False):
     avoided: tuple[Site, ...] = ()  # Where the task failed, the latest last.
     mounts: tuple[str, ...] = ()  # Besides the job's. Also those of the task's programs in which workers differ.
     is_wide: bool = False  # Its inline inputs alone can make a large frame.
+    needs_untried_worker: bool = False  # It waits for a worker outside avoided, even in an avoided domain.
 
 
 DEFAULT_REQUIREMENTS = Requirements()
@@ -174,6 +175,7 @@ class AttemptTable:
             avoided=history.list_avoided() if history else (),
             mounts=(*self._mounts.get(vertex, ()), *programs),
             is_wide=len(self._tasks.get_inputs(vertex)) >= WIDE_INPUT_COUNT,
+            needs_untried_worker=bool(history and history.needs_untried_worker),
         )
 
     def record_results(

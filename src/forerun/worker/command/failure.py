@@ -69,6 +69,7 @@ def classify_failure(result: ProcessResult, launch: Launch) -> ExecutionError:
 
 def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionError:
     fatal_signal = _SIGNALS_BY_EXIT_STATUS.get(result.exit_status)
+    text = f"{result.stderr_text}\n{result.stdout_text}"  # A script may redirect either stream to the other.
     if fatal_signal is signal.SIGKILL:
         return ExecutionError(
             ErrorKind.OUT_OF_MEMORY,
@@ -78,10 +79,10 @@ def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionErr
         return ExecutionError(
             ErrorKind.TERMINATED, f"the command got a {fatal_signal.name} that the worker did not send"
         )
-    if launch.memory_mb and any(message in result.stderr_text + result.stdout_text for message in _FULL_HEAP_MESSAGES):
+    if launch.memory_mb and any(message in text for message in _FULL_HEAP_MESSAGES):
         reason = f"out of memory: a JVM filled its heap under memory_mb={launch.memory_mb}"
         return ExecutionError(ErrorKind.OUT_OF_MEMORY, reason)
-    if any(message in result.stderr_text for message in FULL_DISK_MESSAGES):  # A quota leaves the disk with space.
+    if any(message in text for message in FULL_DISK_MESSAGES):  # A quota leaves the disk with space.
         return ExecutionError(ErrorKind.OUT_OF_SPACE, "the worker's disk is full")
     reason = "the command failed"
     if fatal_signal is signal.SIGPIPE:
@@ -91,13 +92,13 @@ def _classify_exit_status(result: ProcessResult, launch: Launch) -> ExecutionErr
         )
     elif fatal_signal is not None:
         reason += f" with {fatal_signal.name} ({signal.strsignal(fatal_signal)})"
-    hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in result.stderr_text]
+    hints = [hint for code, hint in _SANDBOX_HINTS.items() if launch.mounts and os.strerror(code) in text]
     # A sign of a machine's fault overrides EX_DATAERR, because a script may map every error to that status.
     is_inconclusive = (
         result.exit_status != os.EX_DATAERR
         or bool(hints)
-        or any(message in result.stderr_text for message in _MACHINE_FAULT_MESSAGES)
-        or bool(_mentions_lack_of_memory(result.stderr_text + result.stdout_text))
+        or any(message in text for message in _MACHINE_FAULT_MESSAGES)
+        or bool(_mentions_lack_of_memory(text))
     )
     return ExecutionError(ErrorKind.TASK_FAILED, "\nhint: ".join([reason, *hints]), is_inconclusive=is_inconclusive)
 
