@@ -45,7 +45,7 @@ class Duplicator:
             scaled_s = elapsed_s / STRAGGLER_FACTOR ** self._count_slow_predecessors(reactor, execution)
             if not execution.is_suspect and self._needs_duplicate(reactor, execution, scaled_s):
                 reactor.record_slow_execution(attempt, execution.site, elapsed_s)
-                reactor.parts.attempts.get_history(attempt.vertex).slow_attempt_ids.add(attempt.id)
+                reactor.parts.attempts.get_history(attempt.vertex).add_slow_attempt(attempt.id)
                 self._executions.duplicate_execution(execution)
             elif execution_id not in load.blocked and self._needs_restart(reactor, execution, scaled_s):
                 reactor.parts.attempts.get_history(attempt.vertex).record_restart(attempt.id, execution.site, elapsed_s)

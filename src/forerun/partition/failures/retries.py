@@ -171,6 +171,9 @@ class TaskHistory:
     def add_error_site(self, site: Site) -> None:
         self.error_sites.add(site)
 
+    def add_slow_attempt(self, attempt_id: int) -> None:
+        self.slow_attempt_ids.add(attempt_id)
+
     def record_restart(self, attempt_id: int, site: Site, elapsed_s: float) -> None:
         self.add_note(attempt_id, [site], f"was restarted after {elapsed_s:.1f} s")
         self.restart_count += 1
