@@ -104,3 +104,14 @@ def test_hang_on_the_only_healthy_host_ends_in_a_failure_that_is_not_omitted(mon
     assert not slowdowns
     assert "it succeeded elsewhere" in job.get_failures()["call"]
     assert job.get_failures()["cohort"] == NOT_OMISSIBLE_MESSAGE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a result or an idle slot, nothing is repeated")
+def test_attempt_whose_executions_hang_in_the_only_two_slots_runs_again():
+    cluster = start_cluster(make_workers(2, slots=1), tick_interval_s=1)
+    script_executions(cluster, {PRIMARY: [1, HANG], AUDIT: [1, HANG]})
+    job = cluster.submit_job(make_step(2))
+
+    cluster.run_for(600)
+
+    assert job.record.state == "succeeded"
