@@ -55,7 +55,8 @@ class FaultInjector:
         data_directory = self.cluster.read_nodes()[name]["data_dir"]
         backup_directory = self.cluster.root / "backups" / name
         if not backup_directory.exists():
-            shutil.copytree(data_directory, backup_directory, symlinks=True)
+            ignore = shutil.ignore_patterns("executions")  # A killed worker's supervisors are still deleting them.
+            shutil.copytree(data_directory, backup_directory, symlinks=True, ignore=ignore)
             if action == "roll_back":
                 return "kill"
         damaged_count = len(self.damaged_stores | self.unreliable_stores | {name})

@@ -12,8 +12,12 @@ SIZES = [20_000, 30_000, 3_000_000]
 
 
 @pytest.mark.parametrize("fault", ["none", "restart", "corruption"])
-def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluster, fault):
-    tasks = [{"id": f"part-{size}", "synthetic": {"output_bytes": size}} for size in SIZES]
+@pytest.mark.parametrize("is_synthetic", [False, True])
+def test_drain_of_every_worker_keeps_committed_outputs_in_the_stores(open_cluster, fault, is_synthetic):
+    """Only a synthetic task's output is certain to have no checkpoint before the drain."""
+    tasks = [create_command(f"part-{size}", f"head -c {size} /dev/zero > output") for size in SIZES]
+    if is_synthetic:
+        tasks = [{"id": f"part-{size}", "synthetic": {"output_bytes": size}} for size in SIZES]
     inputs = [task["id"] for task in tasks]
     tasks.append(create_command("join", "cat inputs/*/output | wc -c > output", inputs=inputs, cpus=2 * SLOT_COUNT))
     with open_cluster(worker_count=2) as cluster:

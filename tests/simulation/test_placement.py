@@ -207,3 +207,10 @@ def test_wide_joins_are_sent_a_few_at_a_time(monkeypatch):
     assert len(cluster.executions) <= 2 * len(producers) + 2
 
     assert finish_job(cluster, job) < 2
+
+
+def test_executions_of_several_schedulers_share_the_memory_of_a_worker():
+    cluster = start_cluster(make_workers(2, slots=4, memory_mb=1000), scheduler_count=3)
+    job = cluster.submit_job(make_tasks("a", 30, sleep_ms=100, memory_mb=600), partition_count=3)
+
+    assert finish_job(cluster, job) >= 30 * 0.1

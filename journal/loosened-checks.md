@@ -1,0 +1,45 @@
+# Checks that were loosened
+
+A test that is changed beside the code that it tests can hide a bug. So a model that had written none of these changes read each
+one, and ran the old test again where it could. Figures are from the simulator.
+
+## Before release 9f95422
+
+| Commit | What had changed | Verdict | Now |
+| --- | --- | --- | --- |
+| 527b0e0 | A job with a hanging execution had to end; then it had to run still after 900 s. | The old test was wrong: its execution was healthy and took 10^6 s, so it required that a long task be given up. The new one showed no end at all. | The job must end without an omission after one or two hangs, and after a long execution. Writing that test found [a bug](bugs/long-task-fails-through-its-duplicates.md). |
+| 0b49812, a575765 | `lacks_evidence_to_omit` was widened twice. | Both described guesses that the scheduler no longer makes. | Deleted. It excuses only an ancestor that does not exit with 65. |
+| 05d2718 | The test of five stores ran `recover`. | The old test was wrong. The third store has restarted, and with an old disk it may have left the generation with the two absent ones. | It also runs without `recover`, and the absent stores return. |
+| 05d2718 | The start-up model checked only the newest generation for lost writes. | Needed only for a paused proposer, whose generation no majority may flush. | Restored in every model without pauses. |
+| 6740a5f | `test_time_scale.py` lost a fault. | No reason was recorded. | Restored. |
+| f70b668 | It got 5% of slack, and its fault became twice as long. | The busy night's old bound compared two samples of noise: over four seeds, one unstretched night took 14.6 to 15.3 s, and the ratio was 0.93 to 1.01. With the shorter fault, four kinds gave 0.93 to 1.05. | The long night, whose order is fixed and whose fault is shorter still, has no slack. The busy one keeps it, and its longer fault. |
+| 104bf12 | After any drain, no lost output had to be released. | Too wide. | One of the attempt's own workers must have drained. |
+| 104bf12 | A run without faults may recompute if workers and stores both lack space. | Right: an evicted output can be nowhere. | Unchanged. |
+| 6547904, 486e59a | An ancestor's failed audit, or its changed size, may stop an execution. | Right: both require a rollback, and the checker observes them itself. | Unchanged. |
+| 99f2ad6 | The deadline for progress grew by the longest execution. | Right: a slow worker can need longer than the old deadline for one task. A stall never ends, so it is still found. | Unchanged. |
+| f45ff77 | A dead scheduler's connections expire before the check for leaks. | Right. Without it only seed 235 of 600 fails, with a job's entry on two workers whose simulated connections never close. Real ones have keepalive and `TCP_USER_TIMEOUT`. A paused scheduler's connections do not expire, and this check says nothing about it. | Unchanged. |
+| d7f679d | The workload of the adoption test changed, and later again. | The first one passes today. | The first and the present one run. |
+| d7f679d | The long task of the recall test joined the step of the short ones. | The old workload meets its deadline without a recall. | Both run. Only the new one must recall. |
+| 4929e1f | A log that had to be empty may have entries. | Right: launches are logged now. Commits, failures and supersessions are still excluded. | Unchanged. |
+| 6c8e962 | The promise check skipped the final state of a job that a client tried to delete. | Too wide. | A job that remains is checked in full, and must not remain after an acknowledged deletion. Of a deleted one, the last report is checked. |
+| 6c8e962 | After the loss of a held result, a task could launch on a reused input without bytes. | Outdated: no reused result is recomputed now. | Deleted. |
+
+## Since that release
+
+| Change | Verdict |
+| --- | --- |
+| Bad samples exit with 65, and the checker of omissions requires that. | Required by the new rule, and stricter. The tests in which a missing library must omit nothing now pass by that rule alone. |
+| A failure that a takeover replays is not judged again. | Right: the new owner has no retry counts, and the deciding epoch was checked. |
+| Four tests of recomputing a reused result, and one of its checkpoint, became one that requires its bytes in the sink. | Stricter. |
+| An attempt of an unreproducible step may wait for its copy. | **Was weaker:** the checker took the scheduler's word for which steps those are. It now requires two wrong results of the step, or a reused job that names it. |
+| A reused intermediate is freed, instead of never stored. | Required. The test again asserts that the stores lack it before a job reads it. |
+| Tests of turnover use synthetic tasks, because commands now get checkpoints early. | **Was weaker** on real processes, where the test of a drain runs with commands again. With commands, 13 simulated cases fail: 11 on exact counts of checkpoints or recomputations, and two that require no recomputation after every node has crashed. Those have 2 and 3 among 800 tasks, and none if the stores have no room: a checkpointed input makes a recomputation cheap, which shortens the wait for a returning worker. That costs time only. |
+| Tests of recomputation give the stores no room, and a run without faults may checkpoint commands. | Required, and their assertions are the same. |
+| Disks may fall below 80% if the stores have room. | Right: that was a precondition, and both cases are asserted. |
+| The tests of the word parser are gone, and the other tests of programs run confined. | **Weaker** for unconfined commands. A program that one calls by a path outside `PATH` and the system's directories, or an interpreter there, was pinned and no longer is. |
+| The checker follows verdicts that await pins. | Stricter. |
+| A sample named `2` removes a script with `head -n 2`. | A changed behaviour, documented and asserted. It removes more. |
+| Reports name programs, not command lines, and orphans are ended. | Required. The task still fails, and no process remains. |
+| A patched `disk_usage` no longer shows a full disk. | Replaced by a real filesystem, which is stricter. |
+| An external file is 4 s old instead of 0.25 s. | Required, since inputs of one size get distinct seconds. The next test has a file of 0.01 s, and requires the order. |
+| Checkpoints are counted in blocks; WDL publishes a returned input; helpers have other signatures. | Required, and still exact. |
