@@ -2,10 +2,13 @@
 
 import os
 import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from forerun import Client, InvalidInputError, Job
+from forerun.client.status.monitor import ClusterMonitor
 from tests.harness.blob_files import list_blobs
 from tests.harness.support import find_violations, run_forerun, wait_until, write_job_file
 from tests.images import create_base_layer, create_image, create_tar
@@ -302,3 +305,24 @@ def test_logs_are_read_by_several_processes_and_may_be_empty(client, monkeypatch
 def test_unknown_job_to_reuse_is_refused(client, tmp_path):
     with pytest.raises(InvalidInputError, match="no-such-job"):
         client.submit(build_night(tmp_path), reuse=["no-such-job"])
+
+
+def test_submission_turns_to_another_scheduler_if_the_chosen_one_is_paused(start_cluster, tmp_path, monkeypatch):
+    cluster, select_scheduler, paused = start_cluster(schedulers=2), ClusterMonitor.select_scheduler, []
+    pids = {node.name: node.pid for node in cluster.list_nodes("scheduler")}
+
+    async def select_and_pause_once(monitor):
+        scheduler = await select_scheduler(monitor)
+        if scheduler and not paused:
+            paused.extend(pids[name] for name, each in monitor.schedulers.items() if each is scheduler)
+            os.kill(paused[0], signal.SIGSTOP)
+        return scheduler
+
+    with Client(cluster.directory) as client, ThreadPoolExecutor() as pool:
+        first, _ = run_job(client, build_night(tmp_path))
+        monkeypatch.setattr(ClusterMonitor, "select_scheduler", select_and_pause_once)
+        submission = pool.submit(client.submit, build_night(tmp_path), reuse=[first])
+        is_done = bool(wait([submission], timeout=60).done)
+        os.kill(paused[0], signal.SIGCONT)
+        assert is_done
+        assert client.wait(submission.result()).reused_count == 6

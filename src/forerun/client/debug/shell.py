@@ -153,8 +153,9 @@ class _Session:
         job = self._catalog.job
         if scheduler := await self._monitor.select_scheduler():
             for partition, own_tasks in self._catalog.split_by_partition(np.array(tasks)).items():
+                request = StoreOutputs(job.id, partition, own_tasks.tolist())
                 with suppress(ClusterUnavailableError):
-                    await scheduler.call(StoreOutputs(job.id, partition, own_tasks.tolist()), type(None), None)
+                    await self._monitor.call_while_responsive(scheduler, request, type(None))
 
     async def _compute_output(self, task: int, inputs: list[int]) -> None:
         request = await self._create_request(task, inputs)

@@ -87,10 +87,11 @@ async def _describe_changes(
 
 
 async def _query_workers(monitor: ClusterMonitor, tools: list[str]) -> list[WorkerFingerprints]:
+    request, reply_type = GetFingerprints(tools), list[WorkerFingerprints]
     for _ in range(MAX_QUERY_COUNT):
         scheduler = await monitor.select_scheduler()
         with suppress(PeerUnreachableError):
-            if scheduler and (workers := await scheduler.call(GetFingerprints(tools), list[WorkerFingerprints], None)):
+            if scheduler and (workers := await monitor.call_while_responsive(scheduler, request, reply_type)):
                 return workers
         await asyncio.sleep(REQUERY_DELAY_S)
     raise ClusterUnavailableError(

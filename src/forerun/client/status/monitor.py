@@ -28,6 +28,7 @@ from forerun.messages.status import GetForgottenWorkers, GetStatus, SchedulerSta
 from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
 from forerun.monitoring.incidents import Incident, assess_health, has_majority
 from forerun.net.expiry import get_expiry_time
+from forerun.net.handshake import LINK_TIMEOUT_S
 from forerun.net.rpc import RpcClient
 from forerun.net.tls import Role
 from forerun.sink.client import SinkClient
@@ -95,6 +96,16 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         """Return the scheduler to which the most workers respond, or None if none answers."""
         statuses = await self.call_schedulers(GetStatus(job_key=0), SchedulerStatus)
         return self.schedulers[max(statuses, key=lambda status: status.worker_count).name] if statuses else None
+
+    async def call_while_responsive(self, scheduler: RpcClient, request: Struct, reply_type: type[T]) -> T:
+        """Await a reply that may take any time. Raises PeerUnreachableError if scheduler is paused meanwhile."""
+
+        async def probe_scheduler() -> NoReturn:
+            while True:
+                await asyncio.sleep(SCHEDULER_TIMEOUT_S)
+                await scheduler.call(GetStatus(job_key=0), SchedulerStatus, LINK_TIMEOUT_S)
+
+        return await run_until_first(scheduler.call(request, reply_type, None), probe_scheduler())
 
     async def query_nodes(self, request: GetStatus) -> NodeStatuses:
         request = replace(request, include_forecasts=True)
