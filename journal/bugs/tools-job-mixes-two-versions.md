@@ -58,7 +58,8 @@ At first the existence of `dist-packages` was pinned like any path, so a host's 
 
 The host's fingerprint is pinned, from a scan that starts after the command. The first version used the last scan, which is up to 90 s old. It
 also let traced and untraced hosts work on one job, where their pins have no key in common and so never conflict. The permission to trace is
-now a tool itself. Unconfined commands are not traced, because that would break `sudo` and set-user-ID container runtimes.
+now a tool itself. Unconfined commands are not traced, because that would break `sudo` and set-user-ID container runtimes. So a program outside
+`/usr`, `PATH` and the mounts that such a script names by its path is no longer pinned, although it was before. That stays open.
 
 A traced command whose trace is incomplete reports both. The files that it used unseen are tied to the fingerprint, but not compared with
 the pins of other steps. That stays open: the sink holds only hashes of the tools' names, so no scheduler can list all pins and ask the host for them.

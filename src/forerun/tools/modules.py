@@ -19,7 +19,7 @@ def get_module_name(entry: str) -> str:
 
 def encode_module_names(module_names: Iterable[str]) -> bytes:
     """Return the version of a search directory, in whole multiples of VERSION_BYTES."""
-    data = zlib.compress(os.fsencode("/".join(sorted(set(module_names)))))
+    data = zlib.compress(os.fsencode("/".join(sorted(set(module_names) - {""}))))
     return data + bytes(-len(data) % VERSION_BYTES)
 
 

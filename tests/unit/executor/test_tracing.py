@@ -114,6 +114,57 @@ def test_module_that_shadows_a_used_one_conflicts_but_another_only_shows_in_its_
     assert f"{MODULE_NAME}{system_root}/bin/caller" in list_conflicts(before, read_tools(worker, command))
 
 
+@pytest.mark.parametrize("prefix", ["{0}/script", "[ -e {0}/ ]; [ -d {0}/ ]; [ -r {0}/ ]"])
+def test_glob_pins_a_directory_that_also_is_or_seems_a_search_directory(worker, system_root, prefix):
+    install_program((directory := system_root / "bin") / "script", "#!/usr/bin/python3\nimport json")
+    before = read_tools(worker, command := f"{prefix.format(directory)}; echo {directory}/caller_v*")
+    write_file(directory / "caller_v2")
+    assert f"{DIRECTORY}{directory}" in list_conflicts(before, read_tools(worker, command))
+
+
+def test_program_that_a_python_script_selects_beside_itself_is_claimed(worker, system_root):
+    code = "import glob, os, sys; os.system(max(glob.glob(sys.path[0] + '/caller_v*')))"
+    for name, text in ("script", f"#!/usr/bin/python3\n{code}"), ("caller_v1", "true"), ("caller_v2", "true"):
+        install_program(system_root / "bin" / name, text)
+    versions = read_tools(worker, f"{system_root}/bin/script").versions
+    assert "caller_v2" in decode_module_names(versions[f"{SEARCH_DIRECTORY}{system_root}/bin"])
+    assert versions[f"{MODULE_NAME}{system_root}/bin/caller_v2"]
+
+
+def test_cache_of_the_loader_is_pinned_if_the_command_prints_it(worker):
+    assert read_tools(worker, "/sbin/ldconfig -p").versions[f"{FILE}/etc/ld.so.cache"]
+
+
+@pytest.mark.parametrize("name", ["site/caller.sh", "site"])
+def test_configuration_that_the_sandbox_leaves_out_is_absent(worker, system_root, monkeypatch, name):
+    monkeypatch.setattr(host_versions, "_CONFIGURATION_DIRECTORY", str(system_root))
+    write_file(path := system_root / "site/caller.sh")
+    listing = read_version(worker, directory := f"{DIRECTORY}{(system_root / name).parent}")
+    assert read_version(worker, f"{FILE}{path}") != ABSENT
+    (system_root / name).chmod(0o700)
+    assert read_version(worker, f"{FILE}{path}") == ABSENT and read_version(worker, directory) != listing
+
+
+@pytest.mark.parametrize("name", ["site/caller.sh", "site"])
+def test_file_that_the_command_may_not_read_conflicts_with_a_readable_one(worker, system_root, name):
+    write_file(path := system_root / "site/caller.sh")
+    before = read_tools(worker, command := f"(cat {path} || true)")
+    (system_root / name).chmod(0)
+    try:
+        assert list_conflicts(before, after := read_tools(worker, command)) == [tool := f"{FILE}{path}"]
+        assert read_version(worker, tool) == after.versions[tool]
+    finally:
+        (system_root / name).chmod(0o700)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unconfined command is not traced")
+def test_unconfined_command_reports_a_program_outside_its_search_path(worker, tmp_path):
+    install_program(path := tmp_path / "tool", "#!/bin/sh\necho v1")
+    before = read_tools(worker, str(path), confined=False)
+    path.write_text("#!/bin/sh\necho v2")
+    assert list_conflicts(before, read_tools(worker, str(path), confined=False))
+
+
 def test_missing_directory_of_packages_is_like_an_empty_one(worker, system_root):
     command = f"PYTHONPATH={system_root}/site-packages python3 -c 'import json'"
     before = read_tools(worker, command)

@@ -27,14 +27,14 @@ from forerun.tools.sets import Program
 from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
 from forerun.worker.command.launcher.path_recorder import Trace, read_identity
 from forerun.worker.host.programs import describe_program
-from forerun.worker.host.versions import list_names, read_host_version, select_module_entries
+from forerun.worker.host.versions import list_names, read_host_version
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.layout import build_view, is_inside
 from forerun.worker.request import ExecutionError
 
 _LOADER_CACHE = "/etc/ld.so.cache"
 # Caches that differ between equal installations. Their users also access the sources, which are pinned.
-_DERIVED_PATH = re.compile(r"/__pycache__(/|$)|\.jsa$|/\.uuid$|^/etc/ld\.so\.cache$")
+_DERIVED_PATH = re.compile(r"/__pycache__(/|$)|\.jsa$|/\.uuid$")
 _PROCESSOR_VARIANT = re.compile(r"/glibc-hwcaps/[^/]+")  # Equal installations load these by processor model.
 _LIBRARY_NAME = re.compile(r"lib.*\.so[.\d]*")
 _REPLACED_PATHS = tuple(f"/etc/{name}" for name in EXCLUDED_NAMES)
@@ -62,13 +62,12 @@ class TraceReader:
         search_directories.update(
             real_path for path, real_path in files.items() if _holds_packages(path) and not self._trace.identities[path]
         )
-        tools = {name_host_tool(DIRECTORY, path) for path in directories.keys() - search_directories}
+        listed_directories = directories.keys() - (search_directories - self._trace.plain_directories)
+        tools = {name_host_tool(DIRECTORY, path) for path in listed_directories}
         module_names = set()
         for path, real_path in files.items():
             if _holds_packages(path) and real_path in search_directories:
                 continue
-            if not self._trace.identities[path] and read_identity(path):
-                continue  # The sandbox hides it, or it is new.
             tools.update(name_host_tool(FILE, each) for each in (path, _PROCESSOR_VARIANT.sub("", path)))
             if is_inside(real_path, *self._roots) and self._trace.identities[path]:
                 tools.add(name_host_tool(FILE, real_path))
@@ -82,13 +81,13 @@ class TraceReader:
         )
         versions = {tool: read_host_version(tool) for tool in tools}
         for path in search_directories:  # As the command saw it, so that another package's installation is no change.
-            entries = select_module_entries(path, self._trace.listings.get(path, ()))
+            entries = self._trace.listings.get(path, ())
             versions[name_host_tool(SEARCH_DIRECTORY, path)] = encode_module_names(map(get_module_name, entries))
         programs = self._describe_programs()
         changed_paths = chain(
             self._trace.changed_paths & (files.keys() | directories.keys()),
             (path for path, real_path in files.items() if self._has_file_changed(path, real_path)),
-            filter(self._has_listing_changed, directories.keys() - search_directories),
+            filter(self._has_listing_changed, listed_directories),
         )
         if changed_path := min(changed_paths, default=""):
             raise build_change_error(name_host_tool(FILE, changed_path))
@@ -106,9 +105,11 @@ class TraceReader:
     def _select_paths(self, paths: Iterable[str]) -> dict[str, str]:
         """Return the real paths of those that stand for the host's installation."""
         real_paths = {}
+        # The loader takes single entries from its cache, but ldconfig prints them all, as for ctypes.util.find_library.
+        skips_cache = "ldconfig" not in map(os.path.basename, self._trace.programs)
         for path in paths:
             report_progress()
-            if _DERIVED_PATH.search(path):
+            if _DERIVED_PATH.search(path) or (path == _LOADER_CACHE and skips_cache):
                 continue
             real_path, is_absent = os.path.realpath(path), self._trace.identities.get(path) == ()
             is_mounted = is_inside(path, *self._mount_roots) and is_inside(real_path, *self._mount_roots)

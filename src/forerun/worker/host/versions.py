@@ -4,20 +4,22 @@ import os
 import re
 import stat
 from collections import defaultdict
-from collections.abc import Iterable
 from contextlib import suppress
 from hashlib import sha256
 
 from forerun.tools import names
 from forerun.tools.modules import encode_module_names, get_module_name
 from forerun.tools.names import ABSENT, VERSION_BYTES
-from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES
+from forerun.worker.command.launcher.configuration import EXCLUDED_NAMES, is_public
+from forerun.worker.command.sandbox import list_host_roots
 from forerun.worker.host.programs import forget_cached_reads, hash_file, read_cached, run_program
 from forerun.worker.mounts.calls import report_progress
 from forerun.worker.mounts.content import hash_large_file
+from forerun.worker.mounts.layout import get_denied_access, is_inside
 
 _LOADER_CACHE = "/etc/ld.so.cache"
 _CACHED_LIBRARY = re.compile(rb"^\t(\S+) \(libc6,x86-64(?:, OS ABI[^)]*)?\) => (.*)$", re.MULTILINE)
+_CONFIGURATION_DIRECTORY = "/etc"
 _MIN_SHARED_DIGEST_BYTES = 64 << 20  # The workers of a host hash a larger file only once.
 _GENERATED_SUFFIXES = (".jsa", ".uuid")
 
@@ -27,7 +29,7 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     report_progress()
     kind, path = names.split_host_tool(tool)
     if kind == names.FILE:
-        return _read_file_version(path, is_rehash)
+        return _read_visible_version(path, is_rehash)
     if kind == names.LIBRARY_NAME:
         return _hash_values(*(read_cached(_index_libraries, _LOADER_CACHE) or {}).get(path, ()))
     if kind == names.MODULE_NAME:
@@ -38,11 +40,11 @@ def read_host_version(tool: str, is_rehash: bool = False) -> bytes:
     if kind == names.PROGRAM_DIRECTORY:
         files = sorted(name for name in list_names(path) if os.path.isfile(f"{path}/{name}"))
         return _hash_values(*((name, _read_file_version(f"{path}/{name}", is_rehash)) for name in files))
-    hidden_names = EXCLUDED_NAMES if path == "/etc" else ()
-    entries = sorted(
-        name for name in list_names(path).difference(hidden_names) if not name.endswith(_GENERATED_SUFFIXES)
-    )
-    return _hash_values(path, *entries) if os.path.isdir(path) else ABSENT
+    entries = {name for name in list_names(path) if not name.endswith(_GENERATED_SUFFIXES)}
+    if is_inside(real_path := os.path.realpath(path), _CONFIGURATION_DIRECTORY):
+        entries = {name for name in entries if not _is_hidden(f"{real_path}/{name}")}
+        entries.difference_update(EXCLUDED_NAMES if real_path == _CONFIGURATION_DIRECTORY else ())
+    return _hash_values(path, *sorted(entries)) if os.path.isdir(path) else ABSENT
 
 
 def list_names(directory: str) -> set[str]:
@@ -51,10 +53,30 @@ def list_names(directory: str) -> set[str]:
     return set()
 
 
-def select_module_entries(directory: str, entries: Iterable[str]) -> list[str]:
-    """Return those of the directory's entries that an import can find. A script's directory may be /usr/bin."""
-    subdirectories = read_cached(_list_subdirectories, directory) or ()
-    return [name for name in entries if get_module_name(name) and ("." in name or name in subdirectories)]
+def _read_visible_version(path: str, is_rehash: bool) -> bytes:
+    """Return the version of what a confined command finds at path. It has no privileges, and only a part of /etc."""
+    if not os.path.exists(path) or _is_hidden(real_path := os.path.realpath(path)):
+        return ABSENT
+    if not is_inside(real_path, *list_host_roots()):  # A command sees it only in a mount, which has its own version.
+        return _hash_values(real_path)
+    with suppress(FileNotFoundError):
+        if denied_access := get_denied_access(os.stat(real_path)):
+            content = b"" if denied_access & os.R_OK else _read_file_version(path, is_rehash)
+            return _hash_values(real_path, denied_access, content)
+    return _read_file_version(path, is_rehash)
+
+
+def _is_hidden(path: str) -> bool:
+    """Return whether the sandbox lacks path, whose parent has no links, or a command cannot reach it."""
+    is_copied, parent = is_inside(path, _CONFIGURATION_DIRECTORY), os.path.dirname(path)
+    if path in (parent, _CONFIGURATION_DIRECTORY):
+        return False
+    try:
+        if is_copied and not is_public(os.lstat(path), os.stat(_CONFIGURATION_DIRECTORY).st_dev):
+            return True
+        return bool(not is_copied and get_denied_access(os.stat(parent)) & os.X_OK) or _is_hidden(parent)
+    except (FileNotFoundError, PermissionError):
+        return True
 
 
 def _read_file_version(path: str, is_rehash: bool) -> bytes:
@@ -88,10 +110,6 @@ def _index_libraries(cache_path: str) -> dict[str, list[bytes]]:
 
 def _index_modules(directory: str) -> dict[str, list[str]]:
     index = defaultdict(list)
-    for entry in sorted(select_module_entries(directory, list_names(directory))):
+    for entry in sorted(list_names(directory)):
         index[get_module_name(entry)].append(entry)
     return index
-
-
-def _list_subdirectories(directory: str) -> set[str]:
-    return {name for name in list_names(directory) if os.path.isdir(f"{directory}/{name}")}

@@ -55,15 +55,18 @@ def scan_configuration(source: str, private_paths: list[str]) -> dict[str, os.st
             if (path := f"{directory}/{name}") in excluded_paths:
                 continue
             with suppress(FileNotFoundError, PermissionError):
-                status = os.lstat(path)
-                mode = status.st_mode
-                if stat.S_ISLNK(mode) or (stat.S_ISREG(mode) and mode & stat.S_IROTH):
+                if is_public(status := os.lstat(path), device):
                     yield path, status
-                elif stat.S_ISDIR(mode) and mode & stat.S_IROTH and mode & stat.S_IXOTH and status.st_dev == device:
-                    yield path, status
-                    yield from scan_directory(path)
+                    yield from scan_directory(path) if stat.S_ISDIR(status.st_mode) else ()
 
     return dict(scan_directory(source))
+
+
+def is_public(status: os.stat_result, device: int) -> bool:
+    """Return whether the copy has the entry, if it has its parent. device is that of the configuration directory."""
+    if stat.S_ISDIR(mode := status.st_mode):
+        return bool(mode & stat.S_IROTH and mode & stat.S_IXOTH and status.st_dev == device)
+    return stat.S_ISLNK(mode) or bool(stat.S_ISREG(mode) and mode & stat.S_IROTH)
 
 
 def _copy_entry(source: str, status: os.stat_result, destination: str) -> None:

@@ -1,6 +1,7 @@
 """Collects, inside the sandbox, the state of each host path at the moment at which a command names it."""
 
 import os
+import re
 import stat
 from contextlib import suppress
 from typing import NamedTuple
@@ -14,6 +15,7 @@ _UNMOUNTABLE_PREFIXES = tuple(f"{path}/" for path in (*_KERNEL_DIRECTORIES, "/fo
 _MAX_LINK_COUNT = 40  # These three as in Linux.
 _MAX_INTERPRETER_DEPTH = 5
 _MAX_SHEBANG_BYTES = 256
+_PYTHON_MAPPING = re.compile(r"/(lib)?python[^/\n]*$", re.MULTILINE)
 
 
 class Trace(NamedTuple):
@@ -22,6 +24,7 @@ class Trace(NamedTuple):
     identities: dict[str, tuple[int, ...]]  # By path: read_identity at its first use.
     listings: dict[str, set[str]]  # By the real path of each directory that was listed, without __pycache__.
     import_directories: set[str]  # Those of listings that Python's importer has listed.
+    plain_directories: set[str]  # Those of listings that a process without Python has listed.
     changed_paths: set[str]  # Those that a later use found in another state.
     programs: set[str]  # The executed files, also outside the roots.
     missing_paths: set[str]  # Those that were never found, also outside the roots.
@@ -34,7 +37,7 @@ class PathRecorder:
     def __init__(self, roots: tuple[str, ...]) -> None:
         self._prefixes = tuple(f"{root}/" for root in roots)
         self._final_directories = {*roots, *_KERNEL_DIRECTORIES}
-        self._trace = Trace({}, {}, set(), set(), set(), set(), True)
+        self._trace = Trace({}, {}, set(), set(), set(), set(), set(), True)
         self._listing_times: dict[str, int] = {}
 
     def build_trace(self) -> Trace:
@@ -73,8 +76,8 @@ class PathRecorder:
             if not (path := _read_interpreter(path)).startswith("/"):
                 return
 
-    def record_listing(self, path: str, is_import: bool) -> None:
-        """path is a directory without links. is_import tells whether Python's importer lists it."""
+    def record_listing(self, pid: int, path: str, is_import: bool) -> None:
+        """path is a directory without links. is_import tells whether pid lists it as Python's importer would."""
         if not (f"{path}/".startswith(self._prefixes) and self._has_room(path)):
             return
         trace = self._trace
@@ -83,7 +86,9 @@ class PathRecorder:
                 self._listing_times[path], names = mtime_ns, set(os.listdir(path)) - {"__pycache__"}
                 if trace.listings.setdefault(path, names) != names:
                     trace.changed_paths.add(path)
-            if is_import:
+            if not _PYTHON_MAPPING.search(linux.read_process_file(pid, "maps")):
+                trace.plain_directories.add(path)
+            elif is_import:
                 trace.import_directories.add(path)
 
     def _has_room(self, path: str) -> bool:

@@ -117,7 +117,7 @@ class Tracer:
             return self._recorder.mark_incomplete()
         if number in seccomp.LISTING_CALLS:
             is_import = self._last_paths.get(pid, ("", 0))[1] >= _IMPORTER_CALL_COUNT
-            return self._recorder.record_listing(os.readlink(f"/proc/{pid}/fd/{fd}"), is_import)
+            return self._recorder.record_listing(pid, os.readlink(f"/proc/{pid}/fd/{fd}"), is_import)
         has_directory, flags_register, follows_link = seccomp.PATH_CALLS[number]
         address = registers[linux.RSI if has_directory else linux.RDI]
         if not (path := linux.read_absolute_path(pid, fd if has_directory else None, address)):
