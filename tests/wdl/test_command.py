@@ -41,8 +41,9 @@ def push_image(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     (port,) = reserve_ports(tmp_path, 1)
 
-    def push(release):
-        image = create_image([create_base_layer("mkdir"), create_tar({"release": release})], Entrypoint=["/absent"])
+    def push(release, has_bash=True):
+        layers = [create_base_layer("mkdir")] * has_bash + [create_tar({"release": release})]
+        image = create_image(layers, Entrypoint=["/absent"])
         (archive := tmp_path / "image.tar").write_bytes(image)
         subprocess.check_call([crane, "push", archive, reference := f"127.0.0.1:{port}/lab/tool:1"])
         return reference
@@ -101,6 +102,21 @@ def test_repetition_of_a_failed_run_uses_the_repaired_image(client, tmp_path, pu
     push_image(b"repaired")
 
     assert [run_wdl(path, inputs, tmp_path / "runs", client=client).directory] == list(tmp_path.glob("runs/*-show"))
+
+
+def test_repetition_resolves_the_image_of_a_refused_further_job(client, tmp_path, push_image):
+    text = """task name { input { String s } command <<< echo ~{s} >>> output { String image = read_string(stdout()) } }
+        workflow main { input { String image }
+          call name { input: s = image } call show { input: image = name.image } }"""
+    path, inputs = write_wdl(tmp_path, IMAGE_TASK + text), {"image": push_image(b"broken", has_bash=False)}
+    with pytest.raises(ForerunError, match="bash") as refusal:
+        run_wdl(path, inputs, tmp_path / "runs", client=client)
+    push_image(b"repaired")
+
+    outputs = run_wdl(path, inputs, tmp_path / "runs", client=client).outputs
+
+    assert Path(outputs["main.show.release"]).read_text() == "repaired"
+    assert refusal.type is ForerunError  # InvalidInputError would say that nothing ran.
 
 
 def test_truncated_archive_is_pulled_again(tmp_path, push_image):

@@ -109,6 +109,48 @@ def test_group_is_released_with_the_output_that_a_result_chooses(list_releases):
     assert (earlier, last) == ([{}], {"a": {"a/other"}})
 
 
+@pytest.mark.parametrize(
+    ("outputs", "declaration"),
+    [
+        ('File f = glob("*.x")[1]', ""),
+        ('Pair[File, Array[File]] p = ("b.x", glob("*"))', ""),
+        ('Int n = read_int("n")', ""),
+        ('Float n = read_float(glob("n*")[0])', ""),
+        ('Array[Int] numbers = read_lines("n")', ""),
+        ('String text = read_string("b.x")', ""),
+        ('Int n = read_json("n")', ""),
+        ('Array[File] all = glob("*.x")', "File second = t.all[1]"),
+    ],
+)
+def test_sample_whose_output_fails_is_never_released(list_releases, outputs, declaration):
+    releases = list_releases(f"""task t {{ input {{ String s }}
+        command <<< touch a.x; mkdir c.x; echo NA > n; [ ~{{s}} = bad ] || {{ touch b.x; echo ' -10' > n; }} >>>
+        output {{ File report = "a.x" {outputs} }} }}
+      workflow w {{ scatter (s in ["good", "bad"]) {{ call t {{ s }} {declaration} }} }}""")
+
+    assert set(releases[-1]) == {"good"} and not any("bad" in each for each in releases)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the call checks neither encodings nor file types")
+@pytest.mark.parametrize("outputs", ['String text = read_string("latin1")', 'File f = "directory"'])
+def test_sample_whose_output_has_the_wrong_encoding_or_type_is_never_released(list_releases, outputs):
+    releases = list_releases(rf"""task t {{ command <<< printf '\351' > latin1; mkdir directory >>>
+        output {{ {outputs} }} }}
+      workflow w {{ scatter (s in ["a"]) {{ call t }} }}""")
+
+    assert not any(releases)
+
+
+@pytest.mark.parametrize("member", ["vcf", "pair.left"])
+def test_group_is_released_with_the_output_that_a_pair_refers_to(list_releases, member):
+    releases = list_releases(f"""task t {{ command <<< touch report a.vcf >>>
+        output {{ File vcf = glob("*.vcf")[0] Pair[File, Int] pair = (vcf, 1)
+          Pair[File, File] result = ("report", {member}) }} }}
+      workflow w {{ scatter (s in ["a"]) {{ call t }} output {{ Array[Pair[File, File]] results = t.result }} }}""")
+
+    assert "a" in releases[-1] and all(each in ({}, releases[-1]) for each in releases)
+
+
 def test_outputs_that_are_known_in_advance_cost_no_job(list_releases):
     releases = list_releases("""
       task t { command <<< touch a.x >>>

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from forerun import ClusterUnavailableError, ForerunError
+from forerun import ClusterUnavailableError, ForerunError, InvalidInputError
 
 TEXT = "String text = read_string(stdout())"
 INPUT = 'File f = write_lines(["no"])'
@@ -49,6 +49,18 @@ CASES = {
     ),
     "suffix_of_a_match": ("", DATED_BAM, f'File bam = glob("*.bam")[0] File g = bam + ".bai" {READ_G}', 2),
     "substitution_in_a_match": ("", DATED_BAM, f'File g = sub(glob("*.bam")[0], "bam$", "bai") {READ_G}', 2),
+    "directory_named_after_a_match": (
+        "",
+        "mkdir a_qc; echo ok > a_qc/text; touch a_qc.zip; date +%N > log",
+        'Directory? d = basename(glob("*_qc.zip")[0], ".zip") String text = if size(d) == 3.0 then "ok" else "no"',
+        2,
+    ),
+    "directory_that_a_glob_matches": (
+        "",
+        "mkdir a_qc; echo ok > a_qc/text; touch a_qc.zip",
+        'Directory? d = sub(glob("a*")[0], ".zip$", "") String text = if defined(d) then "ok" else "no"',
+        2,
+    ),
     "name_that_no_pattern_predicts": ("", DATED_BAM, f'File g = sub(glob("*m")[0], "bam$", "bai") {READ_G}', 3),
     "comparison_with_a_missing_file": (INPUT, 'echo ~{if contains([f], "absent") then "no" else "ok"}', TEXT, 1),
 }
@@ -144,6 +156,44 @@ def test_manifest_lists_paths_of_the_client(run_source, tmp_path):
     paths = Path(outputs["w.of_task"]).read_text().splitlines() + json.loads(Path(outputs["w.json"]).read_text())
     contents = [Path(path).read_text().strip() for path in (*paths, outputs["w.path"])]
     assert contents == ["a", "reads", "index", "b", "a", "c"]
+
+
+def test_nested_and_returned_manifests_list_paths_of_the_client(run_source, tmp_path):
+    (reads := tmp_path / "reads.fq").write_text("reads")
+    text = """task align { command <<< printf bam > a.bam >>> output { File bam = "a.bam" } }
+        task merge { input { Array[File] files } File list = write_lines(files)
+          command <<< xargs cat < ~{list} >>> output { File same = list } }
+        workflow w { input { File reads }
+          call align call align as other call merge { files = [other.bam, reads] }
+          output { File nested = write_lines([write_lines([align.bam])]) File returned = merge.same } }"""
+
+    outputs = run_source(text, {"reads": str(reads)}).outputs
+
+    manifests = Path(outputs["w.nested"]).read_text().strip(), outputs["w.returned"]
+    contents = [Path(path).read_text() for each in manifests for path in Path(each).read_text().splitlines()]
+    assert contents == ["bam", "bam", "reads"]
+
+
+def test_printed_checksum_line_publishes_no_file(run_source):
+    text = """task align { command <<< echo bam > a.bam >>> output { File bam = "a.bam" } }
+        task check { input { File bam } command <<< md5sum ~{bam} >>> output { String line = read_string(stdout()) } }
+        workflow w { call align call check { bam = align.bam } output { String line = check.line } }"""
+
+    result = run_source(text)
+
+    assert result.outputs["w.line"].endswith("/a.bam") and not list(result.directory.rglob("a.bam"))
+
+
+def test_float_keys_that_differ_after_six_decimals(run_source):
+    text = """workflow w {
+        input { Map[Float, String] m = read_json(write_lines(['{"5e-8": "a", "1e-7": "b"}'])) } output { OUTPUT } }"""
+    lookup = text.replace("OUTPUT", "String s = m[5e-8]")
+
+    assert run_source(lookup).outputs == {"w.s": "a"}
+    with pytest.raises(InvalidInputError, match="colliding"):
+        run_source(lookup, {"m": {"5e-8": "a", "1e-7": "b"}})
+    with pytest.raises(ForerunError, match="colliding"):
+        run_source(text.replace("OUTPUT", "Map[Float, String] same = m"))
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,7 @@ from forerun.wdl.evaluation import Evaluator, iterate_nodes
 from forerun.wdl.kept_files import find_named_outputs, list_inspected_arguments, list_own_outputs
 from forerun.wdl.manifests import iterate_referenced_outputs
 from forerun.wdl.paths import SANDBOX_LINK, STATUS_PATH, CallOutput, get_staged_path, list_ancestors, parse_output_path
+from forerun.wdl.preconditions import Precondition, UncheckableError, list_preconditions
 from forerun.wdl.runtime import IMAGE_KEYS, USED_KEYS, Runtime, parse_runtime
 from forerun.wdl.script import iterate_input_lines, render_script
 from forerun.wdl.task_scope import TaskScope, has_source_relative_paths
@@ -67,11 +68,13 @@ class TaskCall:
         input_paths, external_files = dict(scope.input_paths), dict(scope.external_files)
         scope.start_outputs()
         self._unknowns: dict[str, Unknown] = {}  # For each output whose value needs the result.
+        self._unchecked_names: set[str] = set()  # The outputs that can fail although the task has committed.
         with evaluator.files.hide_result(task_id):
             self._discarded = self._find_discarded_outputs(unused_names)
             scope.forget_outputs()
             scope.named_inputs.clear()
             kept = self._find_kept_outputs()
+            preconditions = self._find_preconditions()
         verified = dict(scope.named_inputs)
         for output in sorted(added_outputs):
             if scope.is_input_path(get_staged_path(output)):
@@ -82,7 +85,7 @@ class TaskCall:
         outputs = format_outputs(kept)
         required = (*filter(None, self._discarded.values()), *(output for output in kept if kept[output]))
         declared_paths = {each for each in outputs if isinstance(each, str)}
-        checked_paths = [output.path for output in required if output.path not in declared_paths]
+        checks = [*(Precondition(output) for output in required if output.path not in declared_paths), *preconditions]
         inputs_by_task: dict[str, list[str]] = {}
         for output in filter(None, map(parse_output_path, input_paths)):
             inputs_by_task.setdefault(output.task_id, []).append(output.format_path())
@@ -94,7 +97,7 @@ class TaskCall:
             "id": task_id,
             "inputs": list(inputs_by_task),
             "command": render_script(
-                self.command, input_lines, kept, checked_paths, verified_paths, runtime.return_codes, postprocess
+                self.command, input_lines, kept, checks, verified_paths, runtime.return_codes, postprocess
             ),
             "outputs": outputs,
             "files": {
@@ -126,6 +129,11 @@ class TaskCall:
                 named = chain(iterate_outputs(resolved), iterate_referenced_outputs(resolved, files))
                 outputs[name] = Unknown(is_listed=not any(named))
         return outputs
+
+    @property
+    def has_unchecked_outputs(self) -> bool:
+        """Whether an output that is still unknown can fail although the task commits. Follows evaluate_outputs."""
+        return any(isinstance(self._scope.get_value(name), Unknown) for name in self._unchecked_names)
 
     def _evaluate_declarations(self) -> dict[str, str]:
         """Return the variables of `env` declarations. An Unknown that nothing uses does not delay the call."""
@@ -196,6 +204,17 @@ class TaskCall:
                 discarded[name] = output
         return discarded
 
+    def _find_preconditions(self) -> list[Precondition]:
+        preconditions = []
+        for name in (each for each in self._unknowns if isinstance(self._scope.get_value(each), Unknown)):
+            output = self._scope.get_output_expression(name)
+            assert output
+            try:
+                preconditions += list_preconditions(self._evaluator, self._scope, *output)
+            except UncheckableError:
+                self._unchecked_names.add(name)
+        return preconditions
+
     def _find_kept_outputs(self) -> dict[CallOutput, bool]:
         """Return whether each is required."""
         evaluator, scope = self._evaluator, self._scope
@@ -235,9 +254,10 @@ def evaluate_runtime_values(
 def format_outputs(kept: Mapping[CallOutput, bool]) -> list[Any]:
     """Return a job file's `outputs`, in which no path may contain another. kept says whether each is required."""
     literals = {output.path for output in kept if not output.is_pattern}
+    distinct = {output._replace(matches_directories=False): is_required for output, is_required in kept.items()}
     return [
         output.path if is_required else {"pattern" if output.is_pattern else "path": output.path, "optional": True}
-        for output, is_required in kept.items()
+        for output, is_required in distinct.items()
         if literals.isdisjoint(list_ancestors(output.path)[0 if output.is_pattern else 1 :])
     ]
 

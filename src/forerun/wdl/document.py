@@ -43,6 +43,7 @@ class Invocation:
                 dict(inputs), self.target.available_inputs, self.target.required_inputs, self.target.name
             )
             self.inputs = {each.name: rewrite_paths(each.value, self._add_host_path) for each in bindings}
+            self.input_data = {name: value.json for name, value in self.inputs.items()}
         except Error.RuntimeError as error:
             raise InvalidInputError(f"invalid inputs of {self.target.name!r}: {error}") from None
         self.host_paths.add_strings(chain(_iterate_strings(document), *map(_iterate_strings, self.inputs.values())))

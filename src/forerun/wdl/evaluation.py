@@ -31,7 +31,7 @@ from forerun.wdl.values import (
     require_value,
 )
 
-_MapIndex = dict[tuple[type, str], Value.Base]
+_MapIndex = dict[tuple[type, object], Value.Base]
 
 
 class Scope(Env.Bindings[Value.Base], ABC):
@@ -55,6 +55,10 @@ class Scope(Env.Bindings[Value.Base], ABC):
     def resolve_content(self, content: bytes) -> bytes:
         """Translate the paths in a file that a `write_` function creates, if only other scopes will read it."""
         return content
+
+    def resolve_external_paths(self, text: str) -> str:
+        """Replace the paths at which this scope sees files of the client's host."""
+        return text
 
     def call_output_function(self, name: str, argument: str = "") -> Value.Base:
         """Evaluate glob, stdout or stderr. miniwdl's type check confines them to a task's outputs."""
@@ -156,7 +160,8 @@ class _Library(StdLib.Base):
         def write_value(value: Value.Base) -> Value.File:
             serialize(value, content := io.BytesIO())
             scope = self._scopes[-1]
-            path = self._files.write_file(scope.resolve_content(content.getvalue()), self._call_sites[-1])
+            data = scope.resolve_content(content.getvalue())
+            path = self._files.write_file(data, self._call_sites[-1], scope.resolve_external_paths)
             return Value.File(scope.localize_path(path))
 
         return write_value
@@ -303,13 +308,13 @@ class Evaluator:
         if type(container) is Value.Array and type(key) is Value.Int and 0 <= key.value < len(container.value):
             return container.value[int(key.value)]
         if isinstance(container, Value.Map) and isinstance(expression.arguments[0], Expr.Get):
-            item = self._index_map(container).get((type(key), str(key)))
+            item = self._index_map(container).get(_get_index_key(key))
             if item is not None:
                 return item
         if not isinstance(container, Unknown):
             return StdLib._At(self._get_library(scope.wdl_version))._call_eager(expression, [container, key])
         if container.items is None:
-            matches = select_match(container.outputs, key.value)
+            matches = select_match(container.outputs, key.value) if isinstance(expression.type, Type.File) else []
             return Unknown(matches, is_listed=container.is_listed and len(matches) == len(container.outputs))
         if not 0 <= (index := int(key.value)) < len(container.items):
             raise Error.OutOfBounds(expression.arguments[1], "Array index out of bounds")
@@ -318,7 +323,7 @@ class Evaluator:
     def _index_map(self, value: Value.Map) -> _MapIndex:
         """miniwdl searches a map linearly, which would make `map[key]` in a scatter quadratic."""
         if id(value) not in self._map_indexes:
-            self._map_indexes[id(value)] = value, {(type(key), str(key)): item for key, item in value.value}
+            self._map_indexes[id(value)] = value, {_get_index_key(key): item for key, item in value.value}
         return self._map_indexes[id(value)][1]
 
     def _is_defined(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
@@ -343,6 +348,11 @@ class Evaluator:
     def _call_output_function(self, expression: Expr.Apply, scope: Scope) -> PartialValue:
         arguments = [self._require(argument, scope).value for argument in expression.arguments]
         return scope.call_output_function(expression.function_name, *arguments)
+
+
+def _get_index_key(key: Value.Base) -> tuple[type, object]:
+    """The text of a Float has only six decimals."""
+    return type(key), key.value if isinstance(key, Value.Float) else str(key)
 
 
 def _get_member(value: PartialValue, member: str | None) -> PartialValue:

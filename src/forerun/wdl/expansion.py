@@ -14,6 +14,7 @@ from forerun.wdl.evaluation import Evaluator, Scope, iterate_nodes, list_items
 from forerun.wdl.files import RunFiles
 from forerun.wdl.labels import LabelTable, can_name_group, format_segment
 from forerun.wdl.paths import CallOutput, resolve_host_path
+from forerun.wdl.preconditions import can_fail
 from forerun.wdl.task_scope import has_source_relative_paths
 from forerun.wdl.values import (
     PartialValue,
@@ -78,6 +79,7 @@ class Expansion:
         self.is_complete = True  # Every call has a line.
         self.gap_count = 0  # The evaluations that failed or are pending.
         self.has_unexpanded_scatter = False  # An outermost one, which may add calls to an existing group.
+        self.unverified_groups: set[str] = set()  # With an unknown value whose evaluation can fail.
         self._incomplete_groups: set[str] = set()
         self._options = options
         position = Position((target.name,) if isinstance(target, Tree.Task) else ())
@@ -132,7 +134,10 @@ class Expansion:
         call.line["inputs"] = list(dict.fromkeys([*call.line["inputs"], *position.predecessor_ids]))
         self.lines.append(call.line | {"step": position.step} | ({"group": position.group} if position.group else {}))
         self.commands[position.task_id] = call.command
-        return call.evaluate_outputs()
+        outputs = call.evaluate_outputs()
+        if position.group and call.has_unchecked_outputs:
+            self.unverified_groups.add(position.group)
+        return outputs
 
 
 def _list_nodes(block: Block) -> Iterable[Tree.WorkflowNode]:
@@ -273,7 +278,11 @@ class _WorkflowScope(Scope):
             return self._inputs[declaration.name]
         if declaration.expr is None:
             return Value.Null()
-        return self._convert_value(self._expansion.evaluator.evaluate(declaration.expr, self), declaration.type)
+        evaluator, group = self._expansion.evaluator, self._position.group
+        value = self._convert_value(evaluator.evaluate(declaration.expr, self), declaration.type)
+        if group and isinstance(value, Unknown) and can_fail(evaluator, self, declaration.expr, declaration.type):
+            self._expansion.unverified_groups.add(group)
+        return value
 
     def _convert_value(self, value: PartialValue, value_type: Type.Base) -> PartialValue:
         """Coerce value, and check and resolve its paths."""

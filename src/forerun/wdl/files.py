@@ -1,6 +1,7 @@
 """The files that a workflow's expressions can see: its inputs, what it writes, and one job's committed outputs."""
 
 import os
+import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -14,7 +15,7 @@ from WDL._util import pathsize
 from forerun.job.format.patterns import PathPattern
 from forerun.outputs import FileSet, OutputFile, compute_output_digest
 from forerun.wdl.host_paths import HostPaths
-from forerun.wdl.paths import WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
+from forerun.wdl.paths import INPUT_PREFIX, WORK_DIRECTORY, CallOutput, list_ancestors, parse_output_path
 from forerun.wdl.values import PendingError
 
 # Reuse compares the order of the times of a task's files, which must not depend on when an expression was evaluated.
@@ -44,7 +45,10 @@ class RunFiles:
         self._hidden_task_id: str | None = None
         self._stored_paths: dict[str, str] = {}  # By name.
         self._missed_reads: dict[CallOutput, None] = {}
-        self._written_paths: set[str] = set()
+        self._written_paths: dict[str, Callable[[str], str]] = {}  # Each with the resolve_text of write_file.
+        self.written_path_pattern = re.compile(re.escape(str(directory)) + "/[0-9a-f]{64}")
+        self._printed_lines: set[bytes] = set()
+        self._unscanned_paths: set[str] = set()  # Fetched outputs whose lines are not in _printed_lines yet.
         self._evaluated_task_id: str | None = None
         self.uncollected_outputs: set[CallOutput] = set()  # Named by the output section of their committed task.
 
@@ -109,13 +113,13 @@ class RunFiles:
         finally:
             self._missed_reads = missed_reads
 
-    def require_collected(self, outputs: Iterable[CallOutput]) -> None:
+    def require_collected(self, outputs: Iterable[CallOutput], is_directory: bool = False) -> None:
         if uncollected := [
             each
             for each in outputs
             if each.task_id == self._evaluated_task_id
             and self.is_committed(each.task_id)
-            and not self._is_collected(each)
+            and not self._is_collected(each, is_directory)
         ]:
             self.uncollected_outputs.update(uncollected)
             raise PendingError
@@ -128,16 +132,14 @@ class RunFiles:
             self.uncollected_outputs.add(staged_input)
             raise PendingError
 
-    def _is_collected(self, output: CallOutput) -> bool:
+    def _is_collected(self, output: CallOutput, is_directory: bool = False) -> bool:
         """Return whether the task keeps output if it exists."""
         kept = self._kept_outputs.get(output.task_id, ())
+        patterns = (each.path for each in kept if each.is_pattern and (each.matches_directories or not is_directory))
         return (
             output in kept
             or any(CallOutput(output.task_id, path) in kept for path in list_ancestors(output.path))
-            or (
-                not output.is_pattern
-                and any(PathPattern(each.path).matches(output.path) for each in kept if each.is_pattern)
-            )
+            or (not output.is_pattern and any(PathPattern(each).matches(output.path) for each in patterns))
         )
 
     def is_known_output(self, output: CallOutput) -> bool:
@@ -187,12 +189,13 @@ class RunFiles:
         if self.has_path(path, is_directory):
             return True
         output = parse_output_path(path)
+        self.require_collected(filter(None, [output]), is_directory)
         if output and output.path != WORK_DIRECTORY and self.has_path(path, not is_directory):
             raise Error.InputError(f"{output.path!r} exists, but is not a {'directory' if is_directory else 'file'}")
         return False
 
     def measure_size(self, path: str) -> int:
-        if not (self.has_path(path, os.path.isdir(path)) or self.has_path(path, True)):
+        if not (self.has_path(path, os.path.isdir(path)) or self.check_path_type(path, True)):
             raise Error.InputError(f"size(): {path!r} does not exist")
         output = parse_output_path(path)
         return sum(file.size for file in self.list_entries(output)) if output else pathsize(path)
@@ -210,14 +213,29 @@ class RunFiles:
             raise PendingError
         del self._missed_reads[output]
         assert self._results.read_file
-        return self._store_content(files[0].digest.hex(), files[0].digest, partial(self._results.read_file, files[0]))
+        path = self._store_content(files[0].digest.hex(), files[0].digest, partial(self._results.read_file, files[0]))
+        self._unscanned_paths.add(path)
+        return path
 
-    def write_file(self, content: bytes, call_site: str = "") -> str:
-        """Equal content from another call_site gets another path, because a command may move or edit either file."""
+    def list_printed_lines(self) -> set[bytes]:
+        """Return the stripped lines that name an output, of the commands' files that expressions have read."""
+        while self._unscanned_paths:
+            lines = Path(self._unscanned_paths.pop()).read_bytes().splitlines()
+            self._printed_lines.update(each.strip() for each in lines if INPUT_PREFIX.encode() in each)
+        return self._printed_lines
+
+    def write_file(self, content: bytes, call_site: str = "", resolve_text: Callable[[str], str] = str) -> str:
+        """Equal content from another call_site gets another path, because a command may move or edit either file.
+
+        resolve_text replaces the paths in content that are valid only in one call's sandbox.
+        """
         digest = sha256(content).digest()
         path = self._store_content(sha256(digest + call_site.encode()).hexdigest(), digest, lambda: content)
-        self._written_paths.add(path)
+        self._written_paths[path] = resolve_text
         return path
+
+    def read_written_file(self, path: str) -> str:
+        return self._written_paths[path](Path(path).read_bytes().decode())
 
     def _store_content(self, name: str, digest: bytes, read_content: Callable[[], bytes]) -> str:
         """Two fsyncs would take longer than the rest of a call's expansion, so an existing file is checked instead."""

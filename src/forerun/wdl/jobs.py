@@ -72,7 +72,13 @@ class JobSeries:
         """Return the report of the last job, or None if the workflow has no call."""
         report, submitted = None, list[TaskLine]()
         while (lines := self._list_lines(submitted)) != submitted:
-            job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
+            try:
+                job_id = self._submit_job(client, list(map(self._replace_failed_line, lines)), reuse, priority)
+            except InvalidInputError as error:
+                self._directory.record_failure()
+                if report is None:
+                    raise
+                raise ForerunError(f"the job after {report.job_id!r} was refused: {error}") from None
             report, submitted = client.wait(job_id, on_progress=on_progress), lines
             if report.state == "cancelled":
                 break
@@ -95,9 +101,11 @@ class JobSeries:
         """
         lines = list(self._publications.iterate_lines(self.expansion.lines))
         failed_groups = {line.get("group") for line in lines if self._find_failure(line)}
-        deferred_groups = incomplete_groups = self.expansion.list_incomplete_groups() - failed_groups
-        if self.expansion.has_undecided_outputs:
-            deferred_groups = incomplete_groups | {line["group"] for line in lines if "group" in line} - failed_groups
+        incomplete_groups = self.expansion.list_incomplete_groups() - failed_groups
+        groups = {line["group"] for line in lines if "group" in line} - failed_groups
+        if not self.expansion.has_undecided_outputs:
+            groups &= self.expansion.unverified_groups
+        deferred_groups = incomplete_groups | groups
         if not deferred_groups:
             return lines
         calls = [_omit_fields(line, "group") for line in submitted if line["step"] != _UNEXPANDED_STEP]

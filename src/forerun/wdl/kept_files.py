@@ -51,18 +51,14 @@ def find_named_outputs(
                 parts = [(first, optional_type) for first in getattr(array, "items", ())[:1]]
         case Expr.Apply(function_name="select_all", arguments=[array]), Type.Array():
             parts = [(array, Type.Array(value_type.item_type.copy(optional=True)))]
-        case Expr.Array(), Type.Array():
-            parts = [(item, value_type.item_type) for item in expression.items]
-        case Expr.Pair(), Type.Pair():
-            parts = [(expression.left, value_type.left_type), (expression.right, value_type.right_type)]
-        case Expr.Map(), Type.Map():
-            parts = [part for item in expression.items for part in zip(item, value_type.item_type, strict=True)]
-        case Expr.Struct(), Type.StructInstance(members=dict(members)):
-            parts = [(member, members[name]) for name, member in expression.members.items() if name in members]
+        case _ if parts := list_literal_parts(expression, value_type):
+            pass
         case Expr.Apply(function_name="flatten", arguments=[array]), _:
             parts = [(array, Type.Array(value_type))]
-        case Expr.Get(expr=Expr.Ident()), _ if not has_type(expression.type, (Type.String, Type.Any)):
-            return {}  # Another output, whose files are kept already.
+        case Expr.Get(expr=Expr.Ident(name=name)), _ if not has_type(expression.type, (Type.String, Type.Any)):
+            if not (other := scope.get_output_expression(name)):
+                return {}
+            (candidates if expression.member else parts).append(other)
         case Expr.Apply(function_name=name), _ if name.startswith("write_"):
             return {}
         case _:
@@ -72,6 +68,20 @@ def find_named_outputs(
         for output, is_certain in find_named_outputs(evaluator, scope, *part).items():
             outputs[output] = is_certain or outputs.get(output, False)
     return outputs
+
+
+def list_literal_parts(expression: Expr.Base, value_type: Type.Base) -> list[TypedExpression]:
+    """Return the parts of an array, pair, map or struct literal, with their types in value_type."""
+    match expression, value_type:
+        case Expr.Array(), Type.Array():
+            return [(item, value_type.item_type) for item in expression.items]
+        case Expr.Pair(), Type.Pair():
+            return [(expression.left, value_type.left_type), (expression.right, value_type.right_type)]
+        case Expr.Map(), Type.Map():
+            return [part for item in expression.items for part in zip(item, value_type.item_type, strict=True)]
+        case Expr.Struct(), Type.StructInstance(members=dict(members)):
+            return [(member, members[name]) for name, member in expression.members.items() if name in members]
+    return []
 
 
 def _predict_outputs(
@@ -84,7 +94,8 @@ def _predict_outputs(
         if isinstance(value, Unknown):
             return [CallOutput(scope.task_id, WORK_DIRECTORY)]  # The command prints the names.
         paths = iterate_paths(value.coerce(value_type.copy(optional=True)))
-        return list(filter(None, (scope.find_own_pattern(path.value) for path in paths)))
+        patterns = [(scope.find_own_pattern(path.value), isinstance(path, Value.Directory)) for path in paths]
+        return [pattern._replace(matches_directories=is_directory) for pattern, is_directory in patterns if pattern]
     except Error.RuntimeError:
         return []
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from WDL import Value
 
+from forerun.atomic import sync_paths
 from forerun.wdl.files import RunFiles
 from forerun.wdl.paths import INPUT_PREFIX, CallOutput
 from forerun.wdl.values import PartialValue, Unknown
@@ -19,9 +20,10 @@ _PATH_END = re.compile(r"[^\w.+/-]|$")
 
 def iterate_referenced_outputs(value: PartialValue, files: RunFiles) -> Iterator[CallOutput]:
     for part in _iterate_texts(value, files):
-        for match in _REFERENCE.finditer(_read_text(part)):
-            if output := _find_output(match, files):
-                yield output
+        text = _read_text(part, files)
+        yield from filter(None, (_find_output(match, files) for match in _REFERENCE.finditer(text)))
+        for path in filter(files.is_written, files.written_path_pattern.findall(text)):
+            yield from iterate_referenced_outputs(Value.File(path), files)
 
 
 def rewrite_references(value: Value.Base, files: RunFiles, locate_directory: Callable[[CallOutput], str]) -> Value.Base:
@@ -31,12 +33,22 @@ def rewrite_references(value: Value.Base, files: RunFiles, locate_directory: Cal
         output = _find_output(match, files)
         return f"{locate_directory(output)}/" if output else match[0]
 
-    if not any(iterate_referenced_outputs(value, files)):
-        return value
+    def rewrite_text(part: Value.String) -> str:
+        text = _REFERENCE.sub(replace_prefix, _read_text(part, files))
+        text = files.written_path_pattern.sub(replace_written_path, text)
+        if not isinstance(part, Value.File):
+            return text
+        is_unchanged = Path(part.value).read_bytes() == text.encode()
+        path = str(part.value) if is_unchanged else files.write_file(text.encode(), part.value)
+        sync_paths([Path(path), Path(path).parent])
+        return path
+
+    def replace_written_path(match: re.Match[str]) -> str:
+        return rewrite_text(Value.File(match[0])) if files.is_written(match[0]) else match[0]
+
     value = Value.rewrite_paths(value, lambda path: path.value)  # A deep copy.
     for part in _iterate_texts(value, files):
-        text = _REFERENCE.sub(replace_prefix, _read_text(part))
-        part.value = files.write_file(text.encode(), part.value) if isinstance(part, Value.File) else text
+        part.value = rewrite_text(part)
     return value
 
 
@@ -52,12 +64,15 @@ def _iterate_texts(value: PartialValue, files: RunFiles) -> Iterator[Value.Strin
             yield from _iterate_texts(part, files)
 
 
-def _read_text(value: Value.String) -> str:
-    return Path(value.value).read_bytes().decode() if isinstance(value, Value.File) else str(value.value)
+def _read_text(value: Value.String, files: RunFiles) -> str:
+    return files.read_written_file(value.value) if isinstance(value, Value.File) else str(value.value)
 
 
 def _find_output(match: re.Match[str], files: RunFiles) -> CallOutput | None:
-    """Return the longest output that the text begins with, as it is or with JSON's escapes."""
+    """Return the longest output that the text begins with, as it is or with JSON's escapes.
+
+    A path within a line that a command printed, such as one of md5sum, is that command's text and no reference.
+    """
     task_id, text = match.groups()
     for end in reversed([each.start() for each in _PATH_END.finditer(text)]):
         paths = [text[:end]]
@@ -66,5 +81,15 @@ def _find_output(match: re.Match[str], files: RunFiles) -> CallOutput | None:
                 paths.append(json.loads(f'"{paths[0]}"'))
         for output in (CallOutput(task_id, path) for path in paths):
             if files.is_known_output(output):
+                if printed_lines := files.list_printed_lines():
+                    line = _get_line(match).strip()
+                    if line != output.format_path() and line.encode() in printed_lines:
+                        return None
                 return output
     return None
+
+
+def _get_line(match: re.Match[str]) -> str:
+    text = match.string
+    end = text.find("\n", match.end())
+    return text[text.rfind("\n", 0, match.start()) + 1 : end if end >= 0 else None]

@@ -28,6 +28,7 @@ class CallOutput(NamedTuple):
     path: str
     is_pattern: bool = False
     match_index: int | None = None  # Restricts a pattern to one of its sorted matches.
+    matches_directories: bool = False  # Otherwise a pattern matches only files, as WDL's glob does.
 
     def format_path(self) -> str:
         return f"{INPUT_PREFIX}{self.task_id}/{self.path}"

@@ -9,16 +9,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from WDL import Value
+from WDL import Error, Value
 
-from forerun.atomic import open_atomically, sync_paths
+from forerun.atomic import open_atomically
 from forerun.client.api import Client, StrPath, start_local_cluster
 from forerun.client.status.report import Report
 from forerun.cluster.options import ClusterOptions
 from forerun.cluster.state import STATE_FILE_NAME, read_state
 from forerun.errors import ForerunError, InvalidInputError
 from forerun.wdl.calls import CallOptions
-from forerun.wdl.document import Invocation
+from forerun.wdl.document import Invocation, describe_error
 from forerun.wdl.expansion import Expansion
 from forerun.wdl.exports import archive_job, replace_export
 from forerun.wdl.images import ImageTable
@@ -74,7 +74,7 @@ def run_wdl(
     if unknown_names := sorted(set(postprocess or ()) - invocation.task_names):
         raise InvalidInputError(f"postprocess names {unknown_names}, but the tasks are {sorted(invocation.task_names)}")
     name = invocation.target.name
-    key = [os.path.abspath(path), name, {name: value.json for name, value in invocation.inputs.items()}]
+    key = [os.path.abspath(path), name, invocation.input_data]
     local_size = ClusterOptions(workers=LOCAL_WORKER_COUNT).resolve_defaults()
     input_paths = [each.value for value in invocation.inputs.values() for each in iterate_paths(value)]
     is_local = client is None
@@ -107,7 +107,11 @@ def run_wdl(
             raise ForerunError(
                 f"{_format_errors(errors)}\nThe finished outputs are in {str(run.path)!r}. Repeat to continue."
             )
-        outputs = _export_outputs(series.expansion, name, run.path)
+        try:
+            outputs = _export_outputs(series.expansion, name, run.path)
+        except Error.RuntimeError as error:
+            run.record_failure()
+            raise ForerunError(f"{describe_error(error)}\nThe finished outputs are in {str(run.path)!r}.") from None
         for file_name, data in ("values", series.expansion.evaluator.files.list_source_digests()), ("outputs", outputs):
             with open_atomically(run.path / f"{file_name}.json") as file:
                 file.write(json.dumps(data, indent=2).encode())
@@ -127,8 +131,6 @@ def _export_outputs(expansion: Expansion, namespace: str, directory: Path) -> di
     def locate_file(path: PathValue) -> str:
         if output := parse_output_path(path.value):
             return f"{locate_directory(output)}/{output.path}"
-        if files.is_written(path.value):
-            sync_paths([Path(path.value), Path(path.value).parent])
         return str(path.value)
 
     assert expansion.is_complete

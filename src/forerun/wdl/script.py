@@ -8,14 +8,17 @@ from itertools import product
 from shlex import join, quote
 
 from forerun.wdl.paths import (
+    SANDBOX_DIRECTORY,
     SANDBOX_LINK,
     STATUS_PATH,
     STDERR_PATH,
     STDOUT_PATH,
     WORK_DIRECTORY,
     CallOutput,
+    get_staged_path,
     list_ancestors,
 )
+from forerun.wdl.preconditions import CONTENT_SYNTAX, Precondition
 
 # More directories than this with one prefix are the shards of a scatter, not a file and its indexes.
 MAX_COMPANION_DIRECTORIES = 8
@@ -46,12 +49,12 @@ def render_script(
     command: str,
     input_lines: Iterable[str],
     kept: Mapping[CallOutput, bool],
-    checked_paths: Collection[str],
+    preconditions: Iterable[Precondition],
     verified_paths: Collection[str],
     return_codes: list[int] | None,
     postprocess: str | None,
 ) -> str:
-    """kept says whether each output is required. checked_paths are required, but the job file does not say so.
+    """kept says whether each output is required. preconditions are those that the job file cannot state.
 
     verified_paths are the inputs whose content the command must not change.
     """
@@ -60,10 +63,7 @@ def render_script(
     if verified_paths:
         input_lines = [*input_lines, _CHECKSUM_FUNCTIONS, f"_inputs=({join(verified_paths)})", _RECORD_INPUTS]
         final_lines.append(_VERIFY_INPUTS)
-    for path in (each for each in checked_paths if each.startswith(WORK_DIRECTORY)):
-        final_lines.append(
-            f"[ -e ../{quote(path)} ] || {{ echo {quote(f'output {path!r} was not created')} >&2; exit 1; }}"
-        )
+    final_lines += filter(None, map(_render_check, dict.fromkeys(preconditions)))
     final_lines += [*_iterate_link_copies(kept), *iterate_glob_filters(kept, "../"), *_iterate_link_filters(kept)]
     streams = [path for path in (STDOUT_PATH, STDERR_PATH, STATUS_PATH) if path in kept_paths]
     redirections = f" >>../{STDOUT_PATH}" * (STDOUT_PATH in streams) + f" 2>>../{STDERR_PATH}" * (
@@ -86,6 +86,31 @@ def render_script(
     if STATUS_PATH in streams:
         lines.append(f"echo $_status >../{STATUS_PATH}")
     return "\n".join(lines + final_lines)
+
+
+def _render_check(precondition: Precondition) -> str | None:
+    output, function_name, is_line_wise = precondition
+    path = get_staged_path(output).removeprefix(f"{SANDBOX_DIRECTORY}/")
+    word = f"../{format_word(output._replace(path=path))}"
+    if output.match_index is None:
+        if not (function_name or path.startswith(WORK_DIRECTORY) or output.path.startswith(SANDBOX_LINK)):
+            return None
+        test, message = f"_file={word}; [[ -e $_file ]]", f"output {path!r} was not created"
+    else:
+        matches = f'LC_ALL=C _matches=(); for _file in {word}; do [[ ! -f $_file ]] || _matches+=("$_file"); done'
+        test = f"{matches}; _file=${{_matches[{output.match_index}]-}}; [[ $_file ]]"
+        message = f"index {output.match_index} is out of bounds for the matches of {path!r}"
+    commands = [f"{test} || {{ echo {quote(message)} >&2; exit 1; }}"]
+    if function_name:
+        syntax = quote(f"^[[:space:]]*({CONTENT_SYNTAX[function_name]})[[:space:]]*$")
+        failure = f'echo "{function_name} cannot parse ${{_file#../}}: ${{_text:0:100}}" >&2; exit 1'
+        check = f"[[ $_text =~ $_syntax ]] || {{ {failure}; }}"
+        loop = f'while read -r _text || [[ $_text ]]; do {check}; done <"$_file"'
+        commands += [
+            f"_syntax={syntax}; shopt -s nocasematch",
+            loop if is_line_wise else f'_text=$(<"$_file"); {check}',
+        ]
+    return f"({'; '.join(commands)})"
 
 
 def iterate_input_lines(input_paths: Collection[str], partial_paths: Collection[str]) -> Iterator[str]:
@@ -112,15 +137,19 @@ def iterate_glob_filters(
     WDL's glob matches only files, whereas a pattern in a job file also keeps directories and fails on a broken link.
     prefix leads from the script's current directory to the sandbox's. action replaces the deletion.
     """
-    for pattern in (each for each in outputs if each.is_pattern):
+    for pattern in (each for each in outputs if not _can_be_directory(each)):
         depth = pattern.path.count("/") + 1
-        others = [each for each in outputs if not each.is_pattern or each.path.count("/") >= depth]
+        others = [each for each in outputs if _can_be_directory(each) or each.path.count("/") >= depth]
         ancestors = (each._replace(path="/".join(each.path.split("/")[:depth])) for each in others)
         cases = "".join(f"{prefix}{word}/*) ;; " for word in dict.fromkeys(map(format_word, ancestors)))
         yield (
             f'for match in {prefix}{format_word(pattern)}; do case "$match/" in {cases}*) '
             f"[[ -f $match ]] || {action};; esac; done"
         )
+
+
+def _can_be_directory(output: CallOutput) -> bool:
+    return not output.is_pattern or output.matches_directories
 
 
 def _iterate_link_copies(kept: Collection[CallOutput]) -> Iterator[str]:
@@ -133,7 +162,7 @@ def _iterate_link_copies(kept: Collection[CallOutput]) -> Iterator[str]:
         word = f"../{format_word(output)}"
         parents = [f"../{format_word(output._replace(path=path))}" for path in list_ancestors(output.path)[1:-1]]
         loops = [(parent, "-d") for parent in reversed(parents)]
-        loops += [(word, "-f")] if output.is_pattern else [(word, "-e"), (f"{word}/**", "-e")]
+        loops += [(word, "-e"), (f"{word}/**", "-e")] if _can_be_directory(output) else [(word, "-f")]
         for words, test in loops:
             yield f"for match in {words}; do [[ ! -L $match || ! {test} $match ]] || {copy}; done"
     yield ") fi"

@@ -6,7 +6,7 @@ import re
 from collections.abc import Mapping
 from copy import copy
 
-from WDL import Error, Tree, Type, Value
+from WDL import Error, Expr, Tree, Type, Value
 
 from forerun.job.format.patterns import PathPattern
 from forerun.wdl.evaluation import Evaluator, Scope, coerce_value
@@ -78,6 +78,10 @@ class TaskScope(Scope):
                 self._values[name] = self._evaluate_output(self._outputs[name])
         return self._values[name]
 
+    def get_output_expression(self, name: str) -> tuple[Expr.Base, Type.Base] | None:
+        declaration = self._outputs.get(name)
+        return (declaration.expr, declaration.type) if declaration and declaration.expr else None
+
     def localize_path(self, path: str) -> str:
         """Files of one directory stay together, as WDL requires."""
         if output := parse_output_path(path):
@@ -123,13 +127,15 @@ class TaskScope(Scope):
         output_paths = (path.value for value in values for path in iterate_paths(value))
         staged_paths = (path for path in output_paths if path.startswith((INPUT_PREFIX, _FILE_PREFIX)))
         replacements = {f"{SANDBOX_DIRECTORY}/@": f"{INPUT_PREFIX}{self.task_id}/@"}
-        replacements |= {
-            f"{_FILE_PREFIX}{index}/": os.path.join(path, "") for path, index in self._host_directories.items()
-        }
         replacements |= {path: self.resolve_path(path) for path in staged_paths}
         self._listed_host_paths.update(self.external_files.values())
         pattern = "|".join(map(re.escape, sorted(replacements, key=len, reverse=True)))
-        return re.sub(pattern, lambda match: replacements[match[0]], content.decode()).encode()
+        text = re.sub(pattern, lambda match: replacements[match[0]], content.decode())
+        return self.resolve_external_paths(text).encode()
+
+    def resolve_external_paths(self, text: str) -> str:
+        directories = {str(index): os.path.join(path, "") for path, index in self._host_directories.items()}
+        return re.sub(rf"{_FILE_PREFIX}(\d+)/", lambda match: directories.get(match[1], match[0]), text)
 
     def substitute_patterns(self) -> "TaskScope":
         """Return a scope in which the only match of a glob is its pattern, so that derived names are patterns too."""

@@ -1,0 +1,132 @@
+"""Finds what a task's files must satisfy for an output to have a value, so that the task fails before it commits.
+
+An output section is evaluated only after the commit, which may release the task's group.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from WDL import Error, Expr, Type, Value
+
+from forerun.wdl.evaluation import Evaluator, Scope, list_items
+from forerun.wdl.kept_files import list_literal_parts
+from forerun.wdl.paths import CallOutput, select_match
+from forerun.wdl.task_scope import TaskScope
+from forerun.wdl.values import PartialValue, PathValue, Unknown, has_paths, iterate_required_paths, require_value
+
+_DIGITS = "[0-9]+(_[0-9]+)*"
+# Extended regular expressions for what miniwdl parses, without case and the surrounding whitespace.
+CONTENT_SYNTAX = {
+    "read_int": f"[-+]?{_DIGITS}",
+    "read_float": rf"[-+]?(({_DIGITS}(\.({_DIGITS})?)?|\.{_DIGITS})(e[-+]?{_DIGITS})?|nan|inf|infinity)",
+    "read_boolean": "true|false",
+}
+_FILE_FUNCTIONS = {*CONTENT_SYNTAX, "read_string", "read_lines", "size"}
+_TOTAL_FUNCTIONS = {"defined", "flatten", "length", "select_all", "basename"}
+
+
+class Precondition(NamedTuple):
+    output: CallOutput  # It exists.
+    function_name: str = ""  # A key of CONTENT_SYNTAX, if that function parses it.
+    is_line_wise: bool = False  # The syntax is that of each line.
+
+
+class UncheckableError(Exception):
+    """Only the evaluation shows whether an expression fails, and which files it names."""
+
+
+def list_preconditions(
+    evaluator: Evaluator, scope: TaskScope, expression: Expr.Base, value_type: Type.Base
+) -> list[Precondition]:
+    """Return the conditions under which expression has a value of value_type, or raise UncheckableError."""
+    try:
+        if not isinstance(value := evaluator.evaluate(expression, scope), Unknown):
+            paths = iterate_required_paths(value.coerce(value_type), value_type)
+            return [Precondition(output) for output in filter(None, map(scope.find_own_output, paths))]
+        if parts := list_literal_parts(expression, value_type):
+            return [each for part in parts for each in list_preconditions(evaluator, scope, *part)]
+        match expression, value_type:
+            case Expr.Apply(function_name="read_lines", arguments=[file]), Type.Array(
+                item_type=Type.Int() | Type.Float() as item_type, nonempty=False
+            ):
+                function_name = "read_int" if isinstance(item_type, Type.Int) else "read_float"
+                return [Precondition(_find_file(evaluator, scope, file), function_name, is_line_wise=True)]
+        if _is_safe_coercion(expression.type, value_type):
+            return _list_operand_preconditions(evaluator, scope, expression)
+    except Error.RuntimeError:
+        pass
+    raise UncheckableError
+
+
+def can_fail(evaluator: Evaluator, scope: Scope, expression: Expr.Base, value_type: Type.Base) -> bool:
+    """Return whether an expression of a workflow can fail once each name in it has a value."""
+
+    def evaluate(part: Expr.Base) -> PartialValue:
+        with evaluator.files.discard_reads():
+            return evaluator.evaluate(part, scope)
+
+    try:
+        if not isinstance(evaluate(expression), Unknown):
+            return False
+    except Error.RuntimeError:  # In a branch that a result may choose.
+        return True
+    if not (parts := list_literal_parts(expression, value_type)):
+        if not (_is_safe_coercion(expression.type, value_type) and _is_total(expression, evaluate)):
+            return True
+        parts = [(each, each.type) for each in expression.children if isinstance(each, Expr.Base)]
+    return any(can_fail(evaluator, scope, *part) for part in parts if not isinstance(part[0], Expr.Ident))
+
+
+def _is_total(expression: Expr.Base, evaluate: Callable[[Expr.Base], PartialValue]) -> bool:
+    """Return whether the outermost operation of a pending expression accepts every value of its operands."""
+    match expression:
+        case Expr.Apply(function_name="_at", arguments=[array, index]):
+            return list_items(evaluate(array)) is not None and not isinstance(evaluate(index), Unknown)
+        case Expr.Apply(function_name="select_first", arguments=[Expr.Array(items=items), *_]):
+            return not all(item.type.optional for item in items)
+        case Expr.Apply(function_name="size", arguments=[file, *units]):
+            return has_paths(file.type) and all(each.literal for each in units)
+        case Expr.Apply(function_name=name):
+            return name in _TOTAL_FUNCTIONS
+    return True
+
+
+def _list_operand_preconditions(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> list[Precondition]:
+    match expression:
+        case Expr.Get(expr=Expr.Ident()):
+            return []  # Another output, which has its own.
+        case Expr.Apply(function_name="glob", arguments=[pattern]):
+            require_value(evaluator.evaluate(pattern, scope))
+            return []
+        case Expr.Apply(function_name="_at"):
+            return [Precondition(_find_file(evaluator, scope, expression))]
+        case Expr.Apply(function_name=name, arguments=[file, *units]) if name in _FILE_FUNCTIONS:
+            if not all(each.literal for each in units):
+                raise UncheckableError
+            if name == "size" and has_paths(file.type):
+                return list_preconditions(evaluator, scope, file, file.type)
+            return [Precondition(_find_file(evaluator, scope, file), name if name in CONTENT_SYNTAX else "")]
+        case Expr.Apply(function_name=name, arguments=[argument]) if name in _TOTAL_FUNCTIONS:
+            return list_preconditions(evaluator, scope, argument, argument.type)
+    raise UncheckableError
+
+
+def _find_file(evaluator: Evaluator, scope: TaskScope, expression: Expr.Base) -> CallOutput:
+    """Return the task's output that expression names."""
+    outputs: list[CallOutput | None]
+    match expression:
+        case Expr.Apply(function_name="_at", arguments=[Expr.Apply(function_name="glob", arguments=[text]), index]):
+            pattern = scope.find_own_pattern(require_value(evaluator.evaluate(text, scope)).value)
+            outputs = [*select_match(list(filter(None, [pattern])), index.literal and index.literal.value)]
+        case _:
+            value = require_value(evaluator.evaluate(expression, scope))
+            outputs = [scope.find_own_output(value.value)] if isinstance(value, PathValue | Value.String) else []
+    if not (outputs and outputs[0]):
+        raise UncheckableError
+    return outputs[0]
+
+
+def _is_safe_coercion(source: Type.Base, target: Type.Base) -> bool:
+    if isinstance(source, Type.Array) and isinstance(target, Type.Array) and target.optional >= source.optional:
+        return source.nonempty >= target.nonempty and _is_safe_coercion(source.item_type, target.item_type)
+    return source in (target, target.copy(optional=False))
