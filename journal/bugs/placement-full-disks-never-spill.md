@@ -24,6 +24,24 @@ outnumber the slots and exceed the stores' free space. Three other limits were c
 | Limit all recomputations by the slots | A lost chain runs serially, and would idle the other slots after every departure of a worker. |
 | Keep recomputations off full workers | The first level of many chains would fill the disks before any second level ran. |
 
+**So was the second.** Both reproductions passed, but about 90 random simulated cohorts, with disks of 10 to 20 outputs, chains, tasks
+of 10 ms and small stores, still had 13 that stopped. They showed five more causes:
+
+| Cause | Fix |
+| --- | --- |
+| An execution that failed left a hold on its input that counted as no copy. If the stores had that output, it was neither released nor copied, and such holds filled the whole selection for a spill. | A hold is released if enough *other* copies exist. |
+| Workers that failed for space went into a backoff. The job then fitted no two domains, which launches 1,024 tasks so that `status` can say why they wait. That kept all their inputs from eviction. | During a backoff, only one is launched. |
+| Only a launch respected full disks, not the first execution of an attempt that was already open. | Both exclude the same workers. |
+| After one batch of short tasks, each disk held only results that awaited their other execution on another full disk. | A stalled worker releases those. The other execution supplies the bytes. |
+| A worker in a backoff was never seen to constrain a subqueue at a moment without executions. | The record stays until it has been acted on. |
+
+Releasing every unaudited output caused needless rollbacks, because the other executions of its consumers lost their input. Only the
+last of a chain is released now.
+
+**Still open.** In the last search, of about 120 cohorts, none stopped beside stores with space. Eight stopped beside stores that held
+ten outputs or none. Seven of those had several partitions, and an output that another partition reads is never evicted. The eighth had
+chains of 10 ms tasks and repeated failovers, and was not examined further.
+
 **Cost.** A worker with a small disk now sends outputs to the stores even if other workers have space. That was not measured.
 
 **Test.** `tests/simulation/test_disk_pressure.py`. `test_job_runs_on_disks_that_the_inputs_of_a_task_without_workers_have_filled`

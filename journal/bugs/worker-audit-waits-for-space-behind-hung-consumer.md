@@ -6,7 +6,8 @@ The new audit got a slot, but waited for disk budget until the consumers would e
 **Cause.** Preemption looked only at executions without a worker.
 
 **Fix.** A worker reports the executions that wait for the disk space of others. If one of them decides the input of speculative
-executions, its wait counts as starvation on that worker. Every such wait goes through `Slot.report_blocked`.
+executions, its wait counts as starvation on that worker. Both such waits, for the cache's budget and for a share of the disk,
+go through `Slot.report_blocked`.
 
 Counting every long preparation would have needed no new field. But an audit that fetches a large input for minutes would then
 preempt healthy executions, and gain nothing.

@@ -10,15 +10,19 @@ SMALL_DISK = {"max_blob_count": 12, "disk_blob_count": 16, "memory_mb": 4000}
 STORE_CAPACITIES = pytest.mark.parametrize("capacity_bytes", [0, 1 << 40], ids=["full stores", "empty stores"])
 
 
-def make_cohort(sample_count):
+def make_cohort(sample_count, duration_s=0.3, chain_length=1):
     """Each sample has a blob that is read before and after the cohort step. No task reads two blobs."""
 
     def make_step(task_id, inputs, output_bytes=32):
-        return make_command(task_id, inputs, Program(duration_s=0.3, output_bytes=output_bytes), memory_mb=1000)
+        return make_command(task_id, inputs, Program(duration_s=duration_s, output_bytes=output_bytes), memory_mb=1000)
 
-    samples = range(sample_count)
+    samples, steps = range(sample_count), ["trim", "sort", "align"][-chain_length:]
     return [
-        *(make_step(f"align-{index}", [], BLOB_BYTES) for index in samples),
+        *(
+            make_step(f"{step}-{index}", [f"{steps[level - 1]}-{index}"] * (level > 0), BLOB_BYTES)
+            for level, step in enumerate(steps)
+            for index in samples
+        ),
         *(make_step(f"stats-{index}", [f"align-{index}"]) for index in samples),
         make_step("cohort", [f"stats-{index}" for index in samples]),
         *(make_step(f"call-{index}", [f"align-{index}", "cohort"]) for index in samples),
@@ -29,9 +33,9 @@ def start_small_cluster(workers, capacity_bytes=1 << 40, **options):
     return start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=(capacity_bytes,) * 3, **options)
 
 
-def run_cohort(cluster, sample_count=48, **options):
-    job = cluster.submit_job(make_cohort(sample_count), **options)
-    cluster.run_until(lambda: not job.is_running, timeout_s=300)
+def run_cohort(cluster, sample_count=48, partitions=None, **options):
+    job = cluster.submit_job(make_cohort(sample_count, **options), partitions=partitions)
+    cluster.run_until(lambda: not job.is_running, timeout_s=900)
     assert job.record.state == "succeeded"
     return job
 
@@ -50,13 +54,13 @@ def test_workers_that_cannot_run_the_job_do_not_count(is_busy, capacity_bytes):
     small_workers = [WorkerOptions(f"small-{index}", slots=8, memory_mb=500) for index in range(2)]
     cluster = start_small_cluster([*make_workers(2, slots=1, **SMALL_DISK), *small_workers], capacity_bytes)
     if is_busy:
-        cluster.submit_job([make_synthetic("long", sleep_ms=500_000, cpus=8)])
+        cluster.submit_job([make_synthetic("long", sleep_ms=5_000_000, cpus=8)])
     run_cohort(cluster, 34)
 
 
 def test_long_task_on_the_same_workers_delays_no_move_to_the_stores():
     cluster = start_small_cluster(make_workers(2, **SMALL_DISK))
-    cluster.submit_job([make_synthetic("long", sleep_ms=500_000)])
+    cluster.submit_job([make_synthetic("long", sleep_ms=5_000_000)])
     run_cohort(cluster)
 
 
@@ -65,3 +69,23 @@ def test_inputs_from_another_partition_leave_the_disks(scheduler_count):
     cluster = start_small_cluster(make_workers(2, **SMALL_DISK), scheduler_count=scheduler_count)
     finish_job(cluster, run_cohort(cluster, partitions=[0] * 48 + [1] * 97))
     assert not cluster.counts["recomputations"]
+
+
+@pytest.mark.parametrize("slots", [(2, 1), (2, 4), (4, 1)])
+def test_job_continues_after_a_batch_of_short_tasks_has_overfilled_the_disks(slots):
+    workers = [WorkerOptions(f"host-{index}", count, **SMALL_DISK) for index, count in enumerate(slots)]
+    run_cohort(start_small_cluster(workers), duration_s=0.01, chain_length=3)
+
+
+@pytest.mark.parametrize("duration_s", [0.3, 2])
+def test_chains_are_evicted_and_recomputed_beside_full_stores(duration_s):
+    workers = [WorkerOptions(f"host-{count}", count, **SMALL_DISK) for count in (1, 4)]
+    run_cohort(start_small_cluster(workers, 0), 24, duration_s=duration_s, chain_length=3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="An output that another partition reads is never evicted")
+def test_outputs_for_another_partition_leave_the_disks_beside_full_stores():
+    cluster = start_small_cluster(make_workers(2, **SMALL_DISK), 0)
+    job = cluster.submit_job(make_cohort(48), partitions=[0] * 48 + [1] * 97)
+    cluster.run_for(150)
+    assert job.record.state == "succeeded"

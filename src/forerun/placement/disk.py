@@ -6,6 +6,7 @@ import numpy as np
 
 from forerun.lineage.tasks import COMMITTED
 from forerun.messages.worker import AUDIT, PartitionKey
+from forerun.partition.state.attempts import AWAITS_AUDIT, AWAITS_PRIMARY
 from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.batches import Subqueue
 from forerun.placement.loads import WorkerLoad
@@ -26,15 +27,20 @@ class DiskPressure:
         self._tables = tables
         self._partitions = partitions
         self._next_eviction_at = 0.0
-        self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those for which a full worker was chosen since then.
+        self._constrained: dict[SubqueueKey, Subqueue] = {}  # Those that have met a full worker.
         self._irreducible: set[WorkerLoad] = set()  # Full workers with no output to release, move or evict.
 
-    def record_full_choice(self, subqueue: Subqueue) -> None:
+    def record_constraint(self, subqueue: Subqueue) -> None:
         self._constrained[subqueue.key] = subqueue
 
-    def can_launch(self, subqueue: Subqueue, load: WorkerLoad) -> bool:
-        """Return whether a full worker may cause a launch, because waiting would free no space on it."""
-        return load in self._irreducible and self._is_subqueue_quiescent(subqueue)
+    def list_closed(self, subqueue: Subqueue) -> list[WorkerLoad]:
+        """Return the subqueue's full workers that take no new attempt, because waiting may free space on them."""
+        if not (full := [load for load in self._tables.loads.full if load in subqueue.candidates.pool.loads]):
+            return []
+        self.record_constraint(subqueue)
+        if self._irreducible.isdisjoint(full) or not self._is_subqueue_quiescent(subqueue):
+            return full
+        return [load for load in full if load not in self._irreducible]
 
     def reduce_usage(self, now: float) -> None:
         loads = [load for load in self._tables.loads.by_name.values() if load.worker.is_responsive]
@@ -44,7 +50,7 @@ class DiskPressure:
         if now < self._next_eviction_at:
             return
         self._next_eviction_at = now + EVICTION_INTERVAL_S
-        stalled, self._constrained, self._irreducible = self._find_stalled(loads), {}, set()
+        stalled, self._irreducible = self._find_stalled(loads), set()
         for load in loads:
             if load.disk_usage > SURPLUS_USAGE:
                 outcomes = [self._free_space(each, load, load in stalled) for each in self._partitions.values()]
@@ -54,8 +60,8 @@ class DiskPressure:
     def _free_space(self, partition: Partition, load: WorkerLoad, may_evict: bool) -> bool:
         """Take the cheapest step that applies. Returns whether the partition has space to free, now or later."""
         parts, unused = partition.reactor.parts, list(self._list_unused_outputs(partition, load))
-        min_holder_count = 2 if load.is_disk_full else 3
-        released = [blob for blob in unused if _count_copies(partition, blob) >= min_holder_count]
+        kept_count = 1 if load.is_disk_full else 2
+        released = [blob for blob in unused if _count_other_copies(partition, blob, load) >= kept_count]
         if load.is_disk_full and not released:
             by_vertex = {parts.tasks.get_vertex(blob.task): blob for blob in unused}
             own = [
@@ -67,24 +73,32 @@ class DiskPressure:
             released = [blob for vertex, blob in by_vertex.items() if vertex >= parts.tasks.task_count]
             # This scheduler cannot tell whether another partition's tasks are about to read an exported output.
             evictable = [each for each in own if not (parts.exports.is_exported[each] or _is_awaited(partition, each))]
-            if evictable and not released:
-                if not may_evict:
-                    return True
-                released = [by_vertex[vertex] for vertex in _select_needed_last(partition, evictable)]
-        partition.replicas.release_worker_holds(load.worker.name, released)
+            if not released and ((unaudited := _list_unaudited_holds(partition, load)) or evictable):
+                if may_evict:
+                    evicted = [by_vertex[vertex] for vertex in _select_needed_last(partition, evictable)]
+                    holds = [(blob.task, blob.digest) for blob in evicted]
+                    partition.replicas.release_worker_holds(load.worker.name, unaudited or holds)
+                return True
+        partition.replicas.release_worker_holds(load.worker.name, [(blob.task, blob.digest) for blob in released])
         return bool(released)
 
     def _find_stalled(self, loads: list[WorkerLoad]) -> set[WorkerLoad]:
         """Return the workers on which some work needs space that no execution or commit in progress could free."""
-        if _count_domains_with_space(loads) < 2 and self._is_quiescent(loads, self._partitions):
-            return set(loads)  # The work may be another scheduler's.
         stalled: set[WorkerLoad] = set()
-        for key, subqueue in self._constrained.items():
-            candidates = subqueue.candidates.list_loads()
+        if _count_domains_with_space(loads) < 2 and self._is_quiescent(loads, self._partitions):
+            stalled.update(loads)  # The work may be another scheduler's.
+        constrained, self._constrained = self._constrained, {}
+        for key, subqueue in constrained.items():
+            candidates = [load for load in subqueue.candidates.list_loads() if load.worker.is_responsive]
             required_count = 2 if key.role <= AUDIT and not key.excluded_domain else 1
-            if _count_domains_with_space(candidates) < required_count:
+            is_short = _count_domains_with_space(candidates) < required_count
+            if is_short and key.partition_key in self._partitions and any(load.is_disk_full for load in candidates):
                 subqueue.partition.reactor.parts.queue.prefer_depth()  # Other workers may keep the average low.
-                stalled.update(candidates if self._is_subqueue_quiescent(subqueue) else ())
+                if is_quiescent := self._is_subqueue_quiescent(subqueue):
+                    stalled.update(candidates)
+                # An execution that fails for space puts its worker in a backoff, during which nothing is recorded.
+                if not is_quiescent or self._tables.executions.waiting.get_subqueue(key):
+                    self.record_constraint(subqueue)
         return stalled
 
     def _is_subqueue_quiescent(self, subqueue: Subqueue) -> bool:
@@ -132,10 +146,29 @@ def has_recomputation_backlog(subqueue: Subqueue) -> bool:
     )
 
 
-def _count_copies(partition: Partition, blob: BlobOutput) -> int:
+def _count_other_copies(partition: Partition, blob: BlobOutput, load: WorkerLoad) -> int:
+    """The worker's own copy takes space even if it is not offered, as after an execution that failed."""
     parts = partition.reactor.parts
     is_stored = parts.outputs.is_stored(parts.tasks.get_vertex(blob.task))
-    return len(partition.replicas.list_holders(blob.task, blob.digest)) + is_stored
+    return sum(name != load.worker.name for name in partition.replicas.list_holders(blob.task, blob.digest)) + is_stored
+
+
+def _list_unaudited_holds(partition: Partition, load: WorkerLoad) -> list[tuple[int, bytes]]:
+    """Return the worker's outputs of attempts that await their other execution, which will supply another copy.
+
+    Of a chain of such attempts, only the last is listed, because its other execution needs the preceding output.
+    """
+    tasks, live = partition.reactor.parts.tasks, partition.reactor.parts.attempts.live
+
+    def has_one_result(vertex: int) -> bool:
+        return vertex in live and live[vertex].phase in (AWAITS_PRIMARY, AWAITS_AUDIT)
+
+    return [
+        (task, digest)
+        for task, digest in partition.replicas.list_holds(load.worker.name)
+        if has_one_result(vertex := tasks.get_vertex(task))
+        and not any(map(has_one_result, tasks.get_consumers(vertex)))
+    ]
 
 
 def _count_domains_with_space(loads: list[WorkerLoad]) -> int:

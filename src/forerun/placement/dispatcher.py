@@ -8,7 +8,6 @@ from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, DemandKey, Pa
 from forerun.placement.batches import Batcher, Subqueue
 from forerun.placement.demands import Backlog, Backlogs
 from forerun.placement.disk import DiskPressure, has_recomputation_backlog
-from forerun.placement.loads import WorkerLoad
 from forerun.placement.selection import Candidates, Request
 from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
@@ -56,7 +55,7 @@ class Dispatcher:
         subqueues = self._find_subqueues(dict.fromkeys([*waiting.list_keys(), *ready]))
         subqueues.sort(key=self._rank_subqueue)
         for key in ready:
-            if self._subqueues[key] is None and (count := MAX_UNFIT_COUNT - len(waiting.get_subqueue(key))) > 0:
+            if self._subqueues[key] is None and (count := self._get_unfit_limit() - len(waiting.get_subqueue(key))) > 0:
                 self._launch_attempts(key, count, now)
         count = sum(
             [len(waiting.get_subqueue(subqueue.key)) + 2 * ready.get(subqueue.key, 0) for subqueue in subqueues]
@@ -162,7 +161,7 @@ class Dispatcher:
         ):
             request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
-            if not load or (load.is_disk_full and not self._can_launch_on_full_disk(subqueue, load)):
+            if not load:
                 break
             keys = self._launch_attempts(subqueue.key, self._batcher.get_batch_size(subqueue, load), now)
             for launched in self._find_subqueues(keys):
@@ -170,12 +169,9 @@ class Dispatcher:
             ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
         return ready_count
 
-    def _can_launch_on_full_disk(self, subqueue: Subqueue, load: WorkerLoad) -> bool:
-        """The waiting executions that the worker could run go first, because they may free space on it."""
-        self._disks.record_full_choice(subqueue)
-        return self._disks.can_launch(subqueue, load) and not any(
-            load in each.candidates.pool.loads for each in self._find_subqueues(self._waiting.list_keys())
-        )
+    def _get_unfit_limit(self) -> int:
+        """A backoff ends by itself. It may be due to a full disk, from which no launched task's input is evicted."""
+        return 1 if any(worker.fault for worker in self._tables.registry.workers.values()) else MAX_UNFIT_COUNT
 
     def _has_restricted_backlog(self, key: SubqueueKey) -> bool:
         """A task's programs are known only at its launch, so a worker that differs in them could launch every task."""
@@ -193,9 +189,14 @@ class Dispatcher:
         return self._waiting.add_executions(attempts, PRIMARY, "")
 
     def _exclude_congested(self, subqueue: Subqueue) -> Candidates:
+        """Return the candidates without those whose open attempts or full disks keep them from starting new ones."""
+        candidates = subqueue.candidates
         if self._congested_domains and subqueue.key.stage == NEW:
-            return subqueue.candidates._replace(blocked_domains=self._congested_domains)
-        return subqueue.candidates
+            candidates = candidates._replace(blocked_domains=self._congested_domains)
+        if self._loads.full and subqueue.key.role == PRIMARY and not subqueue.key.excluded_domain:
+            closed_sites = {load.worker.site for load in self._disks.list_closed(subqueue)}
+            candidates = candidates._replace(blocked_sites=candidates.blocked_sites | closed_sites)
+        return candidates
 
     def _check_congestion(self, audits: Subqueue) -> None:
         domain, loads = audits.key.excluded_domain, self._loads
@@ -220,7 +221,7 @@ class Dispatcher:
             audit_keys: dict[SubqueueKey, None] = {}
             for load, batch in batches.items():
                 if load.is_disk_full:
-                    self._disks.record_full_choice(subqueue)
+                    self._disks.record_constraint(subqueue)
                 attempts = self._batcher.send_batch(subqueue, load, batch, now)
                 for attempt in attempts if key.is_wide else ():
                     inputs = subqueue.partition.reactor.parts.tasks.get_inputs(attempt.vertex)

@@ -17,7 +17,7 @@ MAX_TOTAL_PREFETCH_COUNT = 8192
 MAX_PREFETCH_PER_SLOT = 24
 # A full queue of *instant* executions ends before a busy scheduler has answered a grant, so they need none.
 MAX_INSTANT_S = 0.0002
-FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker causes no launches and is chosen last.
+FULL_DISK_USAGE = 0.8  # Above this share of its disk budget, a worker takes no new attempt and is chosen last.
 
 
 class WorkerLoad:
@@ -42,6 +42,7 @@ class LoadTable:
         self.by_name: dict[str, WorkerLoad] = {}
         self.spare: dict[WorkerLoad, None] = {}  # The workers whose grant is fillable, least recently used first.
         self.idle: dict[WorkerLoad, None] = {}  # Those of them with an idle slot.
+        self.full: dict[WorkerLoad, None] = {}  # The workers whose disk is full.
         self._use_numbers = count(1)
         self.has_transfers = False
         self.even_batch_size = 1  # Spreads the backlog over the workers in `spare`.
@@ -59,6 +60,7 @@ class LoadTable:
         self._update_availability(load)
 
     def remove_worker(self, name: str) -> None:
+        self.full.pop(self.by_name[name], None)
         self.drop_grant(self.by_name.pop(name))
 
     def count_idle_slots(self) -> int:
@@ -145,7 +147,12 @@ class LoadTable:
         self.mean_duration_s += (mean_s - self.mean_duration_s) * (count / (count + 64) if self.mean_duration_s else 1)
 
     def record_disk_usage(self, name: str, disk_usage: float) -> None:
-        self.by_name[name].disk_usage = disk_usage
+        load = self.by_name[name]
+        load.disk_usage = disk_usage
+        if load.is_disk_full:
+            self.full[load] = None
+        else:
+            self.full.pop(load, None)
 
     def record_occupancy(self, load: WorkerLoad, occupancy: Occupancy) -> None:
         load.long_running, load.blocked = occupancy.elapsed_s, occupancy.blocked

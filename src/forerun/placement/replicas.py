@@ -7,7 +7,6 @@ from math import inf
 from forerun.messages.worker import PartitionKey, Release
 from forerun.net.handshake import LINK_TIMEOUT_S
 from forerun.partition.interfaces import Fleet
-from forerun.partition.state.outputs import BlobOutput
 from forerun.placement.outbox import WorkerOutbox
 from forerun.placement.registry import RECONNECTION_S, Worker, WorkerRegistry
 from forerun.placement.replica_rows import ReplicaRows
@@ -215,11 +214,11 @@ class ReplicaIndex:
         """Return the holders that record_failed_fetch has removed since the previous call."""
         return self._failed_holders.pop(task, [])
 
-    def release_worker_holds(self, worker: str, blobs: list[BlobOutput]) -> None:
-        for blob in blobs:
-            self._rows.remove_worker(self._rows.get_row(blob.task, blob.digest), worker)
-        if blobs:
-            self._outbox.queue_message(worker, Release(self._key, [(blob.task, blob.digest) for blob in blobs]))
+    def release_worker_holds(self, worker: str, holds: list[tuple[int, bytes]]) -> None:
+        for task, digest in holds:
+            self._rows.remove_worker(self._rows.get_row(task, digest), worker)
+        if holds:
+            self._outbox.queue_message(worker, Release(self._key, holds))
 
     def release_holds(self, tasks: Iterable[int]) -> None:
         """Forget every replica of tasks, and tell the workers."""

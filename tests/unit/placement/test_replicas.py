@@ -26,7 +26,7 @@ def test_outputs_with_the_same_holders_change_separately(index, worker_count):
         for worker in workers:
             index.add_hold(task, DIGEST, worker, is_complete=True)
     index.add_hold(0, DIGEST, "new", is_complete=False)
-    index.release_worker_holds("a", [Mock(task=1, digest=DIGEST)])
+    index.release_worker_holds("a", [(1, DIGEST)])
     assert [list(index.get_workers(task, DIGEST)) for task in range(3)] == [[*workers, "new"], workers[1:], workers]
     assert index.list_holds("a") == [(0, DIGEST), (2, DIGEST)]
 

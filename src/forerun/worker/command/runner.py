@@ -143,7 +143,8 @@ class CommandRunner:
             result = await supervisor.prepare_command(replace_script(launch, shell_fds[0]) if shell_fds else launch)
             if result is None:
                 await request.slot.acquire()
-                await self._disk_shares.acquire_claim(claim)
+                with request.slot.report_blocked():
+                    await self._disk_shares.acquire_claim(claim)
                 with self.startup_window.track_command():
                     result = await supervisor.run_command()
                 request.slot.release()
