@@ -12,6 +12,7 @@ from forerun.worker.command.launcher import linux
 from forerun.worker.command.launcher.disk_space import DiskMonitor
 from forerun.worker.command.launcher.idleness import IdlenessDetector
 from forerun.worker.command.launcher.interception import Interceptor
+from forerun.worker.command.launcher.interruptions import trap_writers_of_parent
 from forerun.worker.command.launcher.process_tree import ProcessTree
 from forerun.worker.command.launcher.protocol import Launch, Outcome, ProcessResult
 from forerun.worker.command.launcher.tracing import Tracer
@@ -119,7 +120,7 @@ class Supervisor:
 
     def _wait_for_outcome(self) -> Outcome:
         launch = self._launch
-        measured_at = self._started_at
+        next_sample_at = self._started_at + _SAMPLE_INTERVAL_S
         limit_kb = launch.memory_mb * 1024 or math.inf
         detector, has_ended_sleeps = None, False
         while self._reap_children():
@@ -132,9 +133,10 @@ class Supervisor:
                 return "exited"
             if launch.timeout_s is not None and now - self._started_at >= launch.timeout_s:
                 return "timeout"
-            if now - measured_at >= _SAMPLE_INTERVAL_S:
-                measured_at = now
+            if now >= next_sample_at:
                 self._tree.sample_memory(limit_kb)
+                duration_s = time.monotonic() - now  # The tracees have waited for this long.
+                next_sample_at = now + duration_s + max(duration_s, _SAMPLE_INTERVAL_S)
                 if self._tree.peak_memory_kb > limit_kb:
                     return "memory"
             if self._exit_status == 0:
@@ -167,9 +169,16 @@ class Supervisor:
         """Resume stopped tracees, collect the children that have exited, and return whether any descendant is left."""
         with suppress(ChildProcessError):
             for _ in range(_MAX_STOP_BATCH_SIZE):
-                pid, wait_status, usage = os.wait4(-1, os.WNOHANG | _WAIT_ALL)
-                if pid == 0:
+                if (event := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | os.WNOHANG | _WAIT_ALL)) is None:
                     return True
+                if event.si_code in (os.CLD_EXITED, os.CLD_KILLED, os.CLD_DUMPED):
+                    trap_writers_of_parent(event.si_pid)
+                try:
+                    pid, wait_status, usage = os.wait4(event.si_pid, os.WNOHANG | _WAIT_ALL)
+                except ChildProcessError:  # The thread has taken its leader's id in an execve.
+                    continue
+                if pid == 0:  # It was killed in its stop.
+                    continue
                 if os.WIFSTOPPED(wait_status):
                     self._tracer.resume_tracee(pid, wait_status)
                     continue

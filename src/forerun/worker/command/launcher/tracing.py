@@ -98,8 +98,10 @@ class Tracer:
                 self.forget_tracee(pid)
                 if self._records_paths:
                     self._record_mappings(pid)
+            elif event == _EVENT_STOP and signal_number == signal.SIGTRAP:
+                request = _SYSCALL if self._interrupted_calls.handle_signal(pid, None) else _CONTINUE
             elif event == _EVENT_STOP:
-                request = _CONTINUE if signal_number == signal.SIGTRAP else _LISTEN
+                request = _LISTEN
                 self._interrupted_calls.cancel_write(pid)
             elif not event:
                 delivered_signal = signal_number
