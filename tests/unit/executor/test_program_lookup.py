@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import tempfile
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -64,6 +66,13 @@ def test_hidden_program_that_the_command_does_not_need_is_not_refused(worker, sy
     (system_root / "bin/link").symlink_to(path)
     command = f"ls -l {system_root}/bin > /dev/null; mkdir -p {path.parent}; echo own > {path}; cat {path}"
     assert worker.read_stdout(command) == "own\n"
+
+
+def test_private_temporary_file_with_the_path_of_a_program_of_the_host_is_not_refused(worker):
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        install_program(path := Path(directory, "call.sh"), "#!/bin/sh")
+        command = f"[ -e {path} ] || mkdir {directory}; echo own > {path}; mv {path} x; cat x"
+        assert worker.read_stdout(command) == "own\n"
 
 
 def test_hidden_library_is_refused(worker, tmp_path):

@@ -7,11 +7,13 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from forerun.worker.command.launcher import linux
+from forerun.worker.command.launcher.protocol import TEMPORARY_DIRECTORIES
 
 MAX_TRACED_PATH_COUNT = 20_000
 
 _KERNEL_DIRECTORIES = ("/proc", "/dev", "/sys")
 _UNMOUNTABLE_PREFIXES = tuple(f"{path}/" for path in (*_KERNEL_DIRECTORIES, "/forerun"))
+_PRIVATE_PREFIXES = tuple(f"/{name}/" for name in TEMPORARY_DIRECTORIES)
 _MAX_LINK_COUNT = 40  # These three as in Linux.
 _MAX_INTERPRETER_DEPTH = 5
 _MAX_SHEBANG_BYTES = 256
@@ -55,7 +57,8 @@ class PathRecorder:
         trace, path = self._trace, self._resolve_path(path)
         if path.startswith(_UNMOUNTABLE_PREFIXES):
             return
-        if identity := read_identity(path):
+        identity = read_identity(path)
+        if identity or (path.startswith(_PRIVATE_PREFIXES) and self._is_in_own_directory(path)):
             trace.missing_paths.discard(path)
         elif follows_link and len(trace.missing_paths) < MAX_TRACED_PATH_COUNT:
             trace.missing_paths.add(path)
@@ -90,6 +93,9 @@ class PathRecorder:
                 trace.plain_directories.add(path)
             elif is_import:
                 trace.import_directories.add(path)
+
+    def _is_in_own_directory(self, path: str) -> bool:
+        return not path.startswith(self._prefixes) and os.path.isdir(os.path.dirname(path))
 
     def _has_room(self, path: str) -> bool:
         trace = self._trace

@@ -39,7 +39,7 @@ class ProcessTree:
         self._previous_pids: set[int] = set()
         self._unrelated_pids: set[int] = set()
         self._descendants: set[int] = set()
-        self._sampled_names: set[bytes] = set()  # Of the programs that measure_usage has seen.
+        self._sampled_names: set[bytes] = set()  # Of the programs that sample_names has seen.
 
     def list_descendants(self) -> set[int]:
         """Return the current descendants. Only new processes are inspected."""
@@ -80,9 +80,12 @@ class ProcessTree:
             ]
             self.peak_memory_kb = max(self.peak_memory_kb, objects_kb + sum(map(min, *passes)))
 
+    def sample_names(self) -> None:
+        """Remember the running programs for describe_descendants."""
+        self._sampled_names.update(_list_program_names(self.list_descendants()))
+
     def measure_usage(self) -> Usage:
         pids = self.list_descendants()
-        self._sampled_names.update(_list_program_names(pids))
         cpu_ticks = sum(int(field) for pid in pids for field in _read_stat_fields(pid, "stat")[11:15])
         return Usage(
             cpu_ticks / _CLOCK_TICKS_PER_S,

@@ -135,6 +135,8 @@ class Supervisor:
                 return "timeout"
             if now >= next_sample_at:
                 self._tree.sample_memory(limit_kb)
+                if self._exit_status == 0:  # Samples of usage can keep falling between the programs of a loop.
+                    self._tree.sample_names()
                 duration_s = time.monotonic() - now  # The tracees have waited for this long.
                 next_sample_at = now + duration_s + max(duration_s, _SAMPLE_INTERVAL_S)
                 if self._tree.peak_memory_kb > limit_kb:
