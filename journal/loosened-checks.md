@@ -17,7 +17,7 @@ one, and ran the old test again where it could. Figures are from the simulator.
 | 104bf12 | A run without faults may recompute if workers and stores both lack space. | Right: an evicted output can be nowhere. | Unchanged. |
 | 6547904, 486e59a | An ancestor's failed audit, or its changed size, may stop an execution. | Right: both require a rollback, and the checker observes them itself. | Unchanged. |
 | 99f2ad6 | The deadline for progress grew by the longest execution. | Right: a slow worker can need longer than the old deadline for one task. A stall never ends, so it is still found. | Unchanged. |
-| f45ff77 | A dead scheduler's connections expire before the check for leaks. | Right. Without it only seed 235 of 600 fails, with a job's entry on two workers whose simulated connections never close. Real ones have keepalive and `TCP_USER_TIMEOUT`. A paused scheduler's connections do not expire, and this check says nothing about it. | Unchanged. |
+| f45ff77 | A dead scheduler's connections expired before the check for leaks. | It hid that only a job's owner could end it on the workers: without it, seed 235 failed. | Deleted, since any scheduler now says that a job has ended. All 600 seeds pass. |
 | d7f679d | The workload of the adoption test changed, and later again. | The first one passes today. | The first and the present one run. |
 | d7f679d | The long task of the recall test joined the step of the short ones. | The old workload meets its deadline without a recall. | Both run. Only the new one must recall. |
 | 4929e1f | A log that had to be empty may have entries. | Right: launches are logged now. Commits, failures and supersessions are still excluded. | Unchanged. |
@@ -36,10 +36,31 @@ one, and ran the old test again where it could. Figures are from the simulator.
 | Tests of turnover use synthetic tasks, because commands now get checkpoints early. | **Was weaker** on real processes, where the test of a drain runs with commands again. With commands, 13 simulated cases fail: 11 on exact counts of checkpoints or recomputations, and two that require no recomputation after every node has crashed. Those have 2 and 3 among 800 tasks, and none if the stores have no room: a checkpointed input makes a recomputation cheap, which shortens the wait for a returning worker. That costs time only. |
 | Tests of recomputation give the stores no room, and a run without faults may checkpoint commands. | Required, and their assertions are the same. |
 | Disks may fall below 80% if the stores have room. | Right: that was a precondition, and both cases are asserted. |
-| The tests of the word parser are gone, and the other tests of programs run confined. | **Weaker** for unconfined commands. A program that one calls by a path outside `PATH` and the system's directories, or an interpreter there, was pinned and no longer is. |
+| The tests of the word parser are gone, and the other tests of programs run confined. | **Weaker** for unconfined commands. A program that one calls by a path outside `PATH` and the system's directories, or an interpreter there, was pinned and no longer is. That is a known issue, with a test that is expected to fail. |
 | The checker follows verdicts that await pins. | Stricter. |
 | A sample named `2` removes a script with `head -n 2`. | A changed behaviour, documented and asserted. It removes more. |
 | Reports name programs, not command lines, and orphans are ended. | Required. The task still fails, and no process remains. |
 | A patched `disk_usage` no longer shows a full disk. | Replaced by a real filesystem, which is stricter. |
 | An external file is 4 s old instead of 0.25 s. | Required, since inputs of one size get distinct seconds. The next test has a file of 0.01 s, and requires the order. |
-| Checkpoints are counted in blocks; WDL publishes a returned input; helpers have other signatures. | Required, and still exact. |
+| A further WDL job must not publish a BAM, instead of leaving it unreadable. | **Was weaker.** It retains what it reuses, so the test now also waits for the stores to free the files. |
+| A WDL call that edits an input which an output names fails, instead of returning the edited copy. | A changed behaviour, asserted for nine kinds of edit. The released expectation about published tasks is back. |
+| The stores may pull a verified output whose ancestor the scheduler lists as a released, unreproducible import. | The checker trusts that list, but still requires verified bytes. |
+| Checkpoints are counted in blocks, and helpers and messages have other signatures. | Required, and still exact. |
+
+## Seeded bugs
+
+`python -m experiments.mutations.run --seeds 600` uses the seeds of CI, and then its scripted scenarios. It ran at 3cc40d9, and was
+stopped before the scenarios of its last three mutations had ended. Those were run later against the tests of reuse alone.
+
+| Detected by | Mutations |
+| --- | --- |
+| A seed from 0 to 599 | 58, `adopt-logged-supersession` with seed 1 among them. The highest seed needed was 479. |
+| Only a scenario | `accept-old-epoch-messages`, `omit-published-output`, `adopt-what-an-earlier-owner-omitted`, `ignore-logged-launches`, `trust-recomputed-sizes`, `reuse-ignores-pinned-mounts`, `recompute-small-reused-result`, `defer-for-ever`, `rollback-keeps-stored-mark` |
+| Only a unit test | `ignore-memory`. A new scenario, with three schedulers on two workers, detects it. |
+| No seed, and no test of reuse | `commit-reused-result-that-is-gone`. Its edit no longer commits anything, because the copy to the stores decides that now. It edits that decision instead, and seed 0 detects it. |
+
+## Tests that failed now and then
+
+`tests/faults/test_small_disks.py` passed four more runs on a loaded machine, so the cause of its one failure is unknown. The
+WDL fixture error was not looked for. The promise check crashed once, copying a killed worker's `executions` while their supervisors
+deleted them; it now leaves them out.

@@ -179,6 +179,8 @@ MUTATIONS = {
         "partition/failures/rollbacks", "self._outputs.unmark_published(superseded)", "pass"
     ),
     "commit-reused-result-that-is-gone": edit_source(
-        "partition/reuse/hold_requests", "if not is_complete:", "if False:"
+        "partition/commit/publication",
+        "if unavailable.isdisjoint(",
+        "if attempt.reused_from or unavailable.isdisjoint(",
     ),
 }

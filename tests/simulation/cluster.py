@@ -173,9 +173,6 @@ class Cluster:
     def finish_jobs(self):
         """Run until every job has ended and no node holds anything of them."""
         self.wait_for_jobs()
-        for node in self.nodes.values():
-            if not node.is_alive:  # No other node can cancel what a dead scheduler started for a cancelled job.
-                self.network.expire_connections(node)
         self.wait_for_cleanup(self._find_node_leaks)
 
     def wait_for_cleanup(self, find_leaks):

@@ -11,6 +11,8 @@ from forerun.wdl.calls import CallOptions
 from forerun.wdl.document import Invocation
 from forerun.wdl.jobs import JobSeries
 from forerun.wdl.run_directory import open_run_directory
+from tests.harness.blob_files import list_blobs
+from tests.harness.support import wait_until
 from tests.wdl.reference import read_paths, run_reference
 
 WORKFLOWS = Path(__file__).parent / "workflows"
@@ -244,7 +246,7 @@ def test_invalid_invocation_is_refused_before_a_cluster_starts(tmp_path, text, a
     assert not list(tmp_path.glob("*/cluster"))
 
 
-def test_further_job_reuses_a_bam_without_publishing_it(client, tmp_path):
+def test_further_job_reuses_a_bam_without_publishing_it(client, shared_cluster, tmp_path):
     text = """
         task align { command <<< seq -f bam%g 40000 > a.bam; seq -f part%g 40000 > b.bam >>>
           output { File bam = "a.bam" Array[File] parts = glob("b*.bam") }
@@ -269,3 +271,8 @@ def test_further_job_reuses_a_bam_without_publishing_it(client, tmp_path):
     for job_id in result.job_ids:
         published = (each for each in client.iterate_results(job_id) if each.record.published)
         assert {path for each in published for path in each.files} <= {"@streams/stdout.txt"}
+    digests = {file.digest for file in client.list_outputs(result.job_ids[-1])["align"].files if file.data is None}
+    assert len(digests) == 2
+    wait_until(
+        lambda: all(digests.isdisjoint(list_blobs(each.data_dir)) for each in shared_cluster.list_nodes("store"))
+    )
