@@ -37,6 +37,7 @@ one, and ran the old test again where it could. Figures are from the simulator.
 | Tests of recomputation give the stores no room, and a run without faults may checkpoint commands. | Required, and their assertions are the same. |
 | Disks may fall below 80% if the stores have room. | Right: that was a precondition, and both cases are asserted. |
 | The tests of the word parser are gone, and the other tests of programs run confined. | **Weaker** for unconfined commands. A program that one calls by a path outside `PATH` and the system's directories, or an interpreter there, was pinned and no longer is. That is a known issue, with a test that is expected to fail. |
+| The tests of disk pressure got 900 s instead of 300 s, after one had stalled. | **Was weaker.** The stall is fixed, and those tests take at most 68 s, so they have 300 s again. Only the new, longer chains have 900 s. |
 | The checker follows verdicts that await pins. | Stricter. |
 | A sample named `2` removes a script with `head -n 2`. | A changed behaviour, documented and asserted. It removes more. |
 | Reports name programs, not command lines, and orphans are ended. | Required. The task still fails, and no process remains. |
@@ -50,12 +51,12 @@ one, and ran the old test again where it could. Figures are from the simulator.
 ## Seeded bugs
 
 `python -m experiments.mutations.run --seeds 600` uses the seeds of CI, and then its scripted scenarios. It ran at 3cc40d9, and was
-stopped before the scenarios of its last three mutations had ended. Those were run later against the tests of reuse alone.
+stopped during the scenarios of the last of its 68 mutations, which was then run against the tests of reuse alone.
 
 | Detected by | Mutations |
 | --- | --- |
 | A seed from 0 to 599 | 58, `adopt-logged-supersession` with seed 1 among them. The highest seed needed was 479. |
-| Only a scenario | `accept-old-epoch-messages`, `omit-published-output`, `adopt-what-an-earlier-owner-omitted`, `ignore-logged-launches`, `trust-recomputed-sizes`, `reuse-ignores-pinned-mounts`, `recompute-small-reused-result`, `defer-for-ever`, `rollback-keeps-stored-mark` |
+| Only a scenario | `accept-old-epoch-messages`, `omit-published-output`, `adopt-what-an-earlier-owner-omitted`, `ignore-logged-launches`, `trust-recomputed-sizes`, `reuse-ignores-pinned-mounts`, `recompute-small-reused-result`, `defer-for-ever` |
 | Only a unit test | `ignore-memory`. A new scenario, with three schedulers on two workers, detects it. |
 | No seed, and no test of reuse | `commit-reused-result-that-is-gone`. Its edit no longer commits anything, because the copy to the stores decides that now. It edits that decision instead, and seed 0 detects it. |
 

@@ -33,9 +33,9 @@ def start_small_cluster(workers, capacity_bytes=1 << 40, **options):
     return start_cluster(workers, tick_interval_s=0.1, checkpoint_capacities=(capacity_bytes,) * 3, **options)
 
 
-def run_cohort(cluster, sample_count=48, partitions=None, **options):
+def run_cohort(cluster, sample_count=48, partitions=None, timeout_s=300, **options):
     job = cluster.submit_job(make_cohort(sample_count, **options), partitions=partitions)
-    cluster.run_until(lambda: not job.is_running, timeout_s=900)
+    cluster.run_until(lambda: not job.is_running, timeout_s=timeout_s)
     assert job.record.state == "succeeded"
     return job
 
@@ -74,13 +74,13 @@ def test_inputs_from_another_partition_leave_the_disks(scheduler_count):
 @pytest.mark.parametrize("slots", [(2, 1), (2, 4), (4, 1)])
 def test_job_continues_after_a_batch_of_short_tasks_has_overfilled_the_disks(slots):
     workers = [WorkerOptions(f"host-{index}", count, **SMALL_DISK) for index, count in enumerate(slots)]
-    run_cohort(start_small_cluster(workers), duration_s=0.01, chain_length=3)
+    run_cohort(start_small_cluster(workers), timeout_s=900, duration_s=0.01, chain_length=3)
 
 
 @pytest.mark.parametrize("duration_s", [0.3, 2])
 def test_chains_are_evicted_and_recomputed_beside_full_stores(duration_s):
     workers = [WorkerOptions(f"host-{count}", count, **SMALL_DISK) for count in (1, 4)]
-    run_cohort(start_small_cluster(workers, 0), 24, duration_s=duration_s, chain_length=3)
+    run_cohort(start_small_cluster(workers, 0), 24, timeout_s=900, duration_s=duration_s, chain_length=3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="An output that another partition reads is never evicted")
