@@ -14,3 +14,4 @@ looks the same. For up to 0.25 s, only the records are protected. The cost was n
 **That was not enough.** In a second model-run check, an orphan wrote its records into the new, still empty directory before the new store
 had locked it, and the new cluster listed the old jobs. The belief that a late mount looks like a deletion was wrong: a deleted directory has
 no links. A node now exits when its directory is deleted (`test_store_exits_when_its_directory_is_deleted`).
+At first it also exited when a copy of its earlier disk had taken the deleted directory's place, which an existing test of returning disks showed.

@@ -18,6 +18,7 @@ from forerun.dashboard.server import run_dashboard
 from forerun.errors import InvalidInputError
 from forerun.job.compile.compiler import compile_tasks
 from forerun.messages.status import LevelCounts, PartitionStatus, SchedulerStatus, WorkerStatus
+from forerun.sink.client import SinkClient
 from forerun.sink.records import Counters, JobRecord, PartitionSummary, StoreStatus
 from tests.harness.support import TIMEOUT_S
 
@@ -97,6 +98,8 @@ class StubMonitor(ClusterMonitor):
 
     async def list_jobs(self):
         return [self.job]
+
+    list_jobs_by_submission = SinkClient.list_jobs_by_submission
 
     async def get_job(self, job_id):
         if job_id != self.job.id:

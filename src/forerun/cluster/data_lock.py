@@ -30,7 +30,8 @@ def lock_data_directory(data_dir: Path) -> Iterator[None]:
             while not is_released.wait(_CHECK_INTERVAL_S):
                 try:
                     if not (is_file_at(file, path) or is_file_at(first_file, path)):
-                        if not os.fstat(descriptor).st_nlink:  # Unlike after a disk is mounted over it.
+                        # A mount leaves the directory its links, and a copy of a node's disk has a lock file.
+                        if not (os.fstat(descriptor).st_nlink or path.exists()):
                             raise InvalidInputError(f"data directory {data_dir} was deleted")
                         file = first_file
                         stack.close()
