@@ -84,7 +84,7 @@ now tells whether a path has any link.
 - A command cannot use ptrace, so LeakSanitizer fails.
 - One Python thread serves all processes of a command. It also waits if a mount hangs in a lookup, and enforces no timeout meanwhile.
 - Without a trace, hosts that differ harmlessly no longer work together: two hosts with one unrelated file in `/usr/local` fail the job after
-  30 s. So do one host that traces and one that does not. The ledger then lists no programs.
+  30 s. So do one host that traces and one that does not. Both follow from the rules, and were not run. The ledger then lists no programs.
 - The pins of a job that began under an earlier release have other names, and do not bind its later executions.
 
 Tests: `tests/unit/executor/test_tracing.py` and `tests/faults/test_traced_tools.py`.
