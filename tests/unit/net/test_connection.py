@@ -196,7 +196,8 @@ async def test_scheduler_receives_a_frame_of_over_one_gibibyte_and_the_next(netw
     _, address = network.start_listener({Role.CLIENT: connections.accept_connection})
     connection, _ = await open_client(network, address)
     connection.send([hello])
+    assert await sizes.get() == []
     connection.send([ToolVersions(1, {"tool": bytes(1 << 20)})] * 1025)
     connection.send([ToolVersions(1, {"tool": b"1"})])
-    for expected in [], [1 << 20] * 1025, [1]:
+    for expected in [1 << 20] * 1025, [1]:
         assert await sizes.get() == expected
