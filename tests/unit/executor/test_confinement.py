@@ -1,5 +1,6 @@
 """What a confined command can and cannot reach."""
 
+import asyncio
 import os
 import platform
 import socket
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from forerun.messages.worker import ErrorKind
 from forerun.worker.command import process, sandbox
 from forerun.worker.command.launcher.seccomp import CALL_NUMBERS
+from tests.unit.executor.harness import WAIT_FOR_TEST, create_command
 
 
 def test_path_environment_and_identity_are_equal_on_two_workers(worker, peer, monkeypatch):
@@ -230,6 +232,29 @@ def test_key_that_is_renewed_by_a_rename_stays_masked(harness, tmp_path, monkeyp
     if renewal == "directory":
         directory.with_name("previous").joinpath("worker.json").unlink()
     assert worker.read_outputs(command) == {"out": b"public\n"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in a mount, only the key's own directory is rebuilt")
+def test_key_whose_directory_is_replaced_in_a_mount_stays_masked(harness, tmp_path):
+    directory, renewed = tmp_path / "mount/keys", tmp_path / "renewed"
+    for path in directory, renewed:
+        path.mkdir(parents=True)
+        (path / "worker.json").write_text(f"PRIVATE KEY in {path.name}")
+        (path / "notes").write_text("public")
+    harness.config = replace(harness.config, path=directory / "worker.json")
+    worker = harness.start_worker()
+    # The changed mount discards the result and the report, so the test reads the running command's file.
+    command = f"{WAIT_FOR_TEST}; grep -hs . {quote(str(directory))}/* > seen || :; touch finished; sleep 600"
+    task = harness.start_task(worker.executor.run_request(create_command(command, mounts=[str(directory.parent)])))
+    harness.wait_until(lambda: worker.find_marker() or (task.done() and task.result()))
+    directory.rename(tmp_path / "mount/previous")
+    renewed.rename(directory)
+    worker.find_marker().write_bytes(b"")
+    harness.wait_until(lambda: worker.find_files("finished") or (task.done() and task.result()))
+    content = worker.find_files("seen")[0].read_text()
+    task.cancel()
+    harness.runner.run(asyncio.wait([task]))
+    assert content == "public\n"
 
 
 def test_key_file_in_a_mount_is_masked_in_a_rebuilt_directory(harness, tmp_path):

@@ -5,6 +5,7 @@ import functools
 import os
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -33,16 +34,22 @@ def use_small_disk(test):
         process = subprocess.run(
             command, cwd=Path(__file__).parents[3], env=environment, capture_output=True, text=True
         )
-        assert process.returncode == 0, process.stdout
+        if process.returncode:  # No AssertionError, which an xfail mark of this outer run would accept.
+            pytest.fail(process.stdout)
+        assert "1 xfailed" not in process.stdout, process.stdout
         return None
 
     return pytest.mark.usefixtures("require_mount_namespaces")(run_test)
 
 
-def start_worker(harness):
+def mount_disk(harness):
     (path := harness.directory / "disk").mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m,nr_inodes=2000", "tmpfs", path], check=True)
-    return harness.start_worker(path)
+    return path
+
+
+def start_worker(harness):
+    return harness.start_worker(mount_disk(harness))
 
 
 @use_small_disk
@@ -108,3 +115,42 @@ def test_commands_that_fit_only_a_few_at_a_time_all_succeed(harness):
         return await asyncio.gather(*map(run_until_success, range(6)))
 
     assert all(kinds.count(ErrorKind.OUT_OF_SPACE) < 4 for kinds in harness.runner.run(run_tasks()))
+
+
+SHARED_DISK_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="DiskShares knows only its own worker")
+
+
+@use_small_disk
+@pytest.mark.parametrize("worker_count", [1, pytest.param(2, marks=SHARED_DISK_XFAIL)])
+def test_commands_that_fit_a_shared_disk_only_singly_use_no_attempt(harness, worker_count):
+    path = mount_disk(harness)
+    workers = [harness.start_worker(path / f"worker-{index}") for index in range(worker_count)]
+    fill = "head -c 35M /dev/zero > filler"
+    with harness.pause_command(workers[0], "true", f"{fill}; touch out") as task:
+        request = create_command(f"{fill}; touch filled; sleep 600", task=1)
+        other_task = harness.start_task(workers[-1].executor.run_request(request))
+        harness.wait_until(lambda: "filled" in workers[-1].list_files() or (other_task.done() and other_task.result()))
+    other_task.cancel()
+    harness.runner.run(asyncio.wait([other_task]))
+    assert task.exception().kind == ErrorKind.WORKER_FAULT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DiskMonitor does not watch the tmpfs of /dev/shm")
+def test_command_that_hides_full_shared_memory_yields_no_truncated_output(harness, monkeypatch):
+    """The sandbox's tmpfs gets 1 MiB instead of the kernel's default, which is half of the host's memory."""
+    code = """
+from forerun.worker.command.launcher import confinement, linux
+def mount_filesystem(kind, path, options=None, mount=linux.mount_filesystem):
+    mount(kind, path, "size=1m" if path == confinement._MEMORY else options)
+linux.mount_filesystem = mount_filesystem
+serve_worker(sys"""
+    launcher_code = sys.modules["forerun.worker.command.process"]._LAUNCHER_CODE
+    monkeypatch.setattr(
+        "forerun.worker.command.process._LAUNCHER_CODE", launcher_code.replace("serve_worker(sys", code)
+    )
+    worker = harness.start_worker()
+    command = "head -c {} /dev/zero > /dev/shm/file || :; wc -c < /dev/shm/file"
+    if (output := worker.read_stdout(command.format(1000))) != "1000\n":
+        pytest.fail(f"expected 1000 bytes to fit /dev/shm, got {output!r}")
+    with suppress(ExecutionError):
+        assert worker.read_stdout(command.format(2 << 20)) == f"{2 << 20}\n"
