@@ -3,6 +3,9 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. An entry
 describes the code of its time; [architecture.md](../docs/architecture.md) describes today's.
 
+[bugs/](bugs) has one entry for each bug: how it showed, its cause, the fixes that failed, and the cost.
+[loosened-checks.md](loosened-checks.md) reviews the tests that were changed.
+
 ## Method and measurements
 
 - [Prior art: what the design takes and what it rejects](prior-art.md)

@@ -10,3 +10,5 @@ records, or 30 s for a blob write. Covering only the requests without a timeout 
 chunks of uploads too left 1 of 14. The cost was not measured.
 
 **Test.** In `tests/cluster/test_store_stalls.py`.
+
+**Still open.** A later run of the same case, at 3501c8b, again left 1 of 14 submissions hanging after 135 s. Which request waits has not been found.
