@@ -8,3 +8,7 @@ A model-run check of the core caused an outage that gave exit status 1 once and 
 Data errors are counted by attempt, and one attempt that fails in two domains without a data error prevents the omission.
 
 **Tests.** `test_status_65_before_attempts_with_other_errors_is_not_omitted`.
+
+**The original case no longer sets itself up.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
+for its tools instead of failing. A copy that differs only in naming that file `site.jsa`, which is not pinned, kept the sample with exit status 1
+and with 65. No second reader has checked that copy.

@@ -14,3 +14,7 @@ about 40 bytes each. A success is still lost if its scheduler and its worker bot
 
 **Tests.** `test_status_65_after_a_success_on_unverified_inputs_is_not_omitted` and
 `test_success_beside_failing_audits_outlasts_its_worker_and_scheduler`.
+
+**The original case no longer sets itself up.** It breaks a host by changing a file in `/usr/local/share`, which tracing now pins, so the task waits
+for its tools instead of failing. A copy that differs only in naming that file `site.jsa`, which is not pinned, kept the sample with exit status 1
+and with 65. No second reader has checked that copy.
